@@ -2,6 +2,7 @@
 //!
 //! It is how blocks spread where no route reaches a certified node, how cheats' proofs reach everybody, and how a witness
 //! fetches what it lacks. Nothing is supplied unasked, so each device decides what it spends its radio and its room on.
+//! Items of one kind are asked for in the order in which they were offered.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::{Evidence, StateRoot};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
+use crate::item_queue::ItemQueue;
 use crate::message::MOST_OFFERED;
 use crate::relay::kilobytes;
 use crate::server::STEPS_A_BYTE;
@@ -48,12 +50,12 @@ pub struct Exchange {
 struct Link {
     address: Address,
     is_light: bool,
-    offers: BTreeSet<Item>,
+    offers: ItemQueue<()>,
     offered_at: Option<Duration>,
     /// What it has been offered by [`Exchange::offer_once`].
     offered_once: BTreeSet<Item>,
     /// What it may be asked for.
-    available: BTreeMap<Item, Fetch>,
+    available: ItemQueue<Fetch>,
     /// What it has been asked for, and when.
     asked: BTreeMap<Item, (Fetch, Duration)>,
     /// What it has asked for.
@@ -104,7 +106,7 @@ impl Exchange {
     /// Offers items to one neighbour.
     pub fn offer(&mut self, peer: Peer, items: impl IntoIterator<Item = Item>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.offers.extend(items);
+            items.into_iter().for_each(|item| link.offer(item));
         }
     }
 
@@ -115,18 +117,18 @@ impl Exchange {
             link.offered_once.clear();
         }
         if link.offered_once.insert(item) {
-            link.offers.insert(item);
+            link.offer(item);
         }
     }
 
     /// Offers an item to every neighbour.
     pub fn offer_to_all(&mut self, item: Item) {
-        self.links.values_mut().for_each(|link| _ = link.offers.insert(item));
+        self.links.values_mut().for_each(|link| link.offer(item));
     }
 
     /// Offers an item to every neighbour but one.
     pub fn offer_to_others(&mut self, except: Peer, item: Item) {
-        self.links.iter_mut().filter(|(peer, _)| **peer != except).for_each(|(_, link)| _ = link.offers.insert(item));
+        self.links.iter_mut().filter(|(peer, _)| **peer != except).for_each(|(_, link)| link.offer(item));
     }
 
     /// Asks a neighbour for an item that it has not offered.
@@ -135,7 +137,7 @@ impl Exchange {
             && !link.asked.contains_key(&item)
             && link.available.len() < MOST_REMEMBERED + WINDOW
         {
-            link.available.entry(item).or_default().is_needed = true;
+            link.available.push_back(item).is_needed = true;
         }
     }
 
@@ -145,7 +147,7 @@ impl Exchange {
         for item in items {
             link.offers.remove(item);
             if link.available.len() < MOST_REMEMBERED && !matches!(item, Item::Tail(..)) {
-                link.available.entry(*item).or_default();
+                link.available.push_back(*item);
             }
         }
     }
@@ -169,7 +171,7 @@ impl Exchange {
             && end.seq < id.seq
             && fetch.after.is_none_or(|after| after.seq < end.seq)
         {
-            link.available.insert(*item, Fetch { after: Some(end), ..fetch });
+            *link.available.push_front(*item) = Fetch { after: Some(end), ..fetch };
         }
         Some(fetch.is_needed)
     }
@@ -206,6 +208,10 @@ impl Exchange {
 }
 
 impl Link {
+    fn offer(&mut self, item: Item) {
+        self.offers.push_back(item);
+    }
+
     fn tell_root(&mut self, clock: &Clock, root: Option<StateRoot>) -> Option<Message> {
         let root = root?;
         if self.root.is_some_and(|(number, at)| number >= root.number || !clock.expired(Timer::RootToWallet, at)) {
@@ -216,13 +222,13 @@ impl Link {
     }
 
     fn take_offers(&mut self, clock: &Clock) -> Vec<Message> {
-        let Some(first) = self.offers.first() else { return Vec::new() };
+        let Some((first, ())) = self.offers.iter().next() else { return Vec::new() };
         let is_urgent = matches!(first, Item::Cheat(_) | Item::Payment(_));
         if !is_urgent && self.offered_at.is_some_and(|at| !clock.expired(Timer::Offer, at)) {
             return Vec::new();
         }
         self.offered_at = Some(clock.now());
-        let offers = Vec::from_iter(std::mem::take(&mut self.offers));
+        let offers = Vec::from_iter(std::mem::take(&mut self.offers).iter().map(|(item, ())| *item));
         offers.chunks(MOST_OFFERED).map(|items| Message::Offer(items.to_vec())).collect()
     }
 
@@ -231,7 +237,7 @@ impl Link {
             self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
         }
         let (mut messages, mut done) = (Vec::new(), Vec::new());
-        for (item, fetch) in &self.available {
+        for (item, fetch) in self.available.iter() {
             if self.asked.len() >= WINDOW {
                 break;
             }
@@ -251,7 +257,7 @@ impl Link {
                 messages.push(Message::Want(Want { item: *item, known: fetch.after.or_else(|| host.known(item)) }));
             }
         }
-        done.iter().for_each(|item| _ = self.available.remove(item));
+        done.iter().for_each(|item| self.available.remove(item));
         messages
     }
 }

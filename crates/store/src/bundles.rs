@@ -1,4 +1,4 @@
-//! Large bundles on the real disk. All of it can be fetched again, so nothing is synced and errors only lose pieces.
+//! Large bundles on the real disk. All of it can be fetched again, so errors only lose pieces.
 
 use std::fs;
 use std::io;
@@ -17,6 +17,12 @@ impl BundleFolder {
         let file = fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
         file.write_all_at(bytes, offset as u64)
     }
+
+    /// The file may be new, and so may the folder.
+    fn try_sync(&self, name: BundleId) -> io::Result<()> {
+        let path = self.0.join(hex::encode(name.0));
+        path.ancestors().take(3).try_for_each(|path| fs::File::open(path)?.sync_all())
+    }
 }
 
 impl PieceStore for BundleFolder {
@@ -33,6 +39,12 @@ impl PieceStore for BundleFolder {
 
     fn write(&mut self, name: BundleId, offset: usize, bytes: &[u8]) -> bool {
         self.try_write(name, offset, bytes).inspect_err(|error| tracing::warn!("cannot keep a bundle: {error}")).is_ok()
+    }
+
+    fn sync(&mut self, name: BundleId) {
+        if let Err(error) = self.try_sync(name) {
+            tracing::warn!("cannot sync a carried bundle: {error}");
+        }
     }
 
     fn remove(&mut self, name: BundleId) {

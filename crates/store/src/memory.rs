@@ -135,6 +135,12 @@ impl PieceStore for MemoryDisk {
         true
     }
 
+    fn sync(&mut self, name: BundleId) {
+        if let Some(file) = self.0.borrow_mut().files.get_mut(&hex::encode(name.0)) {
+            file.synced = file.bytes.len();
+        }
+    }
+
     fn remove(&mut self, name: BundleId) {
         self.0.borrow_mut().files.remove(&hex::encode(name.0));
     }

@@ -143,7 +143,7 @@ kinds! {
     HandedOver: "branches that a light wallet was made to hand to a full node",
     ProofChecked: "proofs of funds that a light wallet was made to show",
     NoRoomForProof: "payments left waiting by a light wallet with no room for their proofs",
-    WitnessedReleased: "witnessed blocks released for want of room, on a certified node's word",
+    OfferOwed: "flushes of a witness with no route, and with a block that it had yet to offer",
     ProofTooLarge: "proofs of funds that were asked for, and were over the cap",
     HistoryForgotten: "settled payments that a light wallet forgot",
     BudgetSpent: "neighbours supplied with all that their budget allows",

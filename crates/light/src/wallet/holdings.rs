@@ -15,6 +15,7 @@ use kestrel_proof::{
 use kestrel_sync::Config;
 
 use super::Record;
+use super::sources::accounts_sources_first;
 
 /// One key may take this share of what the others have left, so that a few keys cannot take it all.
 const SHARE: usize = 4;
@@ -227,13 +228,13 @@ impl Holdings {
         }
     }
 
-    /// The accounts that have changed most lately, with their unsettled branches.
+    /// The accounts that have changed most lately, with their unsettled branches, each after its sources.
     fn add_carried(&self, builder: &mut Builder<PartialLattice>, owned: &Owned, most: usize) {
         let held = &self.held;
         let mut accounts: Vec<Address> = held.addresses().collect();
         accounts.sort_by_key(|account| Reverse(self.touched.get(account)));
         let end = builder.bytes() + most;
-        for account in accounts {
+        for account in accounts_sources_first(held, accounts) {
             let Some(newest) = held.newest(&account) else { continue };
             let account_end = end.min(builder.bytes() + most / SHARE);
             let mut add = |add: &dyn Fn(&mut Builder<PartialLattice>) -> Result<(), TooLarge>| {

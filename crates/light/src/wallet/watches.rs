@@ -40,6 +40,8 @@ pub(super) struct Watch {
     pub standing: Option<Standing>,
     /// When a certified node first said that it holds it.
     pub confirmed_at: Option<Duration>,
+    /// Whether one that reaches the ledger has said so.
+    pub is_at_gateway: bool,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_sent_unasked: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
@@ -70,6 +72,16 @@ impl Watches {
         self.is_called_final(id) || self.get(id).is_some_and(|watch| watch.confirmed_at.is_some())
     }
 
+    /// The watched blocks that a certified node has said that it holds.
+    pub fn confirmed(&self) -> impl Iterator<Item = (&BlockId, &Watch)> {
+        self.watches.iter().filter(|(_, watch)| watch.confirmed_at.is_some())
+    }
+
+    /// The watched blocks that are due, in order of urgency.
+    pub fn due(&self, now: Duration) -> impl Iterator<Item = BlockId> {
+        self.schedule.iter().take_while(move |(due_at, _)| *due_at <= now).map(|(_, id)| *id)
+    }
+
     pub fn get(&self, id: &BlockId) -> Option<&Watch> {
         self.watches.get(id)
     }
@@ -80,6 +92,7 @@ impl Watches {
         let watch = watch.unwrap_or(Watch {
             standing: None,
             confirmed_at: None,
+            is_at_gateway: false,
             is_sent_unasked,
             page_end: None,
             repeats: 0,

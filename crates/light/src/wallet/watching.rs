@@ -14,7 +14,7 @@ use kestrel_sync::{Clock, Timer};
 use super::memory::RETURNED_BLOCKS;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
-use crate::{Item, Want};
+use crate::{Destination, Item, Want};
 
 /// How soon a newly watched block is asked about.
 enum Urgency {
@@ -196,6 +196,11 @@ impl LightWallet {
             // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
             let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
             if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {
+                return self.watches.idle_pause();
+            }
+            // Every wallet of a cut-off village carries this block, and none is waiting for it.
+            let is_only_carried = self.payments.get(id).is_none() && !self.is_answerable_for(&id.account);
+            if watch.confirmed_at.is_some() && is_only_carried && self.reach.claimed != Some(Destination::Ledger) {
                 return self.watches.idle_pause();
             }
             return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();

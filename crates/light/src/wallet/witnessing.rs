@@ -18,13 +18,7 @@ impl LightWallet {
         if self.held().is_anchored(&id) || self.watches.is_called_final(&id) || self.holdings.is_witnessed(&id) {
             return Keeping::Kept;
         }
-        let mut price = self.holdings.bytes_to_witness(&id, &self.config);
-        if price.is_none() {
-            // A certified node has taken these on. Until now they were kept as a further copy.
-            self.release_witnessed_if(|wallet, id| wallet.watches.is_confirmed(id));
-            price = self.holdings.bytes_to_witness(&id, &self.config);
-        }
-        let Some(bytes) = price else { return Keeping::Full };
+        let Some(bytes) = self.holdings.bytes_to_witness(&id, &self.config) else { return Keeping::Full };
         self.holdings.add_witnessed(id, bytes);
         self.records.push(Record::Witnessed(id, bytes));
         self.watch(clock, id);

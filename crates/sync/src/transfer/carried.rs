@@ -7,13 +7,17 @@ use kestrel_lattice::{Address, BlockStore, Lattice};
 use serde::{Deserialize, Serialize};
 
 use super::file::PieceFile;
-use super::{BundleId, Message, PieceStore, Transfers};
-use crate::{Clock, Peer};
+use super::{BundleId, Message, PieceStore, Swarm, Transfers};
+use crate::{Clock, Peer, Timer};
 
 /// The largest bundle that light wallets carry, in bytes, and all the room that one of them has for pieces.
 pub const LARGEST_CARRIED: usize = 24 << 20;
 /// So many of one neighbour's early manifests are remembered. That is as many bundles as a wallet knows.
 const MOST_EARLY: usize = 32;
+/// So many bundles are known for one request. A packer that has lost the first packs another.
+const MOST_ANSWERS: usize = 2;
+/// The file beside the bundles that has the advertisements, after their length. No bundle has this hash.
+pub(super) const ADVERTS: BundleId = BundleId([0; 16]);
 
 /// Says whom a carried bundle is for. It is part of the manifest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +79,34 @@ impl<D: PieceStore> Transfers<D> {
         Some(Carried { id, label, is_begun, moved_at: swarm.moved_at })
     }
 
+    /// Makes the new pieces of carried bundles durable. To fetch one again may take a journey.
+    pub(super) fn sync_carried(&mut self, clock: &Clock) {
+        let carried = self.swarms.values_mut().map(|swarm| &mut swarm.file).filter(|it| it.manifest.label.is_some());
+        let unsynced = Vec::from_iter(carried.filter(|file| file.synced != file.held.count()));
+        if unsynced.is_empty() || self.synced_at.is_some_and(|at| !clock.expired(Timer::SyncCarried, at)) {
+            return;
+        }
+        self.synced_at = Some(clock.now());
+        for file in unsynced {
+            self.store.sync(file.id);
+            file.synced = file.held.count();
+        }
+    }
+
+    /// Keeps the advertisements that say what the carried bundles are for.
+    pub(crate) fn save_adverts(&mut self, bytes: &[u8]) {
+        let Ok(length) = u16::try_from(bytes.len()) else { return };
+        if self.store.write(ADVERTS, 0, &[&length.to_le_bytes(), bytes].concat()) {
+            self.store.sync(ADVERTS);
+        }
+    }
+
+    /// Those that were saved last. They may be damaged.
+    pub(crate) fn saved_adverts(&self) -> Option<Vec<u8>> {
+        let length = u16::from_le_bytes(self.store.read(ADVERTS, 0, 2)?.try_into().ok()?);
+        self.store.read(ADVERTS, 2, length.into())
+    }
+
     /// Gives a bundle another duty. With none its pieces are kept, but no light link hears of it.
     pub(crate) fn assign(
         &mut self,
@@ -108,11 +140,13 @@ impl<D: PieceStore> Transfers<D> {
         if let Message::Manifest(manifest, ..) = &message
             && let Some(label) = manifest.label
             && manifest.size as usize <= LARGEST_CARRIED
-            && !self.carried().any(|it| it.label.answers_the_same_as(&label))
+            && !self.swarms.contains_key(&id)
+            && !self.has_answer(peer, &label)
             && !self.is_refused(clock, id)
         {
             match duty_to(&label) {
                 Some(duty) if manifest.is_authentic(lattice.network()) => {
+                    self.make_room_for_answer(&label);
                     self.insert(clock, PieceFile::empty((**manifest).clone()), label.packer);
                     self.assign(clock, lattice, id, Some(duty));
                 }
@@ -124,6 +158,25 @@ impl<D: PieceStore> Transfers<D> {
             Some(swarm) if swarm.duty.is_some() => self.receive(clock, lattice, peer, message),
             Some(_) if matches!(message, Message::State(..)) => {}
             _ => self.hear_of_unknown(clock, peer, id, &message),
+        }
+    }
+
+    fn answers<'a>(&'a self, label: &'a Label) -> impl Iterator<Item = &'a Swarm> {
+        self.swarms.values().filter(|swarm| swarm.file.manifest.label.is_some_and(|it| it.answers_the_same_as(label)))
+    }
+
+    /// Whether a bundle for the same request is all here, or this neighbour can bring more of one.
+    fn has_answer(&self, peer: Peer, label: &Label) -> bool {
+        self.answers(label).any(|swarm| swarm.file.is_complete() || swarm.has_more_at(peer))
+    }
+
+    /// The bundle of which least is here gives way.
+    fn make_room_for_answer(&mut self, label: &Label) {
+        let least = self.answers(label).min_by_key(|swarm| swarm.file.held.count()).map(|swarm| swarm.file.id);
+        if let Some(id) = least
+            && self.answers(label).count() >= MOST_ANSWERS
+        {
+            self.remove(id);
         }
     }
 

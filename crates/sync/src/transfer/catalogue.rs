@@ -94,7 +94,8 @@ impl<D: PieceStore> Transfers<D> {
     pub(super) fn expire(&mut self, clock: &Clock) {
         let is_old = |swarm: &&Swarm| {
             let is_in_use = swarm.file.held.count() > 0 || swarm.states().next().is_some();
-            clock.expired(if is_in_use { Timer::BundleKept } else { Timer::BundleMemory }, swarm.moved_at)
+            let kept = if swarm.duty.is_some() { Timer::CarriedKept } else { Timer::BundleKept };
+            clock.expired(if is_in_use { kept } else { Timer::BundleMemory }, swarm.moved_at)
         };
         let old: Vec<BundleId> = self.swarms.values().filter(is_old).map(|swarm| swarm.file.id).collect();
         old.into_iter().for_each(|id| self.remove(id));

@@ -1,7 +1,7 @@
 //! The pieces of one bundle that are on this device's disk.
 //!
-//! A bundle's file is its manifest, its index and its bytes, with holes where pieces are missing. Nothing is synced
-//! and nothing records which pieces are there: every piece is checked against its hash whenever it is read.
+//! A bundle's file is its manifest, its index and its bytes, with holes where pieces are missing. Only a carried one
+//! is synced, and nothing records which pieces are there: every piece is checked against its hash whenever it is read.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,8 @@ pub trait PieceStore {
     fn read(&self, id: BundleId, offset: usize, length: usize) -> Option<Vec<u8>>;
     /// Writes anywhere in a file, which is made or grown as needed. Returns whether that worked.
     fn write(&mut self, id: BundleId, offset: usize, bytes: &[u8]) -> bool;
+    /// Makes a file durable, if it can.
+    fn sync(&mut self, id: BundleId);
     /// Deletes a file, if it is there.
     fn remove(&mut self, id: BundleId);
 }
@@ -43,6 +45,8 @@ impl PieceStore for BTreeMap<BundleId, Vec<u8>> {
         file[offset..offset + bytes.len()].copy_from_slice(bytes);
         true
     }
+
+    fn sync(&mut self, _: BundleId) {}
 
     fn remove(&mut self, id: BundleId) {
         BTreeMap::remove(self, &id);
@@ -71,13 +75,22 @@ pub(super) struct PieceFile {
     pub id: BundleId,
     pub manifest: Manifest,
     pub held: Pieces,
+    /// How many pieces it had when it was last synced.
+    pub synced: u32,
     /// Empty until piece 0 has arrived.
     index: Vec<u8>,
 }
 
 impl PieceFile {
     pub fn empty(manifest: Manifest) -> Self {
-        Self { memo: Memo::default(), id: manifest.id(), manifest, held: Pieces::default(), index: Vec::new() }
+        Self {
+            memo: Memo::default(),
+            id: manifest.id(),
+            manifest,
+            held: Pieces::default(),
+            synced: 0,
+            index: Vec::new(),
+        }
     }
 
     /// Whatever is sound in a file that an earlier run left.

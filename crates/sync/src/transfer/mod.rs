@@ -28,6 +28,7 @@ mod swarm;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use carried::ADVERTS;
 pub(crate) use carried::{Duty, LARGEST_CARRIED, Label, Mark};
 use catalogue::Failure;
 pub use file::PieceStore;
@@ -66,6 +67,8 @@ pub struct Transfers<D> {
     declined: Meter,
     arrivals: VecDeque<Duration>,
     review: Review,
+    /// When the carried bundles were last synced.
+    synced_at: Option<Duration>,
     out: Outbox,
 }
 
@@ -105,9 +108,10 @@ impl<D: PieceStore> Transfers<D> {
             declined: Meter::new(1, Timer::DeclinedPacker.period()),
             arrivals: VecDeque::new(),
             review: Review::default(),
+            synced_at: None,
             out: Vec::new(),
         };
-        for id in BTreeSet::from_iter(transfers.store.ids()) {
+        for id in BTreeSet::from_iter(transfers.store.ids().into_iter().filter(|id| *id != ADVERTS)) {
             match PieceFile::recover(&transfers.store, lattice.network(), id) {
                 Some(file) => {
                     let packer = file.manifest.packer(lattice.network());
@@ -195,6 +199,7 @@ impl<D: PieceStore> Transfers<D> {
                 Review { at: clock.now(), blocks: lattice.len(), next_timer: timers.wake_at(), is_stale: false };
             timers.wake_at().into_iter().for_each(|at| _ = clock.reached(at));
         }
+        self.sync_carried(clock);
         std::mem::take(&mut self.out)
     }
 

@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, Block, BlockId, Keyring, Lattice, MemoryStore};
 use kestrel_light::Item;
 use kestrel_node::Message;
 use kestrel_proof::{Builder, Evidence, Judgement, PartialLattice, Prover, Sources};
-use kestrel_sync::{Config, Peer};
+use kestrel_sync::Peer;
 
 use super::Outcome;
 use super::light::wallet;
@@ -99,27 +99,16 @@ impl World {
         Ok(())
     }
 
-    /// Invariant 4. It goes on as the witness of a block until the ledger has decided that, or a certified node has
-    /// taken it over.
+    /// Invariant 4. It goes on as the witness of a block until the ledger has decided that.
     pub(super) fn check_witnessed(&mut self, host: usize) -> Checked {
         let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
         let kept: BTreeSet<&BlockId> = wallet.witnessed().flat_map(|id| self.oracle.chain(id)).map(|it| it.0).collect();
         let ended = self.hosts[host].witnessed.iter().filter(|block| block.account != owner && !kept.contains(block));
-        for block in Vec::from_iter(ended.copied()) {
-            if !self.oracle.is_anchored(&block) && !self.oracle.is_dead(&block) {
-                ensure!(self.is_taken_over(host, &block), "the witnessed block {block:?} was released with no proof");
-                self.coverage.note(Event::WitnessedReleased);
-                self.hosts[host].witnessed.remove(&block);
-            }
+        for block in ended {
+            let is_decided = self.oracle.is_anchored(block) || self.oracle.is_dead(block);
+            ensure!(is_decided, "the witnessed block {block:?} was released with no proof");
         }
         Ok(())
-    }
-
-    /// Whether a certified node has told a witness that it holds this block, and the witness may have run out of room.
-    fn is_taken_over(&self, host: usize, id: &BlockId) -> bool {
-        let witness = self.hosts[host].address;
-        let is_short_of_room = self.plan.config.light_witnessed_bytes < Config::DEFAULT.light_witnessed_bytes;
-        is_short_of_room && id.account != witness && self.oracle.confirmations.is_held_for(witness, id)
     }
 
     /// Invariant 5, for what it stores.

@@ -1,6 +1,6 @@
 //! A full node's word is true when it is given, and a light wallet passes a check on nothing but a certified node's word.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Query, Report, Standing};
@@ -19,15 +19,9 @@ pub(super) struct Confirmations {
     /// By the digests of the queries too.
     reports: BTreeMap<Hash, Vec<Report>>,
     standings: BTreeMap<(Address, BlockId), Vec<Standing>>,
-    /// The blocks that an asker has been told are held, and those before them.
-    held: BTreeSet<(Address, BlockId)>,
 }
 
 impl Confirmations {
-    pub fn is_held_for(&self, asker: Address, id: &BlockId) -> bool {
-        self.held.contains(&(asker, *id))
-    }
-
     /// All that an asker has been told of a block.
     pub fn standings(&self, asker: Address, id: &BlockId) -> &[Standing] {
         self.standings.get(&(asker, *id)).map_or(&[], Vec::as_slice)
@@ -75,10 +69,6 @@ impl World {
         let Some(asker) = asker.filter(|_| self.plan.is_trusted(host)) else { return Ok(()) };
         // A payer's word on her own payment is no check of it, and no second copy.
         for standing in confirmation.blocks.iter().filter(|it| it.id.account != self.hosts[host].address) {
-            if standing.judgement.is_some() {
-                let chain = Vec::from_iter(self.oracle.chain(&standing.id).map(|(id, _)| (asker, *id)));
-                self.oracle.confirmations.held.extend(chain);
-            }
             self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
         }
         self.oracle.confirmations.reports.entry(confirmation.query).or_default().push(report.clone());

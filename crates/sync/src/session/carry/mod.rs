@@ -23,7 +23,7 @@ mod reader;
 use advert::Flood;
 pub use advert::{Advert, Path};
 use carrier::Carrier;
-use kestrel_lattice::{Address, BlockStore};
+use kestrel_lattice::{Address, BlockStore, Network};
 use packer::Answers;
 pub(super) use packer::Step;
 use reader::Reader;
@@ -44,8 +44,14 @@ pub(super) struct Carry {
 }
 
 impl Carry {
-    pub fn new(incarnation: u64) -> Self {
-        Self { flood: Flood::new(), incarnation, reader: Reader::new(), answers: Answers::new(), carrier: None }
+    /// `saved` are the advertisements of an earlier run. A full node's own has the requests that it had open.
+    pub fn new(incarnation: u64, network: &Network, me: &Address, saved: &[u8]) -> Self {
+        let (mut flood, mut reader) = (Flood::new(), Reader::new());
+        flood.restore(network, me, saved);
+        if let Some(own) = flood.held.get(me) {
+            reader.recall(&Clock::default(), own.advert.body.clone());
+        }
+        Self { flood, incarnation, reader, answers: Answers::new(), carrier: None }
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -113,6 +119,12 @@ impl<D: PieceStore> Sessions<D> {
         label.packer == self.address && self.carry.flood.is_requested(label) == Some(false)
     }
 
+    fn save_adverts(&mut self, clock: &Clock) {
+        if let Some(bytes) = self.carry.flood.take_unsaved(clock) {
+            self.transfers.save_adverts(&bytes);
+        }
+    }
+
     /// Does a full node's part. Its advertisement leaves before any news of the bundles that this concerns.
     pub(super) fn poll_carry<S: BlockStore>(&mut self, cx: &mut Context<S>, digest: [u8; 8]) {
         // Part of a bundle is no state to speak of, and the ledger has no enrolment to sign with.
@@ -124,6 +136,7 @@ impl<D: PieceStore> Sessions<D> {
         for (peer, message) in self.carry.flood.poll(cx.clock, |origin| *origin == self.address) {
             cx.send(peer, message);
         }
+        self.save_adverts(cx.clock);
         for it in self.transfers.carried().collect::<Vec<_>>() {
             if self.is_withdrawn(&it.label) {
                 self.transfers.remove(it.id);

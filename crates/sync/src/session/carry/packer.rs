@@ -28,7 +28,8 @@ const LEAST_COST: u64 = 100;
 const MOST_STRETCHES: usize = 4096;
 
 pub(in crate::session) struct Answers {
-    /// The number of each reader's last request that was taken up, and when. None is packed twice.
+    /// The number of each reader's last request that was taken up, and when. It is packed again only if its
+    /// bundle has been lost, and then once a day.
     answered: BTreeMap<Address, (u64, Duration)>,
     /// The stretches of the log that carried bundles brought, in order, each with its packer.
     brought: VecDeque<(Range<u32>, Address)>,
@@ -106,7 +107,9 @@ impl<D: PieceStore> Sessions<D> {
         let requests = held.iter().filter(|(reader, _)| **reader != me).filter_map(|(&reader, held)| {
             let request = *held.advert.body.request_to(&me)?;
             let is_it = |it: Label| (it.packer, it.reader, it.request) == (me, reader, request.number);
-            let is_answered = answers.answered.get(&reader).is_some_and(|(number, _)| *number == request.number)
+            let is_recent =
+                |(number, at): &(u64, Duration)| *number == request.number && !cx.clock.expired(Timer::BundleKept, *at);
+            let is_answered = answers.answered.get(&reader).is_some_and(is_recent)
                 || self.transfers.carried().any(|it| is_it(it.label));
             let can_pay = answers.each.left(now, &reader) > 0 && answers.all.left(now, &me) > 0;
             if !is_answered && !can_pay {

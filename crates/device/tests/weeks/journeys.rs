@@ -1,0 +1,201 @@
+//! Journeys that are long, or are cut short, or on which phones lose power, or that take several walkers.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_lattice::BlockId;
+use kestrel_sync::transfer::{self, PieceStore};
+use kestrel_sync::{Config, session};
+
+use crate::rig::{BALANCE, LEDGER};
+use crate::valley::{GATEWAY, Valley, WALKER};
+
+const STALL: usize = 3;
+const ALICE: usize = 4;
+const BOB: usize = 5;
+
+/// The stall's phone is of this kind, and Alice pays it. `others` are further devices, with no links.
+fn a_sale(stall: char, others: &str) -> (Valley, BlockId) {
+    let mut valley = Valley::new(&format!("{stall}ll{others}"));
+    valley.mesh.chain(&[STALL, ALICE, BOB]);
+    valley.mesh.wait(10);
+    let send = valley.mesh.pay(ALICE, STALL, 100);
+    valley.mesh.wait(30);
+    (valley, send)
+}
+
+/// Whether the sale is final for ledger, payer and stall, and the stall's claim of it is final too.
+fn is_settled(valley: &Valley, send: &BlockId) -> bool {
+    let stall = valley.mesh[STALL].view().unwrap().balance();
+    [LEDGER, ALICE, STALL].iter().all(|node| valley.mesh.is_final(*node, send)) && stall.settled == BALANCE + 100
+}
+
+/// These phones lose power at the end of each of the walker's visits.
+fn power_cuts(stall: char, hours_each_way: u64, phones: &[usize]) {
+    let (mut valley, send) = a_sale(stall, "");
+    for _ in 0..5 {
+        for stop in [BOB, GATEWAY] {
+            valley.meet(WALKER, stop);
+            phones.iter().for_each(|phone| valley.cut_power(*phone));
+            valley.pass_hours(hours_each_way);
+        }
+    }
+    assert!(is_settled(&valley, &send), "with a stall of kind {stall}, and power cuts at {phones:?}");
+}
+
+#[test]
+fn a_walker_whose_battery_dies_after_every_visit_serves_any_stall() {
+    "lFG".chars().for_each(|stall| power_cuts(stall, 12, &[WALKER]));
+}
+
+#[test]
+fn a_walker_serves_any_stall_though_every_phone_loses_power_after_every_visit() {
+    "lFG".chars().for_each(|stall| power_cuts(stall, 12, &[GATEWAY, WALKER, STALL, ALICE, BOB]));
+}
+
+#[test]
+fn a_walker_whose_round_trip_takes_twenty_days_serves_a_full_phone() {
+    "FG".chars().for_each(|stall| power_cuts(stall, 240, &[]));
+}
+
+#[test]
+fn three_walkers_in_a_row_serve_any_stall() {
+    let (first, second) = (6, 7);
+    for stall in "lFG".chars() {
+        let (mut valley, send) = a_sale(stall, "ll");
+        for _ in 0..12 {
+            for (one, other) in [(first, BOB), (first, second), (second, WALKER), (WALKER, GATEWAY)] {
+                valley.meet(one, other);
+                valley.cut_power(one);
+                valley.pass_hours(6);
+            }
+        }
+        assert!(is_settled(&valley, &send), "with a stall of kind {stall}");
+    }
+}
+
+/// No advertisement crosses so many wallets, so no bundle is carried.
+#[test]
+fn a_confirmed_payment_spreads_to_the_far_end_of_a_long_village_and_finality_spreads_back() {
+    let (mut valley, send) = a_sale('G', "lllllll");
+    valley.mesh.chain(&Vec::from_iter(BOB..=12));
+    valley.pass_hours(12);
+    (0..2).for_each(|_| valley.round_trip(&[12], 12));
+    assert_eq!([LEDGER, ALICE].map(|node| valley.mesh.is_final(node, &send)), [true; 2]);
+}
+
+#[test]
+fn a_block_is_offered_again_if_the_gateway_that_took_it_is_lost_before_it_is_settled() {
+    let (mut valley, other_gateway) = (Valley::new("lllG"), 6);
+    valley.mesh.is_settling = false;
+    valley.mesh.chain(&[BOB, ALICE, other_gateway, LEDGER]);
+    valley.mesh.wait(10);
+    valley.mesh.meddle(move |from, to, it| if (from, to) == (other_gateway, LEDGER) { vec![] } else { vec![it] });
+    let send = valley.mesh.pay(ALICE, BOB, 100);
+    valley.mesh.wait(2);
+    valley.mesh.cut_off(other_gateway);
+    valley.mesh.is_settling = true;
+    valley.pass_hours(1);
+    assert_eq!(valley.mesh.verdict(LEDGER, &send), None);
+    valley.round_trip(&[BOB], 1);
+    assert!(valley.mesh.is_final(LEDGER, &send));
+}
+
+#[test]
+fn a_witness_that_is_short_of_room_keeps_what_only_a_cut_off_certified_phone_has_confirmed() {
+    let mut valley = Valley::new("Gll");
+    let small =
+        Config { light_witnessed_bytes: 16 << 10, light_carried_bytes: 0, light_slack_bytes: 0, ..Config::DEFAULT };
+    valley.mesh.configure(BOB, small);
+    valley.mesh.join(ALICE, BOB);
+    valley.mesh.wait(5);
+    let send = valley.mesh.pay(ALICE, GATEWAY, 1);
+    valley.mesh.within(5, |mesh| mesh.is_saved(ALICE, &send));
+    valley.mesh.cut_off(ALICE);
+
+    // The certified phone confirms that payment, and its own then take all the room that they may.
+    valley.mesh.join(STALL, BOB);
+    valley.mesh.wait(30);
+    for _ in 0..30 {
+        valley.mesh.pay(STALL, GATEWAY, 1);
+        valley.mesh.wait(1);
+    }
+    valley.mesh.cut_off(STALL);
+    valley.round_trip(&[BOB], 1);
+    assert!(valley.mesh.is_final(LEDGER, &send));
+}
+
+/// Money goes down a line of wallets, each of which passes on all that it has. The walker then meets the last, and each
+/// of her contacts ends after so many messages with blocks.
+fn short_contacts(supplies: usize, deliveries: usize) {
+    const LINE: std::ops::Range<usize> = 3..18;
+    let mut valley = Valley::new(&"l".repeat(LINE.len()));
+    valley.mesh.chain(&Vec::from_iter(LINE));
+    valley.mesh.wait(10);
+    for payer in LINE.start..LINE.end - 1 {
+        // A query has room for only a few chains of this length.
+        (0..80).for_each(|_| _ = valley.mesh.pay(payer, GATEWAY, 1));
+        let cents = valley.mesh.balance(payer);
+        let send = valley.mesh.pay(payer, payer + 1, cents);
+        valley.mesh.within(20, |mesh| mesh.is_claimed(payer + 1, &send));
+        valley.mesh.wait(1);
+    }
+    valley.mesh.wait(60);
+
+    let left = Rc::new(Cell::new(supplies));
+    let allowance = left.clone();
+    valley.mesh.meddle(move |from, to, message| {
+        let has_blocks = match &message {
+            Message::Light(kestrel_light::Message::Supply(..)) => [from, to].contains(&WALKER),
+            Message::Light(kestrel_light::Message::Query { query, .. }) => !query.evidence.is_empty(),
+            _ => false,
+        };
+        if has_blocks && allowance.get() == 0 {
+            return Vec::new();
+        }
+        allowance.set(allowance.get() - usize::from(has_blocks));
+        vec![message]
+    });
+    valley.meet(WALKER, LINE.end - 1);
+    valley.restart(WALKER);
+    left.set(deliveries);
+    valley.meet(WALKER, GATEWAY);
+
+    let lattice = valley.mesh[LEDGER].lattice();
+    let arrived = LINE.filter(|node| lattice.winners(lattice.account(&valley.mesh.address(*node)).unwrap()).len() > 9);
+    assert!((2..14).contains(&arrived.count()), "the contacts are meant to be too short for all");
+    assert_eq!(lattice.waiting().len(), 0, "blocks are waiting at the ledger for their sources");
+}
+
+#[test]
+fn a_walker_who_cannot_take_all_takes_sources_first() {
+    short_contacts(7, usize::MAX);
+}
+
+#[test]
+fn a_walker_who_cannot_deliver_all_delivers_sources_first() {
+    short_contacts(usize::MAX, 1);
+}
+
+/// The walker gets only the first piece of the stall's bundle, and the stall then loses the rest.
+#[test]
+fn a_walker_with_part_of_a_bundle_that_its_packer_has_lost_takes_another() {
+    let (mut valley, send) = a_sale('F', "");
+    valley.round_trip(&[STALL], 12);
+    valley.mesh.meddle(|_, to, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Piece(_, 1.., _))) if to == WALKER => Vec::new(),
+        _ => vec![message],
+    });
+    valley.meet(WALKER, STALL);
+    valley.mesh.stop_meddling();
+    for phone in [STALL, ALICE, BOB] {
+        let mut disk = valley.mesh.disk(phone).clone();
+        disk.ids().into_iter().for_each(|id| PieceStore::remove(&mut disk, id));
+        valley.cut_power(phone);
+    }
+    valley.mesh.wait(15);
+    valley.mesh.pay(ALICE, BOB, 1);
+    (0..5).for_each(|_| valley.round_trip(&[STALL], 12));
+    assert!(is_settled(&valley, &send));
+}

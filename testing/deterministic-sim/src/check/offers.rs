@@ -1,0 +1,72 @@
+//! Only the ledger's word ends the offering of a block. A witness with no route offers it on every link, whoever has
+//! confirmed it before, since any neighbour may be the one who walks to a gateway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_light::{Item, Message};
+use kestrel_sync::Peer;
+
+use super::light::wallet;
+use crate::world::World;
+use crate::{Checked, Event};
+
+/// A wallet waits two seconds for another route, and a moment between two offers.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// What has been offered on a light wallet's links since it started.
+#[derive(Default)]
+pub(super) struct Offers {
+    /// The links whose other end has said hello.
+    greeted: BTreeSet<Peer>,
+    /// The blocks that either end has offered.
+    offered: BTreeSet<(Peer, BlockId)>,
+    /// Those that the wallet has yet to offer, and since when.
+    owed: BTreeMap<(Peer, BlockId), Duration>,
+    /// Its clock at its last flush. What a flush sends is seen only after its check.
+    flushed_at: Duration,
+}
+
+impl Offers {
+    /// Takes note of a message that the wallet sends or hears.
+    pub fn note(&mut self, peer: Peer, items: &[Item]) {
+        for item in items {
+            if let Item::Chain(id) = item {
+                self.offered.insert((peer, *id));
+            }
+        }
+    }
+}
+
+impl World {
+    /// Takes note of a message that a device is given.
+    pub fn note_offer_heard(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
+        let offers = &mut self.hosts[host].process().observed.offers;
+        match kestrel_node::Message::decode(bytes) {
+            Some(kestrel_node::Message::Light(Message::Hello(_))) => _ = offers.greeted.insert(peer),
+            Some(kestrel_node::Message::Light(Message::Offer(items))) => offers.note(peer, &items),
+            _ => {}
+        }
+    }
+
+    pub(super) fn check_offers(&mut self, host: usize) -> Checked {
+        let now = self.hosts[host].clock(self.now);
+        let wallet = wallet(&self.hosts[host]);
+        let tips = Vec::from_iter(wallet.witnessed().copied().filter(|id| wallet.held().is_tip(id)));
+        let process = self.hosts[host].process();
+        let (offers, mut owed) = (&mut process.observed.offers, BTreeMap::new());
+        if process.device.route().is_none() {
+            for peer in offers.greeted.iter().filter(|peer| process.links.contains_key(peer)) {
+                for offer in tips.iter().map(|tip| (*peer, *tip)).filter(|offer| !offers.offered.contains(offer)) {
+                    let since = offers.owed.get(&offer).copied().unwrap_or(now);
+                    ensure!(offers.flushed_at < since + PATIENCE, "there is no route, and {offer:?} is not offered");
+                    owed.insert(offer, since);
+                }
+            }
+        }
+        self.coverage.note_if(!owed.is_empty(), Event::OfferOwed);
+        (offers.owed, offers.flushed_at) = (owed, now);
+        Ok(())
+    }
+}
