@@ -199,3 +199,28 @@ fn a_walker_with_part_of_a_bundle_that_its_packer_has_lost_takes_another() {
     (0..5).for_each(|_| valley.round_trip(&[STALL], 12));
     assert!(is_settled(&valley, &send));
 }
+
+/// The gateway's owner pays Bob, who signs nothing. The walker meets this resident, and her battery dies after every visit.
+fn a_grant_arrives(resident: usize) {
+    let mut valley = Valley::new("lll");
+    valley.mesh.chain(&[STALL, ALICE, BOB]);
+    let grant = valley.mesh.pay(GATEWAY, BOB, 6000);
+    for stop in [resident, GATEWAY, resident] {
+        valley.meet(WALKER, stop);
+        valley.cut_power(WALKER);
+        valley.pass_hours(72);
+    }
+    let shown = (valley.mesh.is_final(BOB, &grant), valley.mesh.balance(BOB));
+    assert_eq!(shown, (true, BALANCE + 6000), "the payee has not heard of the grant");
+}
+
+#[test]
+fn a_walker_brings_a_grant_in_one_round_trip_though_her_battery_dies() {
+    a_grant_arrives(BOB);
+}
+
+#[test]
+#[should_panic(expected = "the payee has not heard of the grant")]
+fn a_walker_brings_a_grant_to_a_payee_whom_she_never_meets() {
+    a_grant_arrives(STALL);
+}

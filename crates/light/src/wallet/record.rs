@@ -40,6 +40,10 @@ pub enum Record {
     Handover(Checkpoint),
     /// The ledger has signed this number twice, as these checkpoints prove.
     Equivocation(u64, Vec<Checkpoint>),
+    /// It is to fetch the leaf of this block's account for a neighbour, when it next reaches the ledger.
+    Errand(BlockId),
+    /// It has done so, or need not.
+    ErrandEnded(BlockId),
 }
 
 impl Record {
@@ -90,6 +94,7 @@ impl LightWallet {
         log.extend(network.handover().cloned().map(Record::Handover));
         log.extend(held);
         log.extend(self.cheats.records());
+        log.extend(self.errands.records());
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.push(Record::Memory(memory.read_to, memory.since));
         log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
@@ -120,6 +125,8 @@ impl LightWallet {
             Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
             Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
             Record::Root(root) => self.root = Some(root),
+            Record::Errand(id) => _ = self.errands.add(id),
+            Record::ErrandEnded(id) => _ = self.errands.remove(&id),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),

@@ -1,0 +1,106 @@
+//! The leaves that a wallet fetches for others when it next reaches the ledger.
+//!
+//! A walker fetches the leaf of every block that she carries. That leaves out a payee who has signed nothing, such as one
+//! who waits for a first grant, and a neighbour whose block is older than the walker's own leaf of that account.
+
+use std::collections::VecDeque;
+
+use kestrel_lattice::{Address, BlockId, Keyring};
+
+use super::{LightWallet, Record};
+use crate::{Destination, Exchange, Item, Want};
+
+/// So many errands are remembered. The oldest gives way.
+const MOST_ERRANDS: usize = 256;
+/// So many go in one query, so that the report has room for them all.
+const ERRANDS_A_QUERY: usize = 8;
+
+/// Each is a block, of whose account the newest leaf is wanted. Unless it is an `open`, so are the blocks between the two.
+#[derive(Default)]
+pub(super) struct Errands(VecDeque<BlockId>);
+
+impl Errands {
+    /// Returns whether it is new.
+    pub fn add(&mut self, id: BlockId) -> bool {
+        if self.0.contains(&id) {
+            return false;
+        }
+        if self.0.len() == MOST_ERRANDS {
+            self.0.pop_front();
+        }
+        self.0.push_back(id);
+        true
+    }
+
+    /// Returns whether there was such an errand.
+    pub fn remove(&mut self, id: &BlockId) -> bool {
+        let Some(index) = self.0.iter().position(|errand| errand == id) else { return false };
+        self.0.remove(index);
+        true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.0.iter().copied().map(Record::Errand)
+    }
+}
+
+impl LightWallet {
+    /// A light neighbour has said hello. It may have been paid since it last reached the ledger.
+    pub(super) fn add_errand_for_neighbour(&mut self, neighbour: Address) {
+        self.add_errand(self.held().network().open_id(neighbour));
+    }
+
+    /// Takes on an errand, unless the ledger is in reach. Then the neighbour can ask by itself.
+    pub(super) fn add_errand(&mut self, id: BlockId) {
+        if !self.reaches_ledger() && self.errands.add(id) {
+            self.records.push(Record::Errand(id));
+        }
+    }
+
+    /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet.
+    pub(super) fn drop_needless_errands(&mut self, exchange: &Exchange) {
+        if self.errands.is_empty() || !self.reaches_ledger() {
+            return;
+        }
+        for (_, neighbour) in exchange.light_links() {
+            self.end_errand(self.held().network().open_id(neighbour));
+        }
+    }
+
+    /// What the next query asks for. Errands can wait, so they stay off a congested route.
+    pub(super) fn errand_wants(&self) -> Vec<Want> {
+        if !self.reaches_ledger() || !self.queries.congestion().is_zero() {
+            return Vec::new();
+        }
+        let want = |id: &BlockId| Want { item: Item::Leaf(*id), known: if id.seq == 0 { None } else { Some(*id) } };
+        self.errands.0.iter().take(ERRANDS_A_QUERY).map(want).collect()
+    }
+
+    /// A query with these wants has been answered. If that was in vain, the next meeting brings the errand again.
+    pub(super) fn finish_errands(&mut self, wants: &[Want]) {
+        for want in wants {
+            if let Item::Leaf(id) = want.item
+                && self.end_errand(id)
+            {
+                self.spreading.note_from_afar(id.account);
+            }
+        }
+    }
+
+    fn end_errand(&mut self, id: BlockId) -> bool {
+        let was_open = self.errands.remove(&id);
+        if was_open {
+            self.records.push(Record::ErrandEnded(id));
+        }
+        was_open
+    }
+
+    /// Whether a node that reaches the ledger has lately answered, and a route to it is still claimed.
+    pub(super) fn reaches_ledger(&self) -> bool {
+        self.reach.proved == Some(Destination::Ledger)
+    }
+}
