@@ -130,6 +130,7 @@ describe("the wallet", { concurrency: 3 }, () => {
       await tap(till, "Next customer");
       await till.getByLabel("How much?").fill(amount);
       await tap(till, "Show my code");
+      await till.locator(".qr").waitFor();
       await resident.pay(stall, cents);
       await sees(till, `.banner.${advice}`);
     }

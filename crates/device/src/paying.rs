@@ -9,6 +9,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
 
@@ -24,6 +25,7 @@ pub(crate) struct Account<F> {
     has_signed: bool,
     /// Her requests for receipts whose evidence could not be made yet.
     pub unsent: Vec<KeepRequest>,
+    pub requests: Requests,
 }
 
 impl<F: File> Account<F> {
@@ -116,6 +118,9 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= self.cx.failure.is_some();
         let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
         owner.review_history(&*self.role.view(), listing, is_durable);
+        if is_complete {
+            self.note_readiness_for_requests();
+        }
         is_complete
     }
 
@@ -142,7 +147,8 @@ impl<D: Disk> Device<D> {
         if let Some(earlier) = &earlier {
             owner.inherit_proven_block(earlier);
         }
-        self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
+        let requests = Requests::default();
+        self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new(), requests });
         self.insert_own_blocks(None);
         Ok(())
     }
@@ -154,6 +160,7 @@ impl<D: Disk> Device<D> {
         }
         self.insert_own_blocks(None);
         self.claim();
+        self.poll_requests();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
         }
@@ -199,6 +206,9 @@ impl<D: Disk> Device<D> {
         }
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
+        if let Some(send) = block.source_id() {
+            account.requests.note_claim(send);
+        }
         let mut entries = account.owner.entries_before(&*self.role.view(), block);
         entries.extend(account.owner.neighbours_entry());
         entries.push(entry);

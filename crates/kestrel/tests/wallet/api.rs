@@ -141,6 +141,11 @@ fn the_description_is_true() {
     let last = api.get(&format!("history?limit=1&before={next}"), 200);
     assert_eq!((&last["payments"][0]["amount"], &last["next"]), (&json!(5000), &Value::Null));
     assert_eq!(api.check(api.request("put /v1/wallet/limit").json(&json!({ "limit": 3 })), 200)["limit"], 3);
+    assert_eq!(api.post("orders/find", order(7), 200)["id"], id);
+    api.check(api.request("post /v1/orders/find").header("Idempotency-Key", "unsent").json(&order(7)), 404);
+    let cursor = api.get("changes", 200)["cursor"].as_str().unwrap().to_owned();
+    assert_eq!(api.get(&format!("changes?since={cursor}"), 200)["reset"], false);
+    assert_eq!(api.get(&format!("changes?since=0{cursor}"), 200)["reset"], true);
     examine_requests(&mut api);
     examine_claims(&mut api, &mut town, &neighbour);
     assert_eq!(api.untried, BTreeSet::new());
@@ -198,10 +203,19 @@ fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
     town.start("other", &format!("key = 'net/keys/5.key'\ndata = 'net/b'\npeer = ['{neighbour}']"));
     crate::PATIENCE.until(|| api.bare("get /metrics").send().unwrap().text().unwrap().contains("known_cheats 1"));
     let owner = town.run("key address --key net/keys/1.key");
+    let open = |api: &mut Examiner, key: &str| api.check(api.request(&format!("put /v1/requests/{key}")), 200);
+    assert_eq!(["a", "a", "b"].map(|key| open(api, key)["was_open"] == true), [false, true, false]);
     let id = town.json(&format!("pay {owner} 9 --config mule.toml"))["id"].as_str().unwrap().to_owned();
     crate::PATIENCE.until(|| api.get("history?limit=1", 200)["payments"][0]["withheld"] == true);
     assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 200)["claimed"], true);
     assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 422)["code"], "not-claimable");
+
+    // The payment answers one request, and none that was opened after it came.
+    assert_eq!(open(api, "b")["arrivals"][0]["id"], id);
+    assert_eq!(open(api, "later")["arrivals"], json!([]));
+    for (key, status) in [("later", 409), ("b", 200), ("b", 200), ("a", 409), ("unopened", 409)] {
+        api.check(api.request(&format!("put /v1/requests/{key}/answer")).json(&json!({ "id": id })), status);
+    }
 }
 
 fn examine_requests(api: &mut Examiner) {

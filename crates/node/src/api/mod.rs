@@ -16,7 +16,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware};
-pub use payments::{await_witness, minute};
+pub use payments::{await_witness, hash_of_key, minute};
 pub use problem::Problem;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -65,6 +65,7 @@ pub(crate) fn of_node(handle: Handle) -> Site {
         .routes(routes!(reports::status))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
+        .routes(routes!(payments::find_order))
         .routes(routes!(payments::look_up));
     metrics::measure(calls.with_state(handle.clone()), handle)
 }

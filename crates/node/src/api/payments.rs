@@ -90,6 +90,36 @@ pub async fn pay(
     Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
 }
 
+/// Find out whether an order was paid, and sign nothing
+#[utoipa::path(post, path = "/v1/orders/find", request_body = Request,
+    params(("Idempotency-Key" = String, Header, description = "The key that the order was sent with")),
+    responses(
+        (status = 200, description = "The key has signed this payment", body = Payment),
+        (status = 400, description = "No idempotency key, or no JSON"),
+        (status = 404, description = "The key has signed nothing so far"),
+        (status = 409, description = "The key is unknown, but may be the lost key of `earlier`"),
+        (status = 422, description = "It is no order, or the key has signed another"),
+        (status = 503, description = "The key is unknown, and the wallet has not yet caught up"),
+    ),
+)]
+pub async fn find_order(
+    State(handle): State<Handle>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Json<Payment>, Problem> {
+    let (order, _) = order(&headers, &body)?;
+    let find = move |device: &mut Device<Folder>| {
+        if let Some(id) = device.already_paid(&order)? {
+            return Ok(Json(describe(device, &id)));
+        }
+        match device.maybe_paid(&order)? {
+            Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
+            None => Err(Problem::new(StatusCode::NOT_FOUND, "this key has signed no payment")),
+        }
+    };
+    handle.with(find).await?
+}
+
 /// How any payment stands
 #[utoipa::path(get, path = "/v1/payments/{id}", responses(
     (status = 200, description = "It is held here", body = Payment),
@@ -113,6 +143,11 @@ pub fn minute() -> u32 {
     u32::try_from(minutes).unwrap_or(u32::MAX)
 }
 
+/// What a device knows a client's key by.
+pub fn hash_of_key(key: &[u8]) -> Hash {
+    Hash(blake3::hash(key).into())
+}
+
 fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), Problem> {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
     let key = key.ok_or_else(|| {
@@ -123,7 +158,7 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
         Problem::new(status, format!("the body must be JSON with `to` and `amount`: {error}"))
     })?;
     let order = Order {
-        request: Hash(blake3::hash(key.as_bytes()).into()),
+        request: hash_of_key(key.as_bytes()),
         to: request.to.parse()?,
         amount: request.amount.as_u64().ok_or(BadText::Amount)?.try_into()?,
         minute: minute(),

@@ -1,9 +1,6 @@
 // Calls to the process that served this page.
 
-const RETRY_MS = 1000;
 const ANSWER_WITHIN_MS = 20_000;
-// The stream has a heartbeat every 2 s.
-const SILENCE_MS = 5000;
 
 // A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
 // only this address and port can read, so that it stays out of bookmarks and screenshots. Any site can make such a
@@ -51,39 +48,13 @@ export async function request(path, { method, body, headers, signal } = {}) {
   return response;
 }
 
-/** `request`, for JSON that comes promptly. */
+/** `request`, for JSON that comes promptly. What it throws has `isFailedCall`, unlike a fault of the page's own. */
 export async function call(path, options) {
-  const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
-  return response.status === 204 ? null : response.json();
-}
-
-/**
- * Follows a stream of server-sent events for ever. `hear(name, data)` gets each, and `lose(error)` each break.
- * `EventSource` would do this, but it cannot send the token in a header.
- */
-export async function follow(path, hear, lose) {
-  for (;;) {
-    const silence = new AbortController();
-    let timer = setTimeout(() => silence.abort(), ANSWER_WITHIN_MS);
-    try {
-      const response = await request(path, { signal: silence.signal });
-      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      for (let rest = "", read; !(read = await reader.read()).done; ) {
-        clearTimeout(timer);
-        timer = setTimeout(() => silence.abort(), SILENCE_MS);
-        const events = (rest + read.value).split("\n\n");
-        rest = events.pop();
-        for (const event of events) {
-          const field = (name) => event.match(new RegExp(`^${name}: ?(.*)$`, "m"))?.[1];
-          if (field("data")) hear(field("event"), JSON.parse(field("data")));
-        }
-      }
-      lose(new Error("the stream ended"));
-    } catch (error) {
-      lose(error);
-    }
-    clearTimeout(timer);
-    silence.abort();
-    await new Promise((resume) => setTimeout(resume, RETRY_MS));
+  try {
+    const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
+    return response.status === 204 ? null : await response.json();
+  } catch (error) {
+    // A time-out has a numeric `code`, which must not pass for the name of a refusal.
+    throw Object.assign(error instanceof Problem ? error : new Error(error.message), { isFailedCall: true });
   }
 }

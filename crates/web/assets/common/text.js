@@ -38,11 +38,17 @@ const DECIMALS = { minimumFractionDigits: 2, maximumFractionDigits: 2 };
 const plain = new Intl.NumberFormat(locale, DECIMALS);
 const signed = new Intl.NumberFormat(locale, { ...DECIMALS, signDisplay: "exceptZero" });
 
+/** Dividing by 100 would round a large amount. One above 2^53 has been rounded already, and is marked. */
+function format(style, cents) {
+  if (!Number.isSafeInteger(cents)) return `≈${style.format(cents / 100)}`;
+  return style.format(`${cents}e-2`);
+}
+
 /** 1250 as 12.50. */
-export const money = (cents) => plain.format(cents / 100);
+export const money = (cents) => format(plain, cents);
 
 /** 1250 as +12.50. */
-export const change = (cents) => signed.format(cents / 100);
+export const change = (cents) => format(signed, cents);
 
 /** A count, with its thousands marked. */
 export const count = (number) => number.toLocaleString(locale);

@@ -1,6 +1,6 @@
 // Announcing flips.
 //
-// A flip may happen while the page is closed or the node is restarting. So it is not taken from the stream, but found
+// A flip may happen while the page is closed or the node is restarting. So it is not taken from the events, but found
 // by comparing the rejected payments with those that the owner has been told of, and it stays until she taps it away.
 
 import { call } from "../common/api.js";
@@ -10,18 +10,18 @@ import { money, t } from "../common/text.js";
 import { nameOf, rejectionInBrief, to } from "./parts.js";
 import { oneAtATime, recall, remember, watch } from "./state.js";
 
-const MOST_REJECTED = 500;
+const PAGE = 500;
 
 export function announceFlips(place) {
   let buzzedFor = null;
   const refresh = oneAtATime(async () => {
-    const flips = await untold().catch(() => null);
-    if (!flips) return;
+    const flips = await untold();
     const [first] = flips;
     const acknowledge = () => {
       const told = new Set(recall("rejected", []));
       told[first.stage === "rejected" ? "add" : "delete"](first.id);
       remember("rejected", [...told]);
+      remember("recovered", { ...recall("recovered", {}), [first.id]: first.stage === "rejected" ? first.moved : undefined });
       refresh();
     };
     show(place, first && announcement(first, flips.length - 1, acknowledge));
@@ -35,11 +35,23 @@ export function announceFlips(place) {
 }
 
 async function untold() {
-  const { payments: rejected } = await call(`history?stage=rejected&limit=${MOST_REJECTED}`);
-  const told = recall("rejected", []);
-  const gone = told.filter((id) => !rejected.some((payment) => payment.id === id));
-  const looked = await Promise.all(gone.map((id) => call(`history/${id}`).catch(() => null)));
-  return [...rejected.filter(({ id }) => !told.includes(id)), ...looked.filter((payment) => payment?.verdict === "applied")];
+  const rejected = [];
+  for (let before = ""; before !== null; ) {
+    const { payments, next } = await call(`history?stage=rejected&limit=${PAGE}${before}`);
+    rejected.push(...payments);
+    before = next && `&before=${next}`;
+  }
+  // The most that she has had reason to think was recovered of each. A fall from that is a flip too.
+  const [told, recovered] = [new Set(recall("rejected", [])), recall("recovered", {})];
+  for (const { id, moved } of rejected) {
+    if (told.has(id)) recovered[id] = Math.max(moved, recovered[id] ?? 0);
+  }
+  remember("recovered", recovered);
+  const news = rejected.filter(({ id, moved }) => !told.has(id) || moved < recovered[id]);
+  for (const { id } of rejected) told.delete(id);
+  const lookUp = (id) => call(`history/${id}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  const gone = await Promise.all([...told].map(lookUp));
+  return [...news, ...gone.filter((payment) => payment?.verdict === "applied")];
 }
 
 function announcement(payment, more, acknowledge) {

@@ -5,14 +5,14 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
 import { faceOf, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
-import { unanswered } from "./pay.js";
+import { unansweredNotices } from "./pay.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
 const PAGE = 20;
 const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
-export function home(_, { watch }) {
+export function home(_, { watch, left }) {
   const [near, balance, kind] = [h("span.row.near"), h("section.stack.balance"), h("div.stack.kind")];
   watch(() => {
     const peers = state.trouble ? 0 : state.wallet.peers;
@@ -24,10 +24,9 @@ export function home(_, { watch }) {
     kind.hidden = !light;
     show(kind, light && note("plain", isInReach ? "near" : "alone", t(isInReach ? "light-in-reach" : whyUnchecked)));
   });
-  const order = unanswered();
   return [
     h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
-    order && h("a.plain", { href: to("confirm", { key: order.key }) }, note("care", "unknown", t("notice-unanswered", { amount: money(order.amount) }))),
+    unansweredNotices({ watch, left }),
     balance,
     h("nav.actions", {},
       h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
@@ -35,7 +34,7 @@ export function home(_, { watch }) {
     ),
     kind,
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
-    history(watch),
+    history(watch, left),
   ];
 }
 
@@ -50,11 +49,11 @@ function balanceOf({ money: has, limit }) {
   ];
 }
 
-function history(watch) {
+function history(watch, left) {
   const [list, more] = [h("ul.history"), h("button", { hidden: true }, t("older"))];
   // By their id. `older` is where the next page ends, or null if there is none.
   let [payments, older, isStale] = [new Map(), null, true];
-  // Those that the stream told of while a page was on its way, and so may be newer than that page's.
+  // Those that the node told of while a page was on its way, and so may be newer than that page's.
   let overtaken = new Map();
 
   const draw = () => {
@@ -69,12 +68,14 @@ function history(watch) {
     const isFirst = isStale;
     if (!isFirst && older === null) return;
     [isStale, overtaken] = [false, new Map()];
-    const page = await call(`history?limit=${PAGE}${isFirst ? "" : `&before=${older}`}`).catch(() => null);
-    if (!page) return void (isStale ||= isFirst);
+    const page = await call(`history?limit=${PAGE}${isFirst ? "" : `&before=${older}`}`).catch((error) => {
+      isStale ||= isFirst;
+      throw error;
+    });
     payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.id, payment]), ...overtaken]);
     older = page.next;
     draw();
-  });
+  }, left);
 
   more.addEventListener("click", load);
   watch((event, payment) => {

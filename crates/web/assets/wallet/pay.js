@@ -1,15 +1,20 @@
 // Paying: whom, how much, and a last look before anything is signed.
 
-import { call } from "../common/api.js";
+import { Problem, call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { explain, money, t } from "../common/text.js";
+import { explain, money, t, when } from "../common/text.js";
+import { draft, forget, orderOf, outcome, submit, unanswered, update } from "./orders.js";
 import { amountForm, faceOf, heading, nameOf, person, to } from "./parts.js";
-import { oneAtATime, recall, remember, state } from "./state.js";
+import { oneAtATime, state } from "./state.js";
 
 // The second tap of a double tap on the screen before must not land on "Pay".
 const ARM_MS = 600;
 const RECENT_S = 10 * 60;
+// The same order again is taken for a retry of an unanswered one, unless that was paid longer ago than this.
+const RETRY_WITHIN_MS = 12 * 3600_000;
+// A call that got no answer may still reach the node for this long.
+const IN_FLIGHT_MS = 60_000;
 
 export function choosePayee() {
   const input = h("input.code", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", placeholder: "kes1…" });
@@ -31,6 +36,8 @@ export function choosePayee() {
 /** Goes on from the text of a request, or throws. */
 export async function takeRequest(text) {
   const asked = await call("request/read", { body: { text } });
+  // A larger number has been rounded on its way here.
+  if (asked.amount > Number.MAX_SAFE_INTEGER) throw new Problem({ status: 422, code: "too-large" });
   location.replace(asked.amount ? toConfirm(asked.to, asked.amount) : to("amount", { to: asked.to }));
 }
 
@@ -47,21 +54,14 @@ export function amount({ to: payee = "" }) {
  * Drafts an order. Its idempotency key is the screen's address, so every tap, reload and return to it is one payment.
  * The rest stays in storage, so that another site cannot link to a payment that is one tap from signed.
  */
-export function toConfirm(payee, cents) {
-  const last = unanswered();
-  const fresh = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join("-");
-  const draft = last?.to === payee && last.amount === cents ? last : { to: payee, amount: cents, key: fresh };
-  remember("draft", draft);
-  return to("confirm", { key: draft.key });
-}
+export const toConfirm = (payee, cents) => to("confirm", { key: draft(payee, cents).key });
 
-/** The order that was sent to the node and never answered, if there is one. It may have been signed. */
-export const unanswered = () => recall("unanswered", null);
+/** The screen of an order's payment, which tells her what became of it. `isRepeat` says that this tap paid nothing. */
+export const toOutcome = ({ key }, id, isRepeat) => to("payment", { id, order: key, repeat: isRepeat ? 1 : null });
 
 export function confirm({ key }, { watch, left }) {
-  const order = [recall("draft", null), unanswered()].find((known) => known && known.key === key);
+  let order = orderOf(key);
   if (!order) return location.replace(to(""));
-  const payee = order.to;
   const [advice, complaint] = [h("div.stack", { role: "status" }), h("div.stack", { role: "alert" })];
   const button = h("button.main.sign", { disabled: true }, icon("yes"), t("pay-amount", { amount: money(order.amount) }));
   const waitingFor = new Set(["pause", "warnings"]);
@@ -70,55 +70,114 @@ export function confirm({ key }, { watch, left }) {
     button.disabled = waitingFor.size > 0;
   };
   setTimeout(() => wait("pause", false), ARM_MS);
-  watch(oneAtATime(async () => {
-    const notes = await warnings(order).catch(() => null);
-    if (notes) show(advice, notes);
-    wait("warnings", !notes);
+
+  // The unanswered orders like this one that the screen says were paid long ago. This one is a retry of any other.
+  let paidLongAgo = [];
+  const alike = () => unanswered().filter((other) => other.key !== order.key && other.to === order.to && other.amount === order.amount);
+  const joinRetry = () => {
+    order = orderOf(order.key) ?? order;
+    const retried = order.tries === 0 && alike().find((other) => !paidLongAgo.some(({ key }) => key === other.key));
+    if (!retried || left.aborted) return;
+    order = retried;
+    history.replaceState(null, "", to("confirm", { key: order.key }));
+  };
+  let isUnpaid = false;
+  const advise = async () => {
+    const old = alike().filter(({ time }) => Date.now() - time > RETRY_WITHIN_MS);
+    const outcomes = await Promise.all(old.map(outcome));
+    const notes = await warnings(order);
+    paidLongAgo = old.filter((_, at) => outcomes[at].id);
+    joinRetry();
+    const known = order.tries > 0 && (await outcome(order).catch(() => ({})));
+    isUnpaid = known.isUnpaid;
+    const values = ({ amount: cents, time }) => ({ amount: money(cents), time: when(time / 1000) });
+    // While a tap waits for its answer, its own payment must not be warned of.
+    if (waitingFor.has("answer")) return wait("warnings", false);
+    if (known.id) show(advice, note("care", "warning", t("warn-already-paid", values(order))));
+    else if (known) show(advice, note("care", "unknown", t("try-again-safely")), known.isUnpaid && notes);
+    else show(advice, paidLongAgo.map((other) => note("care", "warning", t("warn-paid-unanswered", values(other)))), notes);
+    wait("warnings", false);
+  };
+  watch(oneAtATime(advise, left, (error) => {
+    show(advice, note("care", "wait", explain(error)));
+    paidLongAgo = [];
+    wait("warnings", true);
   }));
 
-  const send = (distinct_from) => call("payments", { body: { to: payee, amount: order.amount, distinct_from }, headers: { "Idempotency-Key": key } });
-  const pay = async (earlier) => {
-    // Only this page knows that a key has never been sent, and so cannot be that of a payment which the node forgot.
-    const isFirstTry = !order.wasSent;
-    order.wasSent = true;
-    if (recall("draft", null)?.key === key) remember("draft", order);
-    remember("unanswered", order);
+  const pay = async (distinctFrom) => {
+    if (waitingFor.has("answer")) return;
+    joinRetry();
     wait("answer", true);
+    const send = async (earlier) => {
+      order = update(order, { tries: (orderOf(order.key) ?? order).tries + 1, time: Date.now(), isSeen: false });
+      isUnpaid = false;
+      try {
+        return await submit("payments", order, earlier);
+      } catch (error) {
+        // A refusal that has a name signed nothing. Any other try, from this tab or another, still counts.
+        if (error.code) order = update(order, { tries: (orderOf(order.key) ?? order).tries - 1 });
+        throw error;
+      }
+    };
     try {
-      const { id } = await send(earlier).catch((error) => (error.earlier && isFirstTry ? send(error.earlier) : Promise.reject(error)));
-      remember("unanswered", null);
-      if (!left.aborted) location.replace(to("payment", { id }));
+      const before = order.tries > 0 && (await outcome(order));
+      // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
+      const passOver = (error) => (error.earlier && order.tries === 0 ? send(error.earlier) : Promise.reject(error));
+      const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
+      for (const other of paidLongAgo) update(other, { isSeen: true });
+      if (!left.aborted) location.replace(toOutcome(order, id, before.id));
     } catch (error) {
-      // A refusal that has a name is one that signed nothing. After an earlier try, "not ready" leaves that try open.
-      if (error.code && (isFirstTry || error.status !== 503)) remember("unanswered", null);
       button.hidden = advice.hidden = Boolean(error.earlier);
-      if (error.earlier) return show(complaint, maybePaid(order, error.earlier, () => pay(error.earlier)));
-      show(complaint, note("bad", "warning", error.code ? `${isFirstTry ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
+      const isSureUnpaid = order.tries === 0 || error.status === 422;
+      if (error.earlier) show(complaint, maybePaid(order, error.earlier, () => pay(error.earlier)));
+      else show(complaint, note("bad", "warning", error.code ? `${isSureUnpaid ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
       wait("answer", false);
     }
+  };
+  const cancel = () => {
+    const stored = orderOf(order.key);
+    if (isUnpaid && stored && Date.now() - stored.time > IN_FLIGHT_MS) forget(stored);
   };
   button.addEventListener("click", () => pay());
   return [
     heading(t("confirm")),
-    h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(payee), h("p.code.soft", {}, payee)),
+    h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(order.to), h("p.code.soft", {}, order.to)),
     advice,
     complaint,
-    h("div.stack.foot", {}, button, h("a.button", { href: to("") }, icon("no"), t("cancel"))),
+    h("div.stack.foot", {}, button, h("a.button", { href: to(""), onclick: cancel }, icon("no"), t("cancel"))),
   ];
 }
 
-const maybePaid = ({ amount: cents }, earlier, payAnyway) => [
-  note("care", "warning", t("maybe-paid", { amount: money(cents) })),
-  h("a.button.main", { href: to("payment", { id: earlier }) }, t("see-earlier")),
-  h("button", { onclick: payAnyway }, t("pay-anyway", { amount: money(cents) })),
+const maybePaid = (order, earlier, payAnyway) => [
+  note("care", "warning", t("maybe-paid", { amount: money(order.amount) })),
+  h("a.button.main", { href: toOutcome(order, earlier, true) }, t("see-earlier")),
+  h("button", { onclick: payAnyway, "data-earlier": earlier }, t("pay-anyway", { amount: money(order.amount) })),
 ];
 
-async function warnings({ to: payee, amount: cents, key }) {
+/** A notice for each unanswered order, which says what the node knows of it. */
+export function unansweredNotices({ watch, left }) {
+  const place = h("div.stack.unanswered");
+  const notice = (order, { id }) => {
+    const values = { amount: money(order.amount), name: nameOf(order.to), time: when(order.time / 1000) };
+    const href = id ? toOutcome(order, id) : to("confirm", { key: order.key });
+    return h("a.plain", { href }, note("care", "unknown", t(id ? "notice-unanswered-paid" : "notice-unanswered", values)));
+  };
+  const refresh = oneAtATime(async () => {
+    const orders = unanswered();
+    place.hidden = orders.length === 0;
+    if (!place.firstChild) show(place, orders.map((order) => notice(order, {})));
+    show(place, await Promise.all(orders.map(async (order) => notice(order, await outcome(order).catch(() => ({}))))));
+  }, left);
+  watch(refresh);
+  addEventListener("storage", refresh, { signal: left });
+  return place;
+}
+
+async function warnings({ to: payee, amount: cents }) {
   const made = async (filter) => (await call(`history?direction=out&${new URLSearchParams(filter)}`)).payments;
   const [[last], rejected] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" })]);
   const mayReturn = rejected.find((payment) => payment.can_flip);
   const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
-  if (unanswered()?.key === key) return note("care", "unknown", t("try-again-safely"));
   return [
     mayReturn && note("care", "warning", t("warn-may-flip", { amount: money(mayReturn.amount) })),
     last?.stage === "sending"

@@ -4,37 +4,42 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { ago, explain, money, t, when } from "../common/text.js";
+import { orderOf, update } from "./orders.js";
 import { heading, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
-import { gauge } from "./request.js";
-import { oneAtATime, recall, remember, state } from "./state.js";
+import { gauge, noteShown, STALE_S } from "./request.js";
+import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
-const STALE_S = 15 * 60;
 const RECHECK_MS = 1000;
 
-/** `asked` is given when this screen answers a request: the amount, or 0 for any. */
-export function payment({ id = "", asked }, { watch, left }) {
+/**
+ * `asked` is given when this screen answers a request: the amount, or 0 for any. `doubt` is then `maybe-old` or `dated`,
+ * if there is one. `order` is the key of the order that made the payment, and `repeat` says that her last tap did not.
+ */
+export function payment({ id = "", asked, doubt, order, repeat }, { watch, left }) {
   const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
-  const opened = Date.now() / 1000;
+  const request = asked && { asked: Number(asked), opened: Date.now() / 1000, doubt };
+  const showUnknown = () => show(live, banner("wait", "unknown", t("advice-unknown")));
   let canChange = false;
   const refresh = oneAtATime(async () => {
-    try {
-      const now = await call(`history/${encodeURIComponent(id)}`);
-      if (state.trouble) return;
-      canChange = now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
-      show(live, now.direction === "in" ? received(now, asked && Number(asked), opened) : sent(now));
-      // The offer is drawn once, so that a refresh leaves its complaint on the screen.
-      if (!now.withheld) show(offer);
-      else if (!offer.firstChild) show(offer, claimOffer(now, refresh));
-      if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
-    } catch (error) {
-      show(live, note("bad", "warning", explain(error)));
-    }
-  });
-  // A green answer must not outlive the stream that would have taken it back.
-  watch(() => (state.trouble ? show(live, banner("wait", "unknown", t("advice-unknown"))) : refresh()));
+    const silence = setTimeout(showUnknown, SILENCE_MS);
+    const now = await call(`history/${encodeURIComponent(id)}`).finally(() => clearTimeout(silence));
+    if (state.trouble || left.aborted) return;
+    canChange = now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
+    show(live, now.direction === "in" ? received(now, request) : sent(now, repeat));
+    if (now.direction === "in") noteShown(now.id);
+    // Only once: a later try of the same order, from another tab, is unanswered again.
+    if (order && orderOf(order)) update({ key: order }, { isSeen: true });
+    order = null;
+    // The offer is drawn once, so that a refresh leaves its complaint on the screen.
+    if (!now.withheld) show(offer);
+    else if (!offer.firstChild) show(offer, claimOffer(now, refresh));
+    if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
+  }, left, (error) => (state.trouble ? showUnknown() : show(live, note("bad", "warning", explain(error)))));
+  // A green answer must not outlive the node that would have taken it back.
+  watch(() => (state.trouble ? showUnknown() : refresh()));
   // News of a cheat further back changes the answer, though no payment of hers has changed.
   const timer = setInterval(() => canChange && !state.trouble && !document.hidden && refresh(), RECHECK_MS);
   left.addEventListener("abort", () => clearInterval(timer));
@@ -47,12 +52,13 @@ export function payment({ id = "", asked }, { watch, left }) {
   ];
 }
 
-function received(payment, asked, opened) {
+function received(payment, request) {
   const { money: has, limit } = state.wallet;
   // A send names no request. So one for another amount, or an old one that has only now got here, may be anybody's.
-  const doubts = asked === undefined ? [] : [
-    asked > 0 && payment.amount !== asked && t("check-other-amount", { asked: money(asked) }),
-    Math.abs(opened - payment.time) > STALE_S && t("check-old", { time: when(payment.time) }),
+  const doubts = !request ? [] : [
+    request.asked > 0 && payment.amount !== request.asked && t("check-other-amount", { asked: money(request.asked) }),
+    request.doubt === "maybe-old" && t("check-maybe-old"),
+    (request.doubt || Math.abs(request.opened - payment.time) > STALE_S) && t("check-old", { time: when(payment.time) }),
   ].filter(Boolean);
   const advice = payment.advice === "accept" && doubts.length ? "risky" : payment.advice;
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
@@ -120,11 +126,14 @@ function cover({ covered, amount }) {
 
 /** Paying the whole amount again would pay the recovered part twice. */
 function payAgain({ with: payee, amount, moved }) {
-  if (!moved) return h("a.button", { href: to("amount", { to: payee }) }, t("pay-again"));
+  if (!moved || !Number.isSafeInteger(amount)) return h("a.button", { href: to("amount", { to: payee }) }, t("pay-again"));
   return h("button", { onclick: () => location.assign(toConfirm(payee, amount - moved)) }, t("pay-rest", { amount: money(amount - moved) }));
 }
 
-function sent(payment) {
+const payAnother = ({ with: payee, amount }) =>
+  h("button", { onclick: () => location.assign(toConfirm(payee, amount)) }, t("pay-anyway", { amount: money(amount) }));
+
+function sent(payment, isRepeat) {
   const reached = TRACK.indexOf(payment.stage);
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
@@ -135,9 +144,11 @@ function sent(payment) {
   const meanings = { sending: whyUnsaved, saved: state.wallet.light ? "saved-light" : "saved" };
   const means = isWaiting ? "waiting" : (meanings[payment.stage] ?? payment.stage);
   return [
-    banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t("paid")])), payment),
+    banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t(isRepeat ? "paid-before" : "paid")])), payment),
+    isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
     payment.stage === "rejected" && payment.direction === "out" && payAgain(payment),
+    isRepeat && payment.stage !== "rejected" && payAnother(payment),
   ];
 }
 
@@ -146,6 +157,7 @@ function banner(tone, picture, words, payment) {
     h("h2", {}, icon(picture), words),
     payment && [
       h("p.total", {}, money(payment.amount)),
+      payment.direction === "out" && h("time", {}, when(payment.time)),
       // Both phones show the same four letters, so that payer and payee can see that they mean one payment.
       h("div.row.party", {}, person(payment.with), h("span.code.mark", { title: t("mark") }, `#${payment.id.slice(-4).toUpperCase()}`)),
     ],

@@ -5,13 +5,27 @@ import { h, show, svg } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
 import { amountForm, heading, person, to } from "./parts.js";
-import { oneAtATime, state } from "./state.js";
+import { oneAtATime, randomKey, recall, remember, state } from "./state.js";
 
 // The standard asks for four blank modules around a code.
 const MARGIN = 4;
 
-// Only a payment that arrives from now on can answer a request.
-const open = (amount) => location.replace(to("till", { amount, from: state.wallet.payments }));
+/** A payment that is dated further than this from a request may be anybody's. */
+export const STALE_S = 15 * 60;
+const MOST_SHOWN = 1000;
+
+let justOpened = null;
+
+function open(amount) {
+  justOpened = randomKey();
+  location.replace(to("till", { amount, key: justOpened, at: Math.floor(Date.now() / 1000) }));
+}
+
+/** A payment that has been on the screen answers no further request. The node cannot know that once it has lost its disk. */
+export function noteShown(id) {
+  const shown = recall("shown", []);
+  if (!shown.includes(id)) remember("shown", [...shown, id].slice(-MOST_SHOWN));
+}
 
 export function request() {
   return [
@@ -22,28 +36,53 @@ export function request() {
   ];
 }
 
-/** Shows the code until a payment comes, and then the answer. */
-export function till({ amount, from }, { watch, left }) {
-  const [code, others, copy] = [h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
-  const wasLight = Boolean(state.wallet.light);
-  watch(oneAtATime(async () => {
-    // A phone that changes its kind numbers its payments afresh.
-    if (Boolean(state.wallet.light) !== wasLight) return open(amount);
-    if (!code.querySelector(".qr")) await draw(code, copy, amount);
-    const { payments } = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
-    const fresh = payments.filter(({ number }) => number >= Number(from));
-    const judge = ({ id }) => to("payment", { id, asked: amount ?? 0 });
-    const answer = fresh.findLast((payment) => !amount || payment.amount === Number(amount));
-    if (answer && !left.aborted) location.replace(judge(answer));
+/** Shows the code until a payment comes, and then the answer. The node says which payments may answer this request. */
+export function till({ amount, key, at }, { watch, left }) {
+  if (!key) return open(amount);
+  const path = `requests/${encodeURIComponent(key)}`;
+  const [code, paid, others, copy] = [h("div.stack"), h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
+  const showPaid = (isKnown) => show(paid, isKnown ? note("plain", "wait", t("not-paid-yet")) : note("care", "unknown", t("advice-unknown")));
+  const isAsked = (payment) => !amount || payment.amount === Number(amount);
+  // A restart makes the node forget the request, and the customer may have paid before it was opened again.
+  let [hasOpened, mayHaveMissed] = [false, key !== justOpened];
+  justOpened = null;
+
+  const refresh = oneAtATime(async () => {
+    // A tab that nobody is looking at must not take the payment that another is waiting for.
+    if (document.hidden) return;
+    const { was_open: wasOpen, node_started: started, arrivals } = await call(`${path}?with_earlier=${mayHaveMissed}`, { method: "PUT" });
+    if (hasOpened && !wasOpen) {
+      mayHaveMissed = true;
+      refresh();
+    }
+    hasOpened = true;
+    const shown = new Set(recall("shown", []));
+    const unseen = arrivals.filter(({ id }) => !shown.has(id));
+    const doubt = (payment) => {
+      if (!payment.is_new) return "maybe-old";
+      return payment.time < started ? "dated" : null;
+    };
+    const judge = (payment) => to("payment", { id: payment.id, asked: amount ?? 0, doubt: doubt(payment) });
+    const answer = unseen.find((payment) => payment.is_new && isAsked(payment));
+    if (answer && !left.aborted) {
+      await call(`${path}/answer`, { method: "PUT", body: { id: answer.id } });
+      if (!left.aborted) location.replace(judge(answer));
+      return;
+    }
     // Another amount may be a short payment, or somebody else's that has only now got here. The code stays up.
-    const other = (payment) => note("care", "warning", t("other-amount-came", { amount: money(payment.amount) }));
-    show(others, fresh.slice(0, 2).map((payment) => h("a.plain", { href: judge(payment) }, other(payment))));
-  }));
+    const mayMatter = unseen.filter((payment) => payment.is_new || (isAsked(payment) && payment.time > Number(at) - STALE_S));
+    const other = (payment) => note("care", "warning", t(payment.is_new ? "other-amount-came" : "maybe-old-came", { amount: money(payment.amount) }));
+    show(others, mayMatter.slice(-2).reverse().map((payment) => h("a.plain", { href: judge(payment) }, other(payment))));
+    showPaid(!state.trouble && !mayMatter.some(isAsked));
+    if (!code.querySelector(".qr")) await draw(code, copy, amount);
+  }, left, () => showPaid(false));
+  watch(() => (state.trouble ? showPaid(false) : refresh()));
+  document.addEventListener("visibilitychange", refresh, { signal: left });
   return [
     heading(t("request")),
     h("div.row.asking", {}, person(state.wallet.address), amount && h("p.total", {}, money(Number(amount)))),
     code,
-    note("plain", "wait", t("not-paid-yet")),
+    paid,
     others,
     copy,
   ];

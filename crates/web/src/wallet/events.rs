@@ -1,40 +1,80 @@
-//! The event stream.
+//! What has changed, as a stream or by polling.
 //!
-//! Each stream remembers the version of the history that it has told, and asks for what is newer. So there is no
-//! queue for a slow client to overflow, and a device that nobody watches does no work for this.
+//! Each client has a cursor, which is the version of the history that it has been told, and asks for what is newer. So
+//! there is no queue for a slow client to overflow, and a device that nobody watches does no work for this.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::Json;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
 use kestrel_node::api::Problem;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Wallet;
-use super::view::{Summary, View};
+use super::view::{Payment, Summary, View};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A client that hears nothing for much longer knows that what it shows is stale.
-const HEARTBEAT: Duration = Duration::from_secs(2);
+const HEARTBEAT: Duration = Duration::from_millis(1500);
 const MOST_AT_ONCE: usize = 200;
 
-/// What one client has been told.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// The `cursor` of the last answer.
+    since: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Changes {
+    /// For the next call.
+    cursor: String,
+    /// Set on the first call, after a restart, and when too much has changed to list: fetch the history afresh.
+    reset: bool,
+    wallet: Summary,
+    /// The payments that are new or have changed.
+    changed: Vec<Change>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Change {
+    /// `flip` if it has gone from applied to rejected or back, and otherwise `payment`.
+    event: &'static str,
+    payment: Payment,
+}
+
+/// What one stream has been told.
 #[derive(Default)]
 struct Told {
     summary: Option<Summary>,
-    version: u64,
+    cursor: Option<String>,
+    at: Option<Instant>,
+}
+
+/// What has changed since the last call
+///
+/// The wallet's page polls this. A browser opens only six connections to one host, so six tabs with a stream each could
+/// make no other call.
+#[utoipa::path(get, path = "/v1/changes", operation_id = "changes", params(Since), responses(
+    (status = 200, description = "As of now", body = Changes),
+))]
+pub async fn changes(State(wallet): State<Arc<Wallet>>, Query(query): Query<Since>) -> Result<Json<Changes>, Problem> {
+    wallet.changes(query.since).await.map(Json)
 }
 
 /// Changes as they happen, as server-sent events
 ///
 /// `reset` comes first, and again when too much has changed to list: fetch the history afresh. `wallet` carries a
 /// `Wallet`, and follows each `reset`. `payment` carries a `HistoryEntry` that is new or has changed, and
-/// `flip` one that has gone from applied to rejected or back. A comment comes at least every 2 s.
+/// `flip` one that has gone from applied to rejected or back. Something, if only a comment, comes at least
+/// every 2 s, unless the device is stuck.
 #[utoipa::path(get, path = "/v1/events", operation_id = "events", responses(
     (status = 200, description = "The stream", content_type = "text/event-stream", body = String),
     (status = 429, description = "Too many streams are open"),
@@ -46,32 +86,61 @@ pub async fn stream(State(wallet): State<Arc<Wallet>>) -> Result<impl IntoRespon
         if told.summary.is_some() {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let (news, told) = wallet.look(move |view| (told.news(&view), told)).await.ok()?;
-        Some((stream::iter(news), (wallet, told, place)))
+        let changes = wallet.changes(told.cursor.take()).await.ok()?;
+        Some((stream::iter(told.news(changes)), (wallet, told, place)))
     });
-    Ok(Sse::new(batches.flatten().map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new().interval(HEARTBEAT)))
+    Ok(Sse::new(batches.flatten().map(Ok::<_, Infallible>)))
+}
+
+impl Wallet {
+    async fn changes(&self, cursor: Option<String>) -> Result<Changes, Problem> {
+        let run = self.run;
+        self.look(move |view| Changes::since(&view, run, cursor.as_deref().unwrap_or_default())).await
+    }
+}
+
+impl Changes {
+    fn since(view: &View<'_>, run: u128, cursor: &str) -> Self {
+        let (wallet, version) = (view.summary(), view.history().version());
+        // A device that restarts, or changes its kind, starts a new history.
+        let history = format!("{run:x}-{}-", if wallet.light.is_some() { "light" } else { "full" });
+        let since = cursor.strip_prefix(&history).and_then(|since| since.parse::<u64>().ok());
+        let mut changes = Self { cursor: format!("{history}{version}"), reset: true, wallet, changed: Vec::new() };
+        let Some(since) = since else { return changes };
+        if since >= version {
+            return Self { reset: since > version, ..changes };
+        }
+        let changed = view.history().entries().iter().filter(|(_, entry)| entry.changed > since);
+        let changed: Vec<_> = changed.take(MOST_AT_ONCE).collect();
+        if changed.len() == MOST_AT_ONCE {
+            return changes;
+        }
+        for (number, entry) in changed {
+            let event = if entry.flipped > since { "flip" } else { "payment" };
+            changes.changed.push(Change { event, payment: view.payment(*number) });
+        }
+        Self { reset: false, ..changes }
+    }
 }
 
 impl Told {
-    fn news(&mut self, view: &View<'_>) -> Vec<Event> {
-        let (summary, since, mut news) = (view.summary(), self.version, Vec::new());
-        let entries = (view.history().version() > since).then(|| view.history().entries()).into_iter().flatten();
-        let changed: Vec<_> = entries.filter(|(_, entry)| entry.changed > since).take(MOST_AT_ONCE).collect();
-        // A device that changes its kind starts a new history.
-        let is_same = self.summary.as_ref().is_some_and(|told| told.light.is_some() == summary.light.is_some());
-        let is_reset = !is_same || view.history().version() < since || changed.len() == MOST_AT_ONCE;
-        if is_reset {
+    fn news(&mut self, changes: Changes) -> Vec<Event> {
+        let mut news = Vec::new();
+        if changes.reset {
             news.push(event("reset", &()));
         }
-        if is_reset || self.summary.as_ref() != Some(&summary) {
-            news.push(event("wallet", &summary));
+        if changes.reset || self.summary.as_ref() != Some(&changes.wallet) {
+            news.push(event("wallet", &changes.wallet));
         }
-        if !is_reset {
-            news.extend(changed.into_iter().map(|(number, entry)| {
-                event(if entry.flipped > since { "flip" } else { "payment" }, &view.payment(*number))
-            }));
+        news.extend(changes.changed.iter().map(|change| event(change.event, &change.payment)));
+        // The heartbeat follows an answer of the device's, so it stops when the device does.
+        if news.is_empty() && self.at.is_none_or(|at| at.elapsed() >= HEARTBEAT) {
+            news.push(Event::default().comment(""));
         }
-        *self = Self { summary: Some(summary), version: view.history().version() };
+        if !news.is_empty() {
+            self.at = Some(Instant::now());
+        }
+        (self.summary, self.cursor) = (Some(changes.wallet), Some(changes.cursor));
         news
     }
 }

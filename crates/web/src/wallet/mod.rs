@@ -5,16 +5,19 @@ mod history;
 mod limit;
 mod request;
 pub mod scan;
+mod till;
 mod view;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use kestrel_lattice::Address;
-use kestrel_node::Handle;
-use kestrel_node::api::{Problem, Site};
+use kestrel_node::api::{Problem, Site, minute};
+use kestrel_node::{Device, Handle};
+use kestrel_store::Folder;
 use limit::LimitFile;
 pub use request::Request;
 use tokio::sync::Semaphore;
@@ -29,6 +32,8 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
     let wallet = Wallet {
         owner,
         handle,
+        started_minute: minute(),
+        run: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos()),
         limit: LimitFile::read(data.join(format!("limit-{owner}"))),
         streams: Arc::new(Semaphore::new(MOST_STREAMS)),
         scanner: Semaphore::new(1),
@@ -38,12 +43,15 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .layer(DefaultBodyLimit::max(scan::MOST_PIXELS))
         .routes(routes!(request::make))
         .routes(routes!(request::read))
+        .routes(routes!(till::open))
+        .routes(routes!(till::answer))
         .routes(routes!(summary))
         .routes(routes!(limit::set))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
         .routes(routes!(history::claim))
         .routes(routes!(history::payees))
+        .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
 }
@@ -51,6 +59,9 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
 struct Wallet {
     owner: Address,
     handle: Handle,
+    started_minute: u32,
+    /// Tells this run of the node from every other.
+    run: u128,
     limit: LimitFile,
     streams: Arc<Semaphore>,
     scanner: Semaphore,
@@ -63,16 +74,21 @@ impl Wallet {
         T: Send + 'static,
         F: FnOnce(View<'_>) -> T + Send + 'static,
     {
-        let mut read = read;
+        let limit = self.limit.get();
+        self.reviewed(move |device| read(View::of(device, limit))).await
+    }
+
+    /// Brings the history up to date, a slice at a time, and then at once does `work`.
+    async fn reviewed<T, F>(&self, mut work: F) -> Result<T, Problem>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Device<Folder>) -> T + Send + 'static,
+    {
         loop {
-            let limit = self.limit.get();
-            let turn = self.handle.with(move |device| match View::of(device, limit) {
-                Some(view) => Ok(read(view)),
-                None => Err(read),
-            });
+            let turn = self.handle.with(|device| if device.review_history() { Ok(work(device)) } else { Err(work) });
             match turn.await? {
-                Ok(seen) => return Ok(seen),
-                Err(unfinished) => read = unfinished,
+                Ok(done) => return Ok(done),
+                Err(unfinished) => work = unfinished,
             }
         }
     }

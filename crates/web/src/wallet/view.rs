@@ -126,9 +126,9 @@ pub struct Payment {
 }
 
 impl<'a> View<'a> {
-    /// None while the history is not up to date. Each call does a slice of that work.
-    pub fn of(device: &'a mut Device<Folder>, limit: Limit) -> Option<Self> {
-        if device.review_history() { Some(Self { page: device.page(limit), device, limit }) } else { None }
+    /// The history must be up to date.
+    pub fn of(device: &'a Device<Folder>, limit: Limit) -> Self {
+        Self { page: device.page(limit), device, limit }
     }
 
     pub fn history(&self) -> &History {

@@ -20,6 +20,7 @@ problem-not-claimable = لا يمكن استلام هذه الدفعة الآن.
 problem-bad-address = هذا ليس رمز كيستريل. تحقق منه وحاول مرة أخرى.
 problem-bad-id = لا توجد دفعة كهذه.
 problem-bad-amount = اكتب مبلغًا، مثل 12.50.
+problem-too-large = هذا المبلغ أكبر من أن يُدفع هنا.
 problem-no-code = لم يظهر أي رمز. قرّب الهاتف وحاول مرة أخرى.
 
 ## Buttons

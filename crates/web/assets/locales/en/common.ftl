@@ -20,6 +20,7 @@ problem-not-claimable = This payment cannot be taken now.
 problem-bad-address = That is not a Kestrel code. Check it and try again.
 problem-bad-id = There is no such payment.
 problem-bad-amount = Type an amount, like 12.50.
+problem-too-large = That amount is too large to pay here.
 problem-no-code = No code found. Hold the phone closer, and try again.
 
 ## Buttons

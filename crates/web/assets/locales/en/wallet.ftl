@@ -29,7 +29,8 @@ notice-own-fork = Your account spent the same money twice. Use it on one phone o
 notice-equivocation = The agency’s records disagree. Tell the agency now.
 notice-too-old = Kestrel on this phone is too old to talk to a phone nearby. Ask at an agency kiosk for an update.
 notice-peer-too-old = Kestrel on a phone nearby is too old to talk to yours. Its owner needs an update from an agency kiosk.
-notice-unanswered = Your payment of { $amount } got no answer. Tap to finish it.
+notice-unanswered = Your payment of { $amount } to { $name } ({ $time }) got no answer. Tap to finish it.
+notice-unanswered-paid = Your payment of { $amount } to { $name } ({ $time }) got no answer, but it was made. Tap to see it.
 
 ## Paying
 
@@ -45,6 +46,8 @@ new-payee = New to you. Is this picture on their phone?
 warn-may-flip = Your rejected payment of { $amount } may still go through. Then you will have paid twice.
 warn-still-sending = Your last payment of { $amount } is still sending. This would be a second one.
 warn-repeat = You have just paid them { $amount }. This would be a second payment.
+warn-already-paid = You have made this payment already ({ $time }). Pay will show it, and pay nothing more.
+warn-paid-unanswered = Your earlier payment of { $amount } ({ $time }) got no answer, but it was made. This would be a second payment.
 nothing-paid = Nothing was paid.
 try-again-safely = No answer came. Tap Pay again: it cannot pay twice.
 maybe-paid = You may have paid this already: you paid them { $amount } before this phone lost its records. Nothing was paid now.
@@ -58,6 +61,7 @@ any-amount = Let them choose
 code = QR code to pay you
 not-paid-yet = Not paid yet
 other-amount-came = { $amount } came in: not what you asked
+maybe-old-came = { $amount } came in, but it may be an old payment or someone else’s. Tap to check.
 next-customer = Next customer
 limit = Your limit
 limit-is = Your limit: { $limit }
@@ -93,12 +97,15 @@ check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
 check-lost = That includes { $lost } that you lost
 check-other-amount = You asked for { $asked }
+check-maybe-old = You may have handed over goods for this already. Look for its mark on the customer’s phone.
 check-old = Dated { $time }. Is it this customer’s?
 
 ## One payment
 
 payment = Payment
 paid = Paid
+paid-before = Already paid
+nothing-paid-now = This is your earlier payment ({ $time }). Nothing was paid now.
 mark = The other phone shows the same mark
 name-them = Your name for them
 pay-again = Pay again
