@@ -17,7 +17,7 @@ use std::sync::Arc;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-pub use payments::{await_witness, minute};
+pub use payments::{await_witness, hash_of_key, minute};
 pub use problem::Problem;
 pub use token::Token;
 use tokio::net::TcpListener;
@@ -68,6 +68,7 @@ pub(crate) fn of_node(handle: Handle) -> Site {
         .routes(routes!(reports::status))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
+        .routes(routes!(payments::find_order))
         .routes(routes!(payments::look_up));
     metrics::measure(calls.with_state(handle.clone()), handle)
 }
