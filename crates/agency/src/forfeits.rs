@@ -8,7 +8,7 @@ use std::fmt::Write;
 
 use kestrel_lattice::{Address, BlockId};
 
-use crate::Flow;
+use crate::{Fate, Flow};
 
 /// The first line of the file of forfeits.
 const HEADER: &str = "send,payee,forfeited,bearer,lost";
@@ -30,8 +30,13 @@ impl Forfeit {
     /// From the flow of the send itself, followed by those of the payments that fell short with it.
     pub(crate) fn of(flows: &[Flow]) -> Self {
         let mut bearers = BTreeMap::new();
-        for flow in flows.iter().filter(|flow| flow.lost > 0) {
-            *bearers.entry(flow.to).or_default() += flow.lost;
+        for flow in flows {
+            // What was sent on counts as the payee's already, or her late claim would move money that has been paid out.
+            let is_sent_on = flow.parent.is_some() && flow.fate == Fate::Unclaimed;
+            let cents = if is_sent_on { flow.exposed } else { flow.lost - flow.sent_on };
+            if cents > 0 {
+                *bearers.entry(flow.to).or_default() += cents;
+            }
         }
         Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers }
     }

@@ -143,6 +143,21 @@ fn a_forfeit_is_paid_out_once_as_it_grows_and_moves_on() {
 }
 
 #[test]
+fn forfeited_money_that_was_sent_on_is_paid_to_its_payee_before_she_claims_it() {
+    let (mut town, mut agency) = (Town::new(&[50, 0, 0, 0]), Agency::default());
+    let late = claim_early(&mut town, 2, 1, 50);
+    town.pay(2, 3, 50);
+    let source = town.send(3, 4, 20);
+    town.anchor();
+    town.sign(1, late);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(3, Ok(30)), (4, Ok(20))]);
+    town.sign(4, Body::Receive { source });
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), []);
+}
+
+#[test]
 fn a_row_with_no_cap_must_be_a_decision_that_the_agency_signed() {
     let town = Town::new(&[200, 0]);
     let signed = decision(&town, 2, 1, 50, 0);
