@@ -15,6 +15,8 @@ use crate::{Check, Trace, View};
 
 /// So many payments are traced at a time, so that a heap of small ones cannot hold up the rest.
 const TRACED_AT_ONCE: usize = 256;
+/// While no more than this many are withheld, one whose check is pending is traced again at once. The advice waits for that.
+const FEW_WITHHELD: usize = 16;
 /// Every receive must reach a witness before her next payment can be saved. So after this many, one payer's payments are
 /// claimed no faster than a radio link can carry the claims.
 const BURST: u32 = 2048;
@@ -28,6 +30,8 @@ pub(crate) struct Claims {
     due_as_of: u64,
     /// The same for `withheld`, and when that was.
     withheld_as_of: (u64, Duration),
+    /// Whether one of `withheld` had a pending check then.
+    awaits_check: bool,
     rate: Meter,
 }
 
@@ -39,6 +43,7 @@ impl Claims {
             withheld: BTreeSet::new(),
             due_as_of: 0,
             withheld_as_of: (0, Duration::ZERO),
+            awaits_check: false,
             rate: Meter::new(BURST, Timer::ClaimRefill.period()),
         }
     }
@@ -66,8 +71,10 @@ impl Claims {
             self.untraced.append(&mut self.due);
         }
         let (withheld_revision, withheld_at) = self.withheld_as_of;
-        if !self.withheld.is_empty() && withheld_revision != revision && clock.expired(Timer::Retrace, withheld_at) {
-            self.withheld_as_of = (revision, clock.now());
+        let is_stale = !self.withheld.is_empty() && withheld_revision != revision;
+        let is_urgent = self.awaits_check && self.withheld.len() <= FEW_WITHHELD;
+        if is_stale && (is_urgent || clock.expired(Timer::Retrace, withheld_at)) {
+            (self.withheld_as_of, self.awaits_check) = ((revision, clock.now()), false);
             self.untraced.append(&mut self.withheld);
         }
 
@@ -75,10 +82,13 @@ impl Claims {
             if !is_claimable(view, &send) {
                 continue;
             }
-            if is_safe(view, &send) {
-                self.due.insert(send)
-            } else {
-                self.withheld.insert(send)
+            let trace = if view.is_all_clean() { None } else { Some(view.trace(&send)) };
+            match trace {
+                Some(trace) if !is_safe_to_claim(&trace) => {
+                    self.awaits_check |= trace.check == Check::Pending && trace.funds.origin == Origin::Clean;
+                    self.withheld.insert(send)
+                }
+                _ => self.due.insert(send),
             };
         }
         if !self.untraced.is_empty() {
@@ -120,10 +130,6 @@ impl Claims {
 /// gets whatever its send moves later too.
 pub(crate) fn is_claimable(view: &dyn View, send: &BlockId) -> bool {
     view.payment(send).is_some_and(|payment| payment.judgement.moved > 0 && payment.claimed_at.is_none())
-}
-
-fn is_safe(view: &dyn View, send: &BlockId) -> bool {
-    view.is_all_clean() || is_safe_to_claim(&view.trace(send))
 }
 
 /// Whether she claims a payment with this trace by herself.

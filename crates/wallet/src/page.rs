@@ -131,7 +131,11 @@ impl<'a> Page<'a> {
             at_risk: self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved }),
             limit: self.limit.cents,
         };
-        (trace, context.advise(state, trace.funds.origin, trace.check))
+        match context.advise(state, trace.funds.origin, trace.check) {
+            // Only what is counted uses up her limit, so two payments that are not could each be accepted within it.
+            Advice::Accept if !is_counted && !state.status.is_final => (trace, Advice::Wait),
+            advice => (trace, advice),
+        }
     }
 
     fn money(&self) -> Money {

@@ -124,7 +124,6 @@ fn seesaw_nor_does_it_keep_finality_from_a_full_node() {
 /// The cheat draws the route of `near`, and withdraws it once. Each wallet holds the true route down in turn, so far from him
 /// the gap is longer than the 2 s for which a stall remembers a route.
 #[test]
-#[ignore = "this attack still works"]
 fn ripple_one_withdrawal_does_not_switch_off_a_check_seven_links_away() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);

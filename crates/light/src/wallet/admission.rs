@@ -141,7 +141,8 @@ impl LightWallet {
         for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
             if let Record::Entry(send, entry) = &record {
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
-                if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
+                let may_be_answered = self.reach.claimed.is_some() || self.reach.is_changing;
+                if is_provisional && send.account != self.me && may_be_answered {
                     self.checks.begin(clock, *send, self.queries.congestion());
                 }
                 self.note_payment(send);

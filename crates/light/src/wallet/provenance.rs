@@ -84,10 +84,12 @@ impl Chains for LightChains<'_> {
         }
     }
 
-    /// The owner knows her own chain, so it cannot be replayed to her.
-    fn proof_date(&self, _: BlockId, (account, number): BaseId) -> Option<u32> {
+    /// The owner's own chain cannot be replayed to her, but her payee can claim an old send of hers again on a new branch.
+    /// Its money was unspent when she signed it, and when this leaf of hers did not have it yet.
+    fn proof_date(&self, send: BlockId, (account, number): BaseId) -> Option<u32> {
         if account == self.0.me {
-            return None;
+            let signed = self.held().terms(&account, &send).map_or(0, |terms| terms.minute);
+            return Some(signed.max(self.held().root(number).map_or(0, |root| root.minute)));
         }
         self.held().root(number).map_or_else(|| self.date_of_open(account), |root| Some(root.minute))
     }

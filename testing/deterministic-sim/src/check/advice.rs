@@ -30,6 +30,14 @@ impl World {
         }
 
         let (name, cheats) = (self.hosts[host].name.clone(), self.cheats_proved_on(host));
+        let is_accepted = |row: &&Row| row.advice.is_some_and(|(_, advice)| advice == Advice::Accept);
+        let unclaimed = rows.iter().filter(is_accepted).filter(|row| !row.state.claimed && !row.state.status.is_final);
+        let together: u64 = unclaimed.map(|row| row.cents).sum();
+        ensure!(
+            together <= limit.cents,
+            "{name} advises accepting {together} cents, over the limit of {}",
+            limit.cents
+        );
         for row in rows {
             let Some((_, advice)) = row.advice else { continue };
             if advice != Advice::Accept {

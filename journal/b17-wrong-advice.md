@@ -1,0 +1,20 @@
+# B17: wrong advice
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With six tabs, "Hand it over" stayed for 20 s after a rejection. | Each tab's event stream held one of the browser's six connections. | The page polls `GET /v1/changes`, and takes the answer down when a call takes 4.5 s. | `last-inch.test.js`, "with the wallet open in 6 tabs" and 12 |
+| It stayed for 21 s when the disk hung. | The heartbeat came from the HTTP thread. | A poll, and the stream's heartbeat, need the device's answer. | "... when the disk hangs" |
+| A flip behind 500 others, or a fall in what was recovered, was never announced. | The page read one page, and remembered only ids. | It reads every page, and remembers the amounts. | "a flip is announced from behind 500 others" |
+| Two payments of 90.00 were both accepted under a limit of 100.00. | A payment whose check had just passed was not counted until it was traced again. | A provisional payment is accepted only once it is counted. A few that await checks are traced again at once. | `advice::payments_that_come_together_...`; `proofs.py limit_ignores_payments_that_come_together` |
+| A proof of any age escaped `outdated`. | The owner's own sends had no date, and a cheat can claim one again on a new branch. | Such a send is as old as its signing, or as the leaf of hers that it follows if that is newer. | `light_beliefs::an_old_payment_of_the_owner_s_...` |
+| A payment was accepted unchecked while a route changed (`ripple`). | A check began only while a route was claimed, or for 2 s after. | It also begins, and silence does not end it, while a route that a neighbour has withdrawn may be being replaced. | `advice::no_payment_is_accepted_unchecked_...`; `ripple_...`; `promises.py unchecked_while_route_changes` |
+
+Sharing one stream among tabs was the other cure for the first. It needs Web Locks, which a page that comes over plain HTTP from another device
+lacks, and a frozen tab could hold the lock.
+
+**Cost.** A visible tab makes five local calls a second, where the stream looked at the device as often. With over 16 withheld payments, "Hand it over"
+can come up to 0.5 s later. For 5 s after a neighbour withdraws its route, or 2 s and 0.7 s a link if that is longer, a payment waits for 5 s or to the end of that time,
+where it was accepted at once. A wallet whose own link goes down waits for nothing, since its other neighbours have already told it their best routes that avoid it. No format changed.
+
+**Not fixed.** `herald`: a bare state root still makes a cut-off village's proofs outdated. That advice is right, since nothing else defends against old proofs.
+Bringing payers their newer leaves with the root would lessen the delay, and was not tried. Its test now runs, and is expected to fail.
