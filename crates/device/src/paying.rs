@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{Address, BlockId, Body};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
@@ -59,6 +59,22 @@ impl<D: Disk> Device<D> {
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+    }
+
+    /// Begins to find out whether an address may be paid. None while a certified node is being asked.
+    pub fn look_up_payee(&mut self, payee: Address) -> Option<bool> {
+        self.sleep.has_news |= self.role.look_up_payee(&self.cx, payee);
+        self.view().map_or(Some(false), |view| view.is_enrolled(&payee))
+    }
+
+    /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.
+    pub fn is_payee_checked(&self, payee: &Address) -> bool {
+        match &self.role {
+            AnyRole::Full(_) => self.lattice().enrolled(payee).is_some(),
+            AnyRole::Light(light) => {
+                self.cx.neighbours.values().any(|it| it.address == *payee) || light.wallet.knows_payee(payee)
+            }
+        }
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.

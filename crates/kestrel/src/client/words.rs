@@ -22,7 +22,9 @@ pub(super) fn paid(payment: &Value) -> String {
         _ if payment["saved"] == true => "saved, and provisional until the ledger has it".into(),
         _ => "sending: signed, but on no other device yet. It goes by itself, so do not pay again".into(),
     };
-    format!("{how}\n{}", text(&payment["id"]))
+    let doubt =
+        if payment["payee_unchecked"] == true { ". Nobody could be asked whether the payee is enrolled" } else { "" };
+    format!("{how}{doubt}\n{}", text(&payment["id"]))
 }
 
 pub(super) fn claimed(payment: &Value) -> String {

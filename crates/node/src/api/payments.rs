@@ -50,6 +50,9 @@ pub struct Payment {
     is_final: bool,
     /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
     moved: u64,
+    /// Set in the answer to an order, if a light wallet could ask nobody whether the payee is enrolled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payee_unchecked: Option<bool>,
 }
 
 /// Pay from this device's account
@@ -73,11 +76,15 @@ pub async fn pay(
 ) -> Result<(StatusCode, Json<Payment>), Problem> {
     let (order, earlier) = order(&headers, &body)?;
     let saved = handle.saved();
-    let (pay, began) = (
-        move |device: &mut Device<Folder>| device.pay_distinct(&order, earlier).map(|id| (id, describe(device, &id))),
-        Instant::now(),
-    );
-    let (id, mut payment) = loop {
+    let pay = move |device: &mut Device<Folder>| {
+        let is_repeat = device.already_paid(&order)?.is_some();
+        let id = device.pay_distinct(&order, earlier)?;
+        let payment = describe(device, &id);
+        // A restart forgets whom the wallet has asked about, so a repeat of the order says nothing of that.
+        Ok((id, payment, is_repeat || device.is_payee_checked(&order.to)))
+    };
+    let began = Instant::now();
+    let (id, mut payment, is_checked) = loop {
         match handle.with(pay).await? {
             Err(Refusal::Checking) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
             paid => break paid?,
@@ -86,6 +93,9 @@ pub async fn pay(
     if payment.saved != Some(true) {
         await_witness(saved, id).await;
         payment = handle.with(move |device| describe(device, &id)).await?;
+    }
+    if !is_checked {
+        payment.payee_unchecked = Some(true);
     }
     Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
 }
@@ -176,5 +186,6 @@ fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
         shown: verdict.name(),
         is_final,
         moved,
+        payee_unchecked: None,
     }
 }

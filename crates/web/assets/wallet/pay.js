@@ -175,7 +175,9 @@ export function unansweredNotices({ watch, left }) {
 
 async function warnings({ to: payee, amount: cents }) {
   const made = async (filter) => (await call(`history?direction=out&${new URLSearchParams(filter)}`)).payments;
-  const [[last], rejected] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" })]);
+  // A payee that is not known is refused when she taps Pay.
+  const read = call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? {} : Promise.reject(error)));
+  const [[last], rejected, asked] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" }), read]);
   const mayReturn = rejected.find((payment) => payment.can_flip);
   const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
   return [
@@ -183,6 +185,7 @@ async function warnings({ to: payee, amount: cents }) {
     last?.stage === "sending"
       ? note("care", "warning", t("warn-still-sending", { amount: money(last.amount) }))
       : isRepeat && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
+    asked.payee_checked === false && note("care", "warning", t("warn-payee-unchecked")),
     !last && note("plain", "unknown", t("new-payee")),
   ];
 }

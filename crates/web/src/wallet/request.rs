@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -16,6 +17,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::Wallet;
 
 const SCHEME: &str = "kestrel:";
+const WAIT_FOR_PAYEE: Duration = Duration::from_secs(2);
+const ASK_AGAIN: Duration = Duration::from_millis(25);
 
 /// `kestrel:ADDRESS?amount=CENTS`. A bare address is a request too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -90,20 +93,28 @@ pub(super) struct Asked {
     to: String,
     /// In cents.
     amount: Option<u64>,
+    /// Whether the payee is known to be enrolled. If not, money that is paid to her may reach nobody.
+    payee_checked: bool,
 }
 
 /// Read a request or an address, and check its payee
 ///
-/// A light wallet checks only the address's checksum here. It asks a full node about the payee when it pays.
+/// A light wallet asks a certified node about a payee that it does not know, and waits up to 2 s for the answer.
 #[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
     (status = 200, description = "The payee can be paid", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let Request { to, amount } = body.text.parse()?;
-    let is_payable = wallet.handle.with(move |it| it.light_wallet().is_some() || it.lattice().enrolled(&to).is_some());
-    is_payable.await?.then_some(()).ok_or(Refusal::UnknownPayee)?;
-    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents) }))
+    let began = Instant::now();
+    let payee_checked = loop {
+        match wallet.handle.with(move |device| (device.look_up_payee(to), device.is_payee_checked(&to))).await? {
+            (Some(false), _) => return Err(Refusal::UnknownPayee.into()),
+            (None, false) if began.elapsed() < WAIT_FOR_PAYEE => tokio::time::sleep(ASK_AGAIN).await,
+            (_, is_checked) => break is_checked,
+        }
+    };
+    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents), payee_checked }))
 }
 
 #[cfg(test)]

@@ -46,6 +46,7 @@ new-payee = New to you. Is this picture on their phone?
 warn-may-flip = Your rejected payment of { $amount } may still go through. Then you will have paid twice.
 warn-still-sending = Your last payment of { $amount } is still sending. This would be a second one.
 warn-repeat = You have just paid them { $amount }. This would be a second payment.
+warn-payee-unchecked = This phone could not check that they have an account. If they have none, the money is lost.
 warn-already-paid = You have made this payment already ({ $time }). Pay will show it, and pay nothing more.
 warn-paid-unanswered = Your earlier payment of { $amount } ({ $time }) got no answer, but it was made. This would be a second payment.
 nothing-paid = Nothing was paid.

@@ -1,0 +1,104 @@
+//! When a stall may be told to hand over the goods, and when a payer is told that her payee is unchecked.
+
+use kestrel_lattice::{BlockId, Hash};
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::page::Limit;
+use kestrel_wallet::{Check, Order, Refusal};
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const STALL: usize = 2;
+
+fn advice(mesh: &mut Mesh, send: &BlockId) -> Option<Advice> {
+    assert!(mesh[STALL].review_history());
+    let page = mesh[STALL].page(Limit { cents: 10_000, written_off: 0 });
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+/// With many payments the stall traces them again only twice a second.
+#[test]
+fn payments_that_come_together_are_not_all_accepted_past_the_limit() {
+    for dust in [0, 40] {
+        let mut mesh = Mesh::new("LGlll");
+        mesh.chain(&[GATEWAY, STALL, 3]);
+        mesh.join(STALL, 4);
+        mesh.wait(5);
+        let first = mesh.pay(3, STALL, 1);
+        mesh.within(2, |mesh| mesh.is_claimed(STALL, &first));
+        for _ in 0..dust {
+            mesh.pay(3, STALL, 1);
+        }
+        let sends = [3, 4].map(|payer| mesh.pay(payer, STALL, 9000));
+        mesh.throughout(5, |mesh| sends.iter().any(|send| advice(mesh, send) != Some(Advice::Accept)));
+        assert!(sends.iter().all(|send| mesh.is_claimed(STALL, send)));
+    }
+}
+
+/// The nearer of two gateways is lost. Each wallet on the road holds the other route down in turn.
+#[test]
+fn no_payment_is_accepted_unchecked_while_a_route_changes() {
+    const PAYER: usize = 3;
+    const OTHER_GATEWAY: usize = 4;
+    let mut mesh = Mesh::new(&format!("LGllG{}", "l".repeat(22)));
+    let road = Vec::from_iter(7..=26);
+    mesh.chain(&[&[LEDGER, GATEWAY][..], &road, &[STALL, PAYER]].concat());
+    mesh.chain(&[LEDGER, OTHER_GATEWAY, 5, 6, road[0]]);
+    mesh.wait(30);
+    mesh.cut_off(GATEWAY);
+    let mut sends = Vec::new();
+    for step in 0..1000 {
+        if step % 5 == 0 {
+            sends.push(mesh.pay(PAYER, STALL, 7));
+        }
+        mesh.step();
+        for send in &sends {
+            let is_accepted = advice(&mut mesh, send) == Some(Advice::Accept);
+            assert!(!is_accepted || mesh.check(STALL, send) == Check::Passed, "at step {step}");
+        }
+    }
+    mesh.within(20, |mesh| sends.iter().all(|send| mesh.is_claimed(STALL, send)));
+}
+
+#[test]
+fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_answers_one() {
+    const PAYER: usize = 3;
+    for kinds in ["LGFl", "LGll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        mesh.wait(5);
+        let old = mesh.pay(PAYER, STALL, 500);
+        mesh.within(5, |mesh| mesh.is_final(GATEWAY, &old));
+        mesh.lose_disk(STALL);
+        let keys = [Hash([1; 32]), Hash([2; 32])];
+        for key in keys {
+            while !mesh[STALL].review_history() {}
+            assert!(!mesh[STALL].open_request(key));
+        }
+        mesh.join(GATEWAY, STALL);
+        mesh.within(60, |mesh| mesh.is_claimed(STALL, &old));
+        let new = mesh.pay(PAYER, STALL, 500);
+        mesh.within(5, |mesh| mesh.is_claimed(STALL, &new));
+
+        while !mesh[STALL].review_history() {}
+        let answers = [(0, old), (0, new), (1, new)].map(|(key, send)| mesh[STALL].answer_request(keys[key], &send));
+        assert_eq!(answers, [false, true, false], "{kinds}");
+    }
+}
+
+#[test]
+fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
+    const PAYER: usize = 9;
+    let mut mesh = Mesh::new("LGllllllll");
+    mesh.chain(&Vec::from_iter(LEDGER..=PAYER));
+    mesh.wait(10);
+    let nobody = Order { to: mesh.town.fixture.address(99), ..mesh.order(GATEWAY, 7) };
+    assert_eq!(mesh.submit(PAYER, &nobody), Err(Refusal::UnknownPayee));
+    mesh.pay(PAYER, STALL, 7);
+
+    mesh.cut_off(GATEWAY);
+    mesh.wait(20);
+    mesh.pay(PAYER, 11, 7);
+    let [asked, neighbour, stranger] = [STALL, PAYER - 1, 11].map(|payee| mesh.address(payee));
+    assert_eq!([asked, neighbour, stranger].map(|payee| mesh[PAYER].is_payee_checked(&payee)), [true, true, false]);
+}
