@@ -17,4 +17,5 @@ can come up to 0.5 s later. For 5 s after a neighbour withdraws its route, or 2 
 where it was accepted at once. A wallet whose own link goes down waits for nothing, since its other neighbours have already told it their best routes that avoid it. No format changed.
 
 **Not fixed.** `herald`: a bare state root still makes a cut-off village's proofs outdated. That advice is right, since nothing else defends against old proofs.
-Bringing payers their newer leaves with the root would lessen the delay, and was not tried. Its test now runs, and is expected to fail.
+A walker now brings the newer leaves of those whom she has met ([B29](b29-first-grant-by-walker.md)), so their payments are accepted (`advice::a_walker_who_brings_a_newer_root_...`).
+A stranger brings none. The test of that now runs, and is expected to fail.

@@ -5,7 +5,7 @@ use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Order, Refusal};
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const STALL: usize = 2;
@@ -58,6 +58,31 @@ fn no_payment_is_accepted_unchecked_while_a_route_changes() {
         }
     }
     mesh.within(20, |mesh| sends.iter().all(|send| mesh.is_claimed(STALL, send)));
+}
+
+/// Unlike `herald` in `third_audit`, this walker has met the payer before she goes to town.
+#[test]
+fn a_walker_who_brings_a_newer_root_brings_the_leaves_of_those_whom_she_has_met() {
+    const PAYER: usize = 1;
+    const WALKER: usize = 3;
+    let mut mesh = Mesh::new("Llll");
+    mesh.chain(&[WALKER, PAYER, STALL]);
+    mesh.wait(5);
+    mesh.cut_off(WALKER);
+    mesh[LEDGER].set_minute(MINUTE + 25 * 60);
+    mesh.town.send(4, 5, 1);
+    mesh.publish_to(LEDGER);
+    mesh.wait(5);
+    mesh.join(LEDGER, WALKER);
+    mesh.wait(10);
+    mesh.cut_off(WALKER);
+    mesh.chain(&[PAYER, WALKER, STALL]);
+    mesh.wait(10);
+    mesh.cut_off(WALKER);
+    assert_eq!(mesh[STALL].state_root().unwrap().minute, MINUTE + 25 * 60);
+
+    let send = mesh.pay(PAYER, STALL, 7);
+    mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
 }
 
 #[test]
