@@ -61,8 +61,9 @@ impl LightWallet {
         }
     }
 
-    /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet.
-    pub(super) fn drop_needless_errands(&mut self, exchange: &Exchange) {
+    /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet. Call it after
+    /// [`LightWallet::follow_route`].
+    pub fn drop_needless_errands(&mut self, exchange: &Exchange) {
         if self.errands.is_empty() || !self.reaches_ledger() {
             return;
         }
