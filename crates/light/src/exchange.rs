@@ -98,6 +98,11 @@ impl Exchange {
         self.links.contains_key(&peer)
     }
 
+    /// All the neighbours, with their addresses.
+    pub fn links(&self) -> impl Iterator<Item = (Peer, Address)> {
+        self.links.iter().map(|(peer, link)| (*peer, link.address))
+    }
+
     /// The neighbours that are light wallets, with their addresses.
     pub fn light_links(&self) -> impl Iterator<Item = (Peer, Address)> {
         self.links.iter().filter(|(_, link)| link.is_light).map(|(peer, link)| (*peer, link.address))

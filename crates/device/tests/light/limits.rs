@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::Verdict;
+use kestrel_lattice::{BlockId, Verdict};
 use kestrel_sync::Config;
 use kestrel_wallet::Unsaved;
 
@@ -88,8 +88,8 @@ fn proofs_take_the_same_room_after_a_restart() {
     assert_eq!(mesh[WALLET].light_wallet().unwrap().usage(), usage);
 }
 
-#[test]
-fn a_proof_of_funds_over_the_cap_is_not_sent_and_the_payment_waits_for_the_ledger() {
+/// A payment whose proof of funds is over the cap. It is saved, and the payee has only the payer's chain.
+fn a_payment_with_a_large_proof(payer_gives_pages: bool) -> (Mesh, BlockId) {
     let mut mesh = stall(Config::DEFAULT);
     mesh.join(PAYER, OTHER_PAYER);
     mesh.cut(WALLET, OTHER_PAYER);
@@ -105,14 +105,30 @@ fn a_proof_of_funds_over_the_cap_is_not_sent_and_the_payment_waits_for_the_ledge
     mesh.lose_disk(OTHER_PAYER);
 
     // The payee has not carried any of this, and hears only what goes with the request for a receipt.
-    mesh.meddle(|_, _, message| match message {
+    mesh.meddle(move |_, _, message| match message {
         kestrel_device::Message::Light(kestrel_light::Message::Offer(_)) => Vec::new(),
+        kestrel_device::Message::Light(kestrel_light::Message::Want(_)) if !payer_gives_pages => Vec::new(),
         _ => vec![message],
     });
     mesh.join(PAYER, WALLET);
     mesh.wait(1);
     let send = mesh.pay(PAYER, WALLET, BALANCE + 100);
     mesh.within(1, |mesh| mesh.is_saved(PAYER, &send));
+    (mesh, send)
+}
+
+#[test]
+fn a_payee_fetches_a_proof_of_funds_over_the_cap_in_pages() {
+    let (mut mesh, send) = a_payment_with_a_large_proof(true);
+    mesh.throughout(1, |mesh| mesh.verdict(WALLET, &send) == Some(Verdict::Waiting));
+    mesh.within(5, |mesh| mesh.is_claimed(WALLET, &send));
+    mesh.cut_power(WALLET);
+    assert_eq!(mesh.balance(WALLET), 2 * BALANCE + 100);
+}
+
+#[test]
+fn a_proof_of_funds_over_the_cap_is_not_sent_and_without_its_pages_the_payment_waits_for_the_ledger() {
+    let (mut mesh, send) = a_payment_with_a_large_proof(false);
     mesh.throughout(30, |mesh| mesh.verdict(WALLET, &send) == Some(Verdict::Waiting));
     mesh.join(WALLET, GATEWAY);
     mesh.within(15, |mesh| mesh.is_final(WALLET, &send) && mesh.balance(WALLET) == 2 * BALANCE + 100);

@@ -1,5 +1,6 @@
 //! Light wallets that no route joins to a full node.
 
+use kestrel_device::Message;
 use kestrel_lattice::Verdict;
 use kestrel_wallet::Check;
 
@@ -116,4 +117,24 @@ fn a_full_node_that_reaches_the_ledger_over_a_circuit_is_not_taken_for_a_gateway
     mesh.within(60, |mesh| mesh.is_final(phone, &send));
     let heard = Vec::from_iter(mesh[LEDGER].peer_checkpoints().map(|(address, _)| address));
     assert_eq!(heard, [mesh.address(gateway)]);
+}
+
+#[test]
+fn a_payee_gets_a_source_that_the_wallets_between_her_and_the_payer_do_not_carry() {
+    let [first_payer, payer, .., payee] = VILLAGE;
+    let mut mesh = village();
+    let not_carried = mesh.address(first_payer);
+    mesh.meddle(move |from, _, mut message| {
+        if let Message::Light(kestrel_light::Message::Offer(items)) = &mut message
+            && from == payer
+        {
+            items.retain(|item| item.account() != not_carried);
+        }
+        vec![message]
+    });
+    let source = mesh.pay(first_payer, payer, 100);
+    mesh.within(3, |mesh| mesh.is_claimed(payer, &source));
+    let send = mesh.pay(payer, payee, BALANCE + 100);
+    mesh.within(3, |mesh| mesh.verdict(payee, &send) == Some(Verdict::Waiting));
+    mesh.within(10, |mesh| mesh.is_claimed(payee, &send));
 }

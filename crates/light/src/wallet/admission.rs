@@ -1,7 +1,7 @@
 //! How a light wallet takes evidence in, and brings up to date all that this bears on.
 
 use kestrel_lattice::{Address, BlockId, Body, Keyring, Run};
-use kestrel_proof::{Changes, Evidence, Forged, StateRoot, Terms, Verified};
+use kestrel_proof::{Changes, Evidence, Forged, Judgement, StateRoot, Terms, Verified};
 use kestrel_sync::Clock;
 use kestrel_wallet::RunSource;
 
@@ -130,7 +130,7 @@ impl LightWallet {
         self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id) || !wallet.held().holds(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
         for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
-            self.note_payment(&id);
+            self.note_payment(clock, &id);
             self.watch(clock, id);
         }
     }
@@ -144,7 +144,7 @@ impl LightWallet {
                 if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
                     self.checks.begin(clock, *send, self.queries.congestion());
                 }
-                self.note_payment(send);
+                self.note_payment(clock, send);
                 self.watch(clock, *send);
             }
             self.records.push(record);
@@ -154,10 +154,13 @@ impl LightWallet {
         }
     }
 
-    fn note_payment(&mut self, send: &BlockId) {
+    fn note_payment(&mut self, clock: &Clock, send: &BlockId) {
         let Some(entry) = self.payments.get(send) else { return };
         if entry.terms.is_some_and(|terms| terms.to == self.me) && entry.claim.is_none() && entry.judgement.moved > 0 {
             self.claimable.insert(*send);
+        }
+        if send.account != self.me && entry.judgement == Judgement::WAITING {
+            self.paging.add(clock, *send);
         }
     }
 }

@@ -109,7 +109,9 @@ impl Holdings {
     pub fn keep_proofs(&mut self, mut proofs: Vec<ProofToKeep>, config: &Config) -> BTreeSet<BlockId> {
         // One payer's latest send comes first, since its proof serves for those before it.
         proofs.sort_by_key(|proof| Reverse(proof.send));
-        let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
+        // A proof is priced as it travels, with one signature a page. Honest blocks come one by one, each with its own, and
+        // to count those would leave a village a quarter of the blocks that a flood can have kept.
+        let mut builder = Builder::new(&self.held, usize::MAX);
         builder.skip_funds(&self.proved, &self.bases);
         let mut refused = BTreeSet::new();
         for ProofToKeep { payee, send, is_free, was_kept } in proofs {

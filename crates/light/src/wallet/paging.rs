@@ -1,0 +1,186 @@
+//! How a payee fetches a proof of funds that is too large for one message.
+//!
+//! She then gets only the payer's chain, and the payment is `waiting`. That chain's receives name the sends that she lacks.
+//! She asks her neighbours for the chains of those, then for the sends that these name, and so on until the payment is
+//! decided. So each page proves itself, and she fetches nothing that she holds.
+//!
+//! A neighbour may have dropped a chain that it only carried. It then asks its own neighbours, and the chain spreads back
+//! by offers, as a new block would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Keyring};
+use kestrel_proof::{Judgement, PartialLattice, Prover};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use super::LightWallet;
+use crate::relay::kilobytes;
+use crate::{Exchange, Item};
+
+/// So many pages are asked for at a time.
+const PAGES_A_ROUND: usize = 8;
+/// A neighbour may have so many requests passed on at once, and then one in each [`Timer::LongestSourceSearch`].
+const PASSED_ON: u32 = 256;
+
+pub(super) struct Paging {
+    /// The payments that may be waiting for sources: when each is next searched for, and how often it has been.
+    waiting: BTreeMap<BlockId, (Duration, u32)>,
+    search: Option<Search>,
+    /// The accounts whose chains it has lately asked for on others' behalf: up to which sequence number, and when.
+    passed_on: BTreeMap<Address, (u32, Duration)>,
+    passed_on_for: Meter,
+}
+
+/// The fetching of one payment's sources. Its payer's budget pays for every answer.
+struct Search {
+    send: BlockId,
+    since: Duration,
+    tried: BTreeSet<(Peer, Item)>,
+    /// The requests of the last round that have not been answered, and when that began.
+    unanswered: BTreeSet<Item>,
+    round_at: Duration,
+}
+
+impl Paging {
+    pub fn new() -> Self {
+        let passed_on_for = Meter::new(PASSED_ON, Timer::LongestSourceSearch.period());
+        Self { waiting: BTreeMap::new(), search: None, passed_on: BTreeMap::new(), passed_on_for }
+    }
+
+    /// A payment to the owner is waiting. A report, or the neighbours' offers, get a moment to bring its sources.
+    pub fn add(&mut self, clock: &Clock, send: BlockId) {
+        self.waiting.entry(send).or_insert((clock.now() + Timer::SourceSearch.period(), 0));
+    }
+
+    /// A new neighbour may have what the others lack.
+    pub fn hasten(&mut self, clock: &Clock) {
+        for (due_at, _) in self.waiting.values_mut() {
+            *due_at = (*due_at).min(clock.now() + Timer::SourceSearch.period());
+        }
+    }
+}
+
+impl LightWallet {
+    /// Asks for the next pages, if that is due. Where the ledger is in reach, finality will soon do as well.
+    pub(super) fn fetch_sources(&mut self, clock: &Clock, exchange: &mut Exchange) {
+        let Some(mut search) = self.paging.search.take().or_else(|| self.begin_search(clock)) else { return };
+        let round = if search.unanswered.is_empty() { Timer::Offer } else { Timer::ItemRequest };
+        if !clock.expired(round, search.round_at) {
+            self.paging.search = Some(search);
+            return;
+        }
+        let has_budget = self.wasted.left(clock.now(), &search.send.account) > 0;
+        let has_time = !clock.expired(Timer::LongestSourceSearch, search.since);
+        let is_of_use = has_budget && has_time && !self.reaches_ledger() && self.lacks_sources(&search.send);
+        let pages = if is_of_use { search.next_pages(self.held(), exchange) } else { Vec::new() };
+        if pages.is_empty() {
+            return self.end_search(clock, search.send);
+        }
+        (search.unanswered, search.round_at) = (pages.iter().map(|(_, item)| *item).collect(), clock.now());
+        for (peer, item) in pages {
+            exchange.fetch(peer, item);
+            search.tried.insert((peer, item));
+        }
+        clock.wake_after(Timer::ItemRequest);
+        self.paging.search = Some(search);
+    }
+
+    /// Passes on a neighbour's request for a chain that is not held. Whatever that brings is only carried.
+    pub fn hear_want(&mut self, clock: &Clock, exchange: &mut Exchange, (peer, from): (Peer, Address), item: Item) {
+        let Item::Chain(id) = item else { return };
+        if self.held().holds(&id) || self.held().covered_since(&id).is_some() || self.reaches_ledger() {
+            return;
+        }
+        let (paging, now) = (&mut self.paging, clock.now());
+        paging.passed_on.retain(|_, (_, at)| now < *at + Timer::LongestSourceSearch.period());
+        let is_repeat = paging.passed_on.get(&id.account).is_some_and(|(seq, _)| id.seq <= *seq);
+        if is_repeat || paging.passed_on.len() >= PASSED_ON as usize || !paging.passed_on_for.take(now, from) {
+            return;
+        }
+        paging.passed_on.insert(id.account, (id.seq, now));
+        for (other, _) in Vec::from_iter(exchange.links().filter(|(other, _)| *other != peer)) {
+            exchange.hear_offer(other, &[item]);
+        }
+    }
+
+    /// Takes note of a neighbour's answer of so many bytes, if it is a page.
+    pub(super) fn hear_page(&mut self, clock: &Clock, item: &Item, bytes: usize) {
+        if let Some(search) = &mut self.paging.search
+            && search.unanswered.remove(item)
+        {
+            self.wasted.spend(clock.now(), search.send.account, kilobytes(bytes));
+        }
+    }
+
+    /// Of the payments that are due, the one that has been searched for least goes first.
+    fn begin_search(&self, clock: &Clock) -> Option<Search> {
+        let due = self.paging.waiting.iter().filter(|(_, (due_at, _))| clock.reached(*due_at));
+        let (&send, _) = due.min_by_key(|(_, (due_at, searches))| (*searches, *due_at))?;
+        let (tried, unanswered) = Default::default();
+        Some(Search { send, since: clock.now(), tried, unanswered, round_at: Duration::ZERO })
+    }
+
+    fn end_search(&mut self, clock: &Clock, send: BlockId) {
+        let searches = self.paging.waiting.remove(&send).map_or(0, |(_, searches)| searches) + 1;
+        if self.is_waiting(&send) {
+            let pause = Timer::Unconfirmed.backoff(Timer::LongestUnconfirmed, searches);
+            self.paging.waiting.insert(send, (clock.now() + pause, searches));
+        }
+        // Another payment may be due.
+        clock.wake_after(Timer::Offer);
+    }
+
+    fn is_waiting(&self, send: &BlockId) -> bool {
+        self.payments.get(send).is_some_and(|entry| entry.closed_at.is_none() && entry.judgement == Judgement::WAITING)
+    }
+
+    /// A payment may also be waiting for want of room, which no page would cure.
+    fn lacks_sources(&self, send: &BlockId) -> bool {
+        self.is_waiting(send) && self.held().judge_payment(&self.me, send) == Judgement::WAITING
+    }
+}
+
+impl Search {
+    /// One request for each of a few accounts. The payer is asked first, since she holds the whole proof. An account's
+    /// latest send goes first, since its chain has the earlier ones.
+    fn next_pages(&self, held: &PartialLattice, exchange: &Exchange) -> Vec<(Peer, Item)> {
+        let mut links = Vec::from_iter(exchange.links());
+        links.sort_by_key(|(_, address)| *address != self.send.account);
+        let missing = missing_sources(held, self.send);
+        let mut pages = BTreeMap::new();
+        for (peer, _) in links {
+            for source in missing.iter().rev() {
+                // A send that is anchored has no chain to show, but a leaf that settles it.
+                let items = [Item::Chain(*source), Item::Payment(*source)];
+                if let Some(item) = items.into_iter().find(|item| !self.tried.contains(&(peer, *item)))
+                    && pages.len() < PAGES_A_ROUND
+                {
+                    pages.entry(source.account).or_insert((peer, item));
+                }
+            }
+        }
+        pages.into_values().collect()
+    }
+}
+
+/// This send if it is not held, or else those that are not held and for which receives in its past are waiting.
+fn missing_sources(held: &PartialLattice, send: BlockId) -> BTreeSet<BlockId> {
+    let (mut missing, mut seen, mut to_read) = (BTreeSet::new(), BTreeSet::new(), vec![send]);
+    while let Some(last) = to_read.pop() {
+        if !held.holds(&last) {
+            missing.insert(last);
+            continue;
+        }
+        for id in held.lineage(last).take_while(|id| !held.is_anchored(id)) {
+            if !seen.insert(id) {
+                break;
+            }
+            let Some(source) = held.block(&id).and_then(|block| block.source_id()) else { continue };
+            if held.judge_payment(&last.account, &source) == Judgement::WAITING {
+                to_read.push(source);
+            }
+        }
+    }
+    missing
+}
