@@ -44,8 +44,12 @@ pub struct Config {
     pub light_witnessed_bytes: usize,
     /// It keeps this many bytes of the proofs of its owner's provisional payments.
     pub light_proved_bytes: usize,
-    /// It remembers this many settled payments.
+    /// It remembers this many settled payments to its owner, and all that she has made.
     pub light_history: usize,
+    /// After a lost disk it gets back this many of her last anchored blocks, to hold.
+    pub light_tail_blocks: u16,
+    /// It then reads the rest of her chain in pages of this many blocks.
+    pub light_page_blocks: u16,
     /// A proof of funds of over this many bytes is not sent at all.
     pub proof_bytes: usize,
 }
@@ -70,6 +74,8 @@ impl Config {
         light_witnessed_bytes: 2 << 20,
         light_proved_bytes: 4 << 20,
         light_history: 8192,
+        light_tail_blocks: 64,
+        light_page_blocks: 512,
         proof_bytes: 128 << 10,
     };
 

@@ -121,12 +121,12 @@ impl<'a> Page<'a> {
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.view.trace(send);
-        let is_comparing = matches!(self.owner.readiness(&*self.view), Readiness::Asking | Readiness::Listening);
+        let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
         let context = AdviceContext {
             caught_up: self.view.is_caught_up(),
-            may_have_claimed: is_comparing && !state.claimed,
+            may_have_claimed: may_lack_blocks && !state.claimed,
             equivocation: self.view.is_disputed(),
             at_risk: self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved }),
             limit: self.limit.cents,

@@ -145,6 +145,7 @@ kinds! {
     NoRoomForProof: "payments left waiting by a light wallet with no room for their proofs",
     WitnessedReleased: "witnessed blocks released for want of room, on a certified node's word",
     ProofTooLarge: "proofs of funds that were asked for, and were over the cap",
+    Gap: "flushes of a light wallet that had yet to read a gap in its owner's chain",
     HistoryForgotten: "settled payments that a light wallet forgot",
     BudgetSpent: "neighbours supplied with all that their budget allows",
     FalseRoute: "false routes announced",

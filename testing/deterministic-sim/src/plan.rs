@@ -176,6 +176,9 @@ impl Plan {
         }
         if random.percent(25) {
             config.light_history = random.skewed(1..=16) as usize;
+            // No chain here is long enough to leave a gap under the real limits.
+            config.light_tail_blocks = 1 + config.light_history as u16 / 4;
+            config.light_page_blocks = config.light_history as u16;
         }
     }
 

@@ -15,7 +15,7 @@ const RELAY: usize = 4;
 const STALE_GATEWAY: usize = 5;
 
 /// Puts a ledger with a new key in the old one's place. Only the first checkpoint stands.
-fn replace_ledger(mesh: &mut Mesh) {
+pub fn replace_ledger(mesh: &mut Mesh) {
     let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
     let (after, prev) = mesh.town.lattice.last_checkpoint();
     let successor = Successor { key: key.public(), after, repeats_to: after + 1 };

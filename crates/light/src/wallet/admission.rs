@@ -28,18 +28,20 @@ impl LightWallet {
 
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
     pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
+        self.payments.is_signing = source == RunSource::WalletLog && self.is_restored;
         let is_done = self.hold_own(clock, run, source);
+        self.payments.is_signing = false;
         if is_done && source == RunSource::WalletLog {
             self.list_logged(clock, run);
         }
         is_done
     }
 
-    /// Every recent send in the owner's wallet log is in her history, whatever has become of its branch.
+    /// Every send in the owner's wallet log is in her history, whatever has become of its branch.
     fn list_logged(&mut self, clock: &Clock, run: &Run) {
         for (send, block) in Vec::from_iter(run.blocks(self.held().network())) {
             let Body::Send { to, amount, minute } = block.body else { continue };
-            if let Some(record) = self.payments.list_logged(&self.holdings.held, send, Terms { to, amount, minute }) {
+            if let Some(record) = self.payments.list_own_send(send, Terms { to, amount, minute }) {
                 self.records.push(record);
                 self.review(clock, false);
                 self.watch(clock, send);
@@ -149,8 +151,8 @@ impl LightWallet {
             }
             self.records.push(record);
         }
-        if let Some(missing) = self.payments.memory.missing {
-            self.watch(clock, missing);
+        if let Some(lacking) = self.payments.memory.lacking() {
+            self.watch(clock, lacking);
         }
     }
 

@@ -3,14 +3,16 @@
 //!
 //! A wallet that has lost its disk starts again from a leaf, which hides the claims before it. From then on she is sure
 //! only of a send that her own leaf lists as unclaimed, or that a leaf of its payer, at least as new, ends before.
+//!
+//! The leaf hides her earlier sends too. Those are a [`Gap`], which she reads before she signs again.
 
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{BlockId, Keyring};
 use kestrel_proof::{PartialLattice, Prover};
 
-/// She gets back so many of the anchored blocks before that leaf, so that she can spot a retry of one of those payments.
-pub(super) const RETURNED_BLOCKS: u16 = 64;
+use super::gap::Gap;
+
 /// Stands for a leaf that has not been seen yet.
 const NO_ROOT: u64 = u64::MAX;
 
@@ -21,6 +23,8 @@ pub(super) struct Memory {
     pub since: u64,
     /// The latest block that she must get back before she reads on.
     pub missing: Option<BlockId>,
+    /// The blocks before `read_to` that her history does not reflect after all.
+    pub gap: Option<Gap>,
 }
 
 /// What she has learned of her own chain.
@@ -28,7 +32,7 @@ pub(super) struct Memory {
 pub(super) struct Reading {
     /// Her blocks that are new to her history, in order.
     pub blocks: Vec<BlockId>,
-    /// Whether there are blocks before those that she will never see.
+    /// Whether there are blocks before those that she will never hold.
     pub has_skipped: bool,
     /// The sources of her anchored receives that still wait, each with her leaf's head in place of the receive.
     pub waiting: Vec<(BlockId, BlockId)>,
@@ -36,12 +40,17 @@ pub(super) struct Reading {
 
 impl Memory {
     pub fn new(open: BlockId) -> Self {
-        Self { read_to: open, since: 0, missing: None }
+        Self { read_to: open, since: 0, missing: None, gap: None }
     }
 
     /// A new ledger key has voided leaves that she has relied on.
     pub fn start_again(&mut self, open: BlockId) {
-        *self = Self { read_to: open, since: NO_ROOT, missing: None };
+        *self = Self { read_to: open, since: NO_ROOT, missing: None, gap: None };
+    }
+
+    /// The block of hers that she must be shown next. She signs nothing while there is one.
+    pub fn lacking(&self) -> Option<BlockId> {
+        self.missing.or(self.gap.map(|gap| gap.last))
     }
 
     /// Whether she would remember having claimed this send.
@@ -56,8 +65,8 @@ impl Memory {
         self.since = self.since.max(closed_at);
     }
 
-    /// Reads on to her head.
-    pub fn read(&mut self, held: &PartialLattice) -> Reading {
+    /// Reads on to her head, once she holds the last `tail_blocks` up to her leaf.
+    pub fn read(&mut self, held: &PartialLattice, tail_blocks: u16) -> Reading {
         let me = self.read_to.account;
         let (head, leaf) = (held.head(&me).unwrap_or(self.read_to), held.leaves(&me).next());
         let mut reading = Reading::default();
@@ -72,11 +81,12 @@ impl Memory {
                 && !held.holds(&lacking)
             {
                 reading.blocks.pop();
-                if lacking.seq + u32::from(RETURNED_BLOCKS) > held.newest(&me).map_or(0, |base| base.head.seq) {
+                if lacking.seq + u32::from(tail_blocks) > held.newest(&me).map_or(0, |base| base.head.seq) {
                     self.missing = Some(lacking);
                     return Reading::default();
                 }
                 (self.since, reading.has_skipped) = (NO_ROOT, true);
+                self.gap = Gap::between(self.last_read_anchor(held), lacking);
             }
             reading.blocks.reverse();
             self.read_to = head;
@@ -89,5 +99,14 @@ impl Memory {
             }
         }
         reading
+    }
+
+    /// The sequence number up to which her history is known to reflect the anchored chain, and not a branch that has lost.
+    fn last_read_anchor(&self, held: &PartialLattice) -> u32 {
+        if let Some(gap) = self.gap {
+            return gap.after;
+        }
+        let mut heads = held.leaves(&self.read_to.account).map(|proof| proof.leaf.head);
+        heads.find(|head| held.leads_to(head, &self.read_to)).map_or(0, |head| head.seq)
     }
 }

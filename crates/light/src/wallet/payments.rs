@@ -1,5 +1,5 @@
 //! The payments from and to the owner of a light wallet. A payment is open, and its evidence is kept, until her own leaf
-//! has taken it in. After that only its entry is.
+//! has taken it in. After that only its entry is. Those of her own sends are never forgotten, since any may be retried.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Record;
 use super::holdings::{Holdings, ProofToKeep};
-use super::memory::{Memory, RETURNED_BLOCKS};
+use super::memory::Memory;
 
 /// So many payments that bring the owner nothing may be listed: of one payer, and in all.
 const MOST_WORTHLESS_A_PAYER: usize = 16;
@@ -22,7 +22,7 @@ const MOST_WORTHLESS: usize = 1024;
 pub struct Entry {
     /// Counts the entries in the order in which they appeared.
     pub number: u32,
-    /// The sequence number of the owner's last block then.
+    /// The sequence number of the owner's last block then. A payment to her is new only if her claim comes after that.
     pub turn: u32,
     /// What it says. That is unknown for a send that only a receive of hers has named so far.
     pub terms: Option<Terms>,
@@ -39,10 +39,14 @@ pub struct Entry {
 pub(super) struct Payments {
     owner: Address,
     pub memory: Memory,
+    /// Whether the block that is being read is one that she has just signed, and not one that has been given back to her.
+    pub is_signing: bool,
+    /// Blocks of hers that were read in a gap, by sequence number. They are anchored, though the evidence does not show that.
+    anchored: BTreeMap<u32, (BlockId, Body)>,
     entries: BTreeMap<BlockId, Entry>,
     by_number: BTreeMap<u32, BlockId>,
     open: BTreeSet<BlockId>,
-    /// The closed ones that may be forgotten, by number. One that cost her money counts against her limit, and stays.
+    /// The closed payments to her that may be forgotten, by number. One that cost her money counts against her limit, and stays.
     forgettable: BTreeSet<u32>,
     /// Those for which [`Payments::brings_nothing`] holds.
     worthless: BTreeSet<BlockId>,
@@ -62,6 +66,16 @@ impl Entry {
     pub(super) fn is_disputable(&self) -> bool {
         !self.judgement.is_final || self.claim.is_some() && self.judgement.verdict != Verdict::Applied
     }
+
+    /// The entry of a payment to the owner, with a claim that she has not just signed. If she did not know of that claim,
+    /// the payment is an old one, however lately it was listed.
+    fn with_earlier_claim(self, claim: BlockId) -> Self {
+        if self.claim == Some(claim) {
+            self
+        } else {
+            Self { claim: Some(claim), turn: self.turn.max(claim.seq), ..self }
+        }
+    }
 }
 
 impl Payments {
@@ -69,6 +83,8 @@ impl Payments {
         Self {
             owner: open.account,
             memory: Memory::new(open),
+            is_signing: false,
+            anchored: BTreeMap::new(),
             entries: BTreeMap::new(),
             by_number: BTreeMap::new(),
             open: BTreeSet::new(),
@@ -104,6 +120,26 @@ impl Payments {
         self.open.iter().map(|send| (send, &self.entries[send]))
     }
 
+    /// The owner's sends and claims in her open payments.
+    pub fn open_own_blocks(&self) -> impl Iterator<Item = BlockId> {
+        let blocks = self.open_entries().flat_map(|(send, entry)| [Some(*send), entry.claim]).flatten();
+        blocks.filter(|id| id.account == self.owner)
+    }
+
+    pub fn anchored(&self) -> impl Iterator<Item = &(BlockId, Body)> {
+        self.anchored.values()
+    }
+
+    pub fn note_anchored(&mut self, id: BlockId, body: Body) {
+        self.anchored.insert(id.seq, (id, body));
+    }
+
+    /// Forgets those that bear on no open payment.
+    pub fn forget_anchored(&mut self) {
+        let undecided: BTreeSet<u32> = self.open_own_blocks().map(|id| id.seq).collect();
+        self.anchored.retain(|seq, _| undecided.contains(seq));
+    }
+
     pub fn unproved_claims(&self) -> impl Iterator<Item = &BlockId> {
         self.unproved_claims.iter()
     }
@@ -124,18 +160,30 @@ impl Payments {
         self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))
     }
 
-    /// Lists one of the latest sends in the owner's wallet log, if it has no entry. Older ones may have been forgotten on purpose.
+    /// Lists a send of the owner's, if it has no entry.
     ///
     /// Reading her chain finds only the winners, so a loser whose entry a damaged log has dropped would never be listed again.
-    pub fn list_logged(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
-        let last = self.memory.read_to.seq.max(held.newest(&self.owner).map_or(0, |base| base.head.seq));
-        if self.entries.contains_key(&send) || send.seq <= last.saturating_sub(RETURNED_BLOCKS.into()) {
+    pub fn list_own_send(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
+        if self.entries.contains_key(&send) {
             return None;
         }
         let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
         self.store(send, entry);
         self.invalidate(send);
         Some(Record::Entry(send, entry))
+    }
+
+    /// Takes in a block from a gap. A receive does not say what it claims, so it lists no payment that is not listed already.
+    pub fn list_anchored(&mut self, id: BlockId, body: &Body) -> Option<Record> {
+        match *body {
+            Body::Send { to, amount, minute } => self.list_own_send(id, Terms { to, amount, minute }),
+            Body::Receive { source } => {
+                let entry = self.get(&source).filter(|entry| entry.claim != Some(id))?.with_earlier_claim(id);
+                self.store(source, entry);
+                Some(Record::Entry(source, entry))
+            }
+            Body::Open(_) | Body::Mint { .. } => None,
+        }
     }
 
     /// Has the next review look at a send.
@@ -174,6 +222,7 @@ impl Payments {
             self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });
         }
         self.memory.start_again(open);
+        self.anchored.clear();
     }
 
     /// Brings the entries up to date with the evidence. Returns the records of what has changed.
@@ -182,8 +231,8 @@ impl Payments {
     /// the holdings keep all that this rests on. Bad news about a decided payment is recorded even if there is no room.
     /// `is_starting` says that the holdings were bound to keep the proofs in an earlier run.
     pub fn review(&mut self, holdings: &mut Holdings, config: &Config, is_starting: bool) -> Vec<Record> {
-        let remembered = (self.memory.read_to, self.memory.since);
-        let mut changed = self.read_own_chain(&holdings.held);
+        let (remembered, gap) = ((self.memory.read_to, self.memory.since), self.memory.gap);
+        let mut changed = self.read_own_chain(&holdings.held, config.light_tail_blocks);
 
         let mut reviewed = self.judge_stale(&holdings.held);
         let refused = holdings.keep_proofs(self.proofs_to_keep(&holdings.held, &reviewed, is_starting), config);
@@ -210,6 +259,9 @@ impl Payments {
         let mut records: Vec<Record> =
             changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
         self.forget_oldest(&holdings.held, config.light_history);
+        if gap != self.memory.gap {
+            records.push(Record::Gap(self.memory.gap));
+        }
         if remembered != (self.memory.read_to, self.memory.since) {
             records.push(Record::Memory(self.memory.read_to, self.memory.since));
         }
@@ -279,13 +331,14 @@ impl Payments {
             && entry.judgement.verdict != Verdict::Applied
             && !entry.judgement.is_final;
         put(&mut self.unproved_claims, send, entry.closed_at.is_none() && is_unproved_claim);
-        put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && !is_loss);
+        put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && is_incoming && !is_loss);
     }
 
     /// Lists the payments that her own new blocks make or claim. Returns those whose entries have changed.
-    fn read_own_chain(&mut self, held: &PartialLattice) -> BTreeSet<BlockId> {
+    fn read_own_chain(&mut self, held: &PartialLattice, tail_blocks: u16) -> BTreeSet<BlockId> {
         let was_missing = self.memory.missing.is_some();
-        let reading = self.memory.read(held);
+        let reading = self.memory.read(held, tail_blocks);
+        let just_signed = if self.is_signing { reading.blocks.first().copied() } else { None };
         let mut changed = BTreeSet::new();
         if reading.has_skipped {
             for send in self.open.clone() {
@@ -302,14 +355,20 @@ impl Payments {
                 Some(Body::Receive { source }) => (source, Some(id)),
                 _ => continue,
             };
-            let entry = self.get(&send).copied().unwrap_or_else(|| self.new_entry(id.seq));
-            self.store(send, Entry { claim: claim.or(entry.claim), ..entry });
+            let mut entry = self.get(&send).copied().unwrap_or_else(|| self.new_entry(id.seq));
+            if claim.is_some() && claim == just_signed && entry.claim.is_none() && entry.terms.is_some() {
+                // She may have been on a longer branch when it was listed.
+                entry = Entry { claim, turn: entry.turn.min(id.seq - 1), ..entry };
+            } else if let Some(claim) = claim {
+                entry = entry.with_earlier_claim(claim);
+            }
+            self.store(send, entry);
             changed.insert(send);
         }
         for (send, head) in reading.waiting {
             let entry = self.get(&send).copied().unwrap_or_else(|| self.new_entry(head.seq));
             if entry.claim.is_none() && self.memory.missing.is_none() {
-                self.store(send, Entry { claim: Some(head), is_first_claim: false, ..entry });
+                self.store(send, Entry { is_first_claim: false, ..entry.with_earlier_claim(head) });
                 changed.insert(send);
             }
         }
@@ -324,14 +383,21 @@ impl Payments {
 
     /// How a send stands by the evidence. None if it has no entry and should get none, or its entry is closed.
     fn judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
-        let (me, old) = (self.owner, self.entry_to_judge(held, send)?);
+        let (me, mut old) = (self.owner, self.entry_to_judge(held, send)?);
         let terms = old.terms.or(held.terms(&me, send));
         let payee = terms.map_or(me, |terms| terms.to);
         let claim = self.claim(held, &payee, send, old.claim);
+        if payee == me
+            && let Some(claim) = claim
+        {
+            old = old.with_earlier_claim(claim);
+        }
         let is_first_claim = old.is_first_claim || claim.is_none() && self.cannot_have_claimed(held, send);
 
         let judgement = if old.judgement.is_final {
             old.judgement
+        } else if let Some(judgement) = self.judge_by_gap(held, send, terms, claim) {
+            judgement
         } else if payee == me && is_first_claim && self.memory.missing.is_none() {
             held.judge_first_claim(&me, send, claim.map_or(u32::MAX, |claim| claim.seq))
         } else {
@@ -342,6 +408,35 @@ impl Payments {
             return Some(Entry { closed_at: Some(held.last_root()), ..entry });
         }
         Some(entry)
+    }
+
+    /// The final verdict on a send, if it or her claim of it was in a gap, and her leaf speaks of that sequence number.
+    fn judge_by_gap(
+        &self,
+        held: &PartialLattice,
+        send: &BlockId,
+        terms: Option<Terms>,
+        claim: Option<BlockId>,
+    ) -> Option<Judgement> {
+        if self.is_displaced(send) {
+            return Some(Judgement::DEAD);
+        }
+        if send.account == self.owner && self.anchored.contains_key(&send.seq) {
+            return held.judge_anchored_send(send, terms?.amount);
+        }
+        let claim = claim.filter(|claim| self.is_anchored_claim(claim, send))?;
+        let terms = terms.filter(|terms| terms.to == self.owner)?;
+        held.judge_by_anchored_claim(&claim, send, terms.amount)
+    }
+
+    /// Whether a gap had another block of the owner's at this one's sequence number.
+    fn is_displaced(&self, id: &BlockId) -> bool {
+        id.account == self.owner && self.anchored.get(&id.seq).is_some_and(|(anchored, _)| anchored != id)
+    }
+
+    /// Whether a gap had this receive of this send.
+    fn is_anchored_claim(&self, claim: &BlockId, send: &BlockId) -> bool {
+        self.anchored.get(&claim.seq) == Some(&(*claim, Body::Receive { source: *send }))
     }
 
     /// A send's entry if that is open, or a new one if it should get one.
@@ -386,7 +481,9 @@ impl Payments {
         let anchored_head = held.newest(payee).map_or(0, |base| base.head.seq);
         // A leaf that covers a claim's sequence number, and still lists the send, shows that a rival was anchored there.
         let is_unclaimed_in_leaf = *payee == self.owner && self.is_unclaimed_in_leaf(held, send);
-        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_unclaimed_in_leaf && claim.seq <= anchored_head);
+        let is_void = |claim: &BlockId| {
+            held.has_lost(claim) || self.is_displaced(claim) || (is_unclaimed_in_leaf && claim.seq <= anchored_head)
+        };
         held.claims(*payee, *send).chain(known).find(|claim| !is_void(claim))
     }
 
@@ -405,7 +502,8 @@ impl Payments {
             Some(claim) => {
                 // One that she claimed on a lost disk, and has never been shown since, is not in her history. Only an
                 // anchored claim shows that it is settled: the leaf may cover a rival of the claim.
-                let is_settled_unseen = entry.terms.is_none() && held.is_anchored(&claim);
+                let is_anchored = held.is_anchored(&claim) || self.is_anchored_claim(&claim, send);
+                let is_settled_unseen = entry.terms.is_none() && is_anchored;
                 covers(&claim) && leaf.is_some_and(is_absent) && (is_final || is_settled_unseen)
             }
             None if moved == 0 => is_final,
@@ -431,16 +529,10 @@ impl Payments {
         if self.forgettable.len() <= most {
             return;
         }
-        // After a lost disk, a retry of one of her latest payments is recognised only by its entry.
-        let first_recent = self.memory.read_to.seq.saturating_sub(RETURNED_BLOCKS.into());
-        let may_go =
-            |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
         let excess = self.forgettable.len() - (most - most / 8);
         // The newest entry stays, since a restart numbers the next payment from it, and no number may be used twice.
-        let mut oldest = Vec::from_iter(self.forgettable.range(..self.next_number - 1).copied().filter(may_go));
-        oldest.sort_by_key(|number| {
-            self.by_number(*number).map(|(send, it)| send.account == self.owner || it.claim.is_some())
-        });
+        let mut oldest = Vec::from_iter(self.forgettable.range(..self.next_number - 1).copied());
+        oldest.sort_by_key(|number| self.by_number(*number).map(|(_, entry)| entry.claim.is_some()));
         oldest.truncate(excess);
         let own_root = held.leaves(&self.owner).next().map_or(0, |proof| proof.number);
         for number in oldest {

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, BlockId, Checkpoint, Keyring, Network, PublicKey};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Keyring, Network, PublicKey};
 use kestrel_proof::{Evidence, Judgement, StateRoot};
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Owned;
-use super::{Entry, LightWallet};
+use super::{Entry, Gap, LightWallet};
 use crate::SignedConfirmation;
 
 /// One entry of a light wallet's log. Whatever a record rests on comes before it, so any prefix of the log is sound.
@@ -40,6 +40,10 @@ pub enum Record {
     Handover(Checkpoint),
     /// The ledger has signed this number twice, as these checkpoints prove.
     Equivocation(u64, Vec<Checkpoint>),
+    /// The owner's anchored blocks that she has yet to read.
+    Gap(Option<Gap>),
+    /// A block that she has read in a gap, and that bears on an open payment.
+    Anchored(BlockId, Body),
 }
 
 impl Record {
@@ -84,6 +88,7 @@ impl LightWallet {
         self.spreading.retain(&self.holdings.held);
         self.forget_watches();
         self.review_all(clock, false);
+        self.payments.forget_anchored();
 
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
@@ -91,7 +96,8 @@ impl LightWallet {
         log.extend(held);
         log.extend(self.cheats.records());
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
-        log.push(Record::Memory(memory.read_to, memory.since));
+        log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
+        log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
         log.extend(self.root.map(Record::Root));
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
@@ -123,6 +129,8 @@ impl LightWallet {
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
+            Record::Gap(gap) => self.payments.memory.gap = gap,
+            Record::Anchored(id, body) => self.payments.note_anchored(id, body),
         }
     }
 }

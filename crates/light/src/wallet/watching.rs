@@ -11,7 +11,6 @@ use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_sync::{Clock, Timer};
 
-use super::memory::RETURNED_BLOCKS;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
 use crate::{Item, Want};
@@ -135,7 +134,7 @@ impl LightWallet {
         if may_bring_new_money { Urgency::Awaited } else { Urgency::Next }
     }
 
-    fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
+    pub(super) fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
         self.payments.get(send).filter(|entry| entry.closed_at.is_none())
     }
 
@@ -159,7 +158,11 @@ impl LightWallet {
         let held = self.held();
         let known = if held.holds(id) { Some(*id) } else { None };
         if self.payments.memory.missing == Some(*id) {
-            return vec![Want { item: Item::Tail(*id, RETURNED_BLOCKS), known }];
+            return vec![Want { item: Item::Tail(*id, self.config.light_tail_blocks), known }];
+        }
+        if let Some(gap) = self.payments.memory.gap.filter(|gap| gap.last == *id) {
+            let blocks = u16::try_from(id.seq - gap.after).unwrap_or(u16::MAX).min(self.config.light_page_blocks);
+            return vec![Want { item: Item::Tail(*id, blocks), known }];
         }
         if self.lacks_own(id) {
             // The second shows at once that the block exists, however many pages lead up to it.

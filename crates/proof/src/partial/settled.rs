@@ -1,6 +1,6 @@
 //! What leaves say of a send: its payer's, by the anchored head and the rejected list, and its payee's, by all three lists.
 
-use kestrel_lattice::{Address, BlockId, Body, Outcome, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, Body, Outcome, Verdict};
 
 use super::judge::MOST_CLAIMS;
 use super::{Judgement, PartialLattice};
@@ -12,6 +12,21 @@ struct Anchored {
     number: u64,
     /// None if the block is applied.
     rejected: Option<Rejected>,
+}
+
+impl Anchored {
+    /// The verdict on the send that the block is, or that it claims.
+    fn verdict_on_send(&self, amount: Amount) -> Option<Judgement> {
+        match self.rejected {
+            Some(Rejected { verdict: verdict @ (Verdict::Lost | Verdict::Unfunded), moved, .. }) => {
+                Some(Judgement { verdict, moved, is_final: true })
+            }
+            Some(Rejected { verdict: Verdict::Applied, .. }) | None => {
+                Some(Judgement { verdict: Verdict::Applied, moved: amount.cents(), is_final: true })
+            }
+            Some(_) => None,
+        }
+    }
 }
 
 impl PartialLattice {
@@ -26,6 +41,16 @@ impl PartialLattice {
             return Judgement::DEAD;
         }
         judged
+    }
+
+    /// The verdict on a send that the caller knows to be anchored, if a leaf of its payer's speaks of its sequence number.
+    pub fn judge_anchored_send(&self, send: &BlockId, amount: Amount) -> Option<Judgement> {
+        self.anchored_at(send, |_| true)?.verdict_on_send(amount)
+    }
+
+    /// The same for a send whose payee's receive the caller knows to be anchored.
+    pub fn judge_by_anchored_claim(&self, claim: &BlockId, send: &BlockId, amount: Amount) -> Option<Judgement> {
+        self.anchored_at(claim, |leaf| has_stopped_waiting(leaf, send))?.verdict_on_send(amount)
     }
 
     /// Whether a send's sequence number is anchored, and a leaf of its payee's from then or later does not list it.

@@ -24,7 +24,7 @@ pub enum Advice {
 pub struct AdviceContext {
     /// If this device has not caught up, its not knowing of a cheat means nothing.
     pub caught_up: bool,
-    /// The device has just started, and its disk may be an old one that has forgotten her claim of this payment.
+    /// The device has just started or lacks blocks of hers, so an old disk may have forgotten her claim of this payment.
     pub may_have_claimed: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
     pub equivocation: bool,

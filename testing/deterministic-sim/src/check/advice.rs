@@ -48,6 +48,8 @@ impl World {
         let head = self.hosts[host].process().device.view().and_then(|view| view.head());
         let is_claimed = head.iter().flat_map(|head| self.oracle.chain(head)).any(|it| it.1.source_id() == Some(send));
         ensure!(row.state.claimed || !is_claimed, "as if it were new, though its owner has claimed it");
+        let is_old = row.state.claimed && !self.oracle.claimed_as_new.contains(&(send, row.number));
+        ensure!(!is_old || !self.plan.is_light(host), "though its owner had claimed it before it was listed");
         if status.is_final {
             return Ok(());
         }

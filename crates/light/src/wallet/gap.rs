@@ -1,0 +1,83 @@
+//! The part of the owner's anchored chain that a lost or old disk has hidden from her history.
+//!
+//! An order with an unknown key may be a retry of any send that she has ever made. So she signs nothing until she has read
+//! the gap, a page at a time from the top down. A page needs no signature, since the block after it names its hash. Its
+//! sends go into her history, and its blocks are not kept.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{BlockId, Body, Keyring, Run};
+use kestrel_proof::Evidence;
+use kestrel_sync::Clock;
+use serde::{Deserialize, Serialize};
+
+use super::{LightWallet, Record};
+
+/// Anchored blocks of the owner's that her history does not reflect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The sequence number before the first of them.
+    pub after: u32,
+    /// The last of them.
+    pub last: BlockId,
+}
+
+impl Gap {
+    pub(super) fn between(after: u32, last: BlockId) -> Option<Self> {
+        if after < last.seq { Some(Self { after, last }) } else { None }
+    }
+}
+
+impl LightWallet {
+    /// Takes the next pages of the gap out of some evidence, and reads them.
+    pub(super) fn read_gap(&mut self, clock: &Clock, evidence: &mut Evidence) {
+        let before = self.payments.memory.gap;
+        if before.is_none() || !evidence.fits_message() {
+            return;
+        }
+        while let Some(gap) = self.payments.memory.gap
+            && let Some(index) = evidence.runs.iter().position(|run| self.ends_at(run, &gap.last))
+        {
+            self.read_page(gap, &evidence.runs.remove(index));
+        }
+        if self.payments.memory.gap != before {
+            self.review(clock, false);
+            self.ask_about_covered_payments();
+        }
+    }
+
+    fn ends_at(&self, run: &Run, id: &BlockId) -> bool {
+        let is_as_long = run.seq > 0 && u64::from(run.seq) + run.bodies.len() as u64 == u64::from(id.seq) + 1;
+        run.account == id.account && is_as_long && run.last_id(self.held().network()).is_ok_and(|last| last == *id)
+    }
+
+    fn read_page(&mut self, gap: Gap, page: &Run) {
+        let undecided: BTreeSet<u32> = self.payments.open_own_blocks().map(|id| id.seq).collect();
+        let blocks = Vec::from_iter(page.blocks(self.held().network()).filter(|(id, _)| id.seq > gap.after));
+        for (id, block) in blocks.into_iter().rev() {
+            let send = match block.body {
+                Body::Receive { source } => source,
+                _ => id,
+            };
+            self.records.extend(self.payments.list_anchored(id, &block.body));
+            if undecided.contains(&id.seq) || self.open_entry(&send).is_some() {
+                self.records.push(Record::Anchored(id, block.body.clone()));
+                self.payments.note_anchored(id, block.body);
+            }
+        }
+        self.payments.invalidate_all(&self.holdings.held);
+        self.payments.memory.gap = page.prev_id().and_then(|prev| Gap::between(gap.after, prev));
+        self.records.push(Record::Gap(self.payments.memory.gap));
+    }
+
+    /// For a log from before gaps were recorded. If that wallet may have skipped or forgotten a send, all is read again.
+    pub(super) fn find_unrecorded_gap(&mut self) {
+        let most = self.config.light_history;
+        let is_whole = self.payments.memory.since == 0 && self.payments.entries().count() < most - most / 8;
+        let anchored_head = self.held().leaves(&self.me).next().map(|proof| proof.leaf.head);
+        if !is_whole && let Some(head) = anchored_head {
+            self.payments.memory.gap = Gap::between(0, head);
+        }
+        self.records.push(Record::Gap(self.payments.memory.gap));
+    }
+}
