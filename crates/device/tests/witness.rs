@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_device::{Action, Device, Message};
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, BlockId, Body, Proof, Run, StoredProof, Verdict};
-use kestrel_proof::Evidence;
+use kestrel_proof::{Base, Evidence};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
 use kestrel_wallet::{Identity, Keep};
@@ -63,12 +63,36 @@ fn a_witness_that_is_asked_as_the_link_comes_up_waits_for_the_session_to_bring_t
     a_receipt_waits_for_the_money(0, |_| true);
 }
 
-/// The payer asks when the link is so many seconds old. From then on no time passes, and only some messages get through.
-fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
+/// The payment is saved all the same, and is `waiting` on the witness until its money's past comes.
+#[test]
+fn a_witness_that_is_denied_the_money_s_past_gives_its_receipt_within_seconds_and_keeps_the_payment() {
+    let disk = MemoryDisk::default();
+    let (mut payer, mut witness, payment) = ask_for_receipt(10, disk.clone());
+    // The witness gets the payer's own blocks, and nobody else's.
+    let lattice = payer.lattice();
+    let own = Run::ending_at(lattice, lattice.find(&payment).unwrap(), 1);
+    let open = Base::Open(Box::new(Fixture::new(1).enrolment(2)));
+    let keep = Keep { id: payment, evidence: Evidence { bases: vec![open], ..Evidence::of_run(own) } };
+    let asked_at = Duration::from_secs(10);
+    witness.receive(Peer(0), &Message::from(kestrel_wallet::Message::Keep(keep)).encode(), asked_at);
+
+    let mut times = (0..50).map(|step| asked_at + Duration::from_millis(100 * step));
+    let receipt_at = times.find(|now| pass(&mut witness, &mut payer, *now, |_| false).iter().any(is_receipt));
+    assert!(receipt_at.is_some_and(|at| at > asked_at), "the receipt came at {receipt_at:?}");
+
+    disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+    let witness = Device::open(disk.copy(), witness.network(), witness.identity().clone(), [0; 32]).unwrap();
+    let lattice = witness.lattice();
+    let at = lattice.find(&payment).unwrap();
+    assert!(lattice.is_provable(at) && lattice.status(at).verdict == Verdict::Waiting);
+}
+
+/// The payer asks when the link is so many seconds old. Returns her, the witness with this disk, and the payment.
+fn ask_for_receipt(seconds: u64, disk: MemoryDisk) -> (Device<MemoryDisk>, Device<MemoryDisk>, BlockId) {
     let fixture = Fixture::new(1);
-    let [mut payer, mut witness] = [2, 3].map(|who| {
+    let [mut payer, mut witness] = [(2, MemoryDisk::default()), (3, disk)].map(|(who, disk)| {
         let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
-        let mut device = Device::open(MemoryDisk::default(), &fixture.network, identity, [0; 32]).unwrap();
+        let mut device = Device::open(disk, &fixture.network, identity, [0; 32]).unwrap();
         device.link_up(Peer(0), fixture.key(5 - who).public());
         device
     });
@@ -93,7 +117,13 @@ fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
     });
     let request = Run::ending_at(payer.lattice(), payer.lattice().find(&payment).unwrap(), payment.seq);
     witness.receive(Peer(0), &keep(payment, request).encode(), now);
+    (payer, witness, payment)
+}
 
+/// From the payer's request on no time passes, and only some messages get through.
+fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
+    let (mut payer, mut witness, payment) = ask_for_receipt(seconds, MemoryDisk::default());
+    let now = Duration::from_secs(seconds);
     let has_receipt = (0..20).any(|_| {
         pass(&mut payer, &mut witness, now, passes);
         pass(&mut witness, &mut payer, now, passes).iter().any(is_receipt)

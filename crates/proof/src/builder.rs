@@ -248,6 +248,19 @@ impl<'a, P: Prover> Builder<'a, P> {
         self.add_base(base, &[], 0)
     }
 
+    /// Adds a block and the signed, unanchored blocks before it, with no base. A full node needs none.
+    pub fn add_unrooted(&mut self, id: &BlockId) -> Result<(), TooLarge> {
+        let is_unanchored = |id: &BlockId| self.prover.block(id).is_some() && self.prover.first_anchor(id).is_none();
+        let first = self.lineage(*id).take_while(is_unanchored).last().ok_or(TooLarge)?.seq;
+        let mut next = *id;
+        while next.seq >= first
+            && let Some(last) = self.prover.proved_descendant(&next)
+        {
+            next = self.add_run(first, &next, &last)?;
+        }
+        Ok(())
+    }
+
     /// Adds the last `count` blocks up to `id`, with its own proof if it has one, for their owner to take back.
     pub fn add_tail(&mut self, id: &BlockId, count: u32) -> Result<(), TooLarge> {
         self.add_end(*id, self.prover.proof(id))?;

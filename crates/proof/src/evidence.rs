@@ -122,6 +122,12 @@ impl Evidence {
         self.bases.is_empty() && self.runs.is_empty()
     }
 
+    /// One of its runs, with the `open` of each key under that run's aggregate signature.
+    pub fn page(&self, run: &Run) -> Self {
+        let is_signer = |base: &&Base| signers(run).any(|signer| signer == base.key().address());
+        Self { bases: self.bases.iter().filter(is_signer).cloned().collect(), ..Self::of_run(run.clone()) }
+    }
+
     /// Its size on a link.
     pub fn bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).expect("plain data always serialises")

@@ -160,3 +160,60 @@ fn a_wallet_asks_at_once_for_a_missing_block_of_its_own_even_if_that_payment_is_
     mesh.within(30, |mesh| mesh[PAYER].may_sign());
     assert_eq!(mesh.pay(PAYER, PAYEE, 8).seq, last.seq + 21);
 }
+
+/// The payer's last payments are saved on the relay alone, and rest on a leaf that a new ledger key voids. The relay hears of
+/// that key with no route, and the payer loses her disk. Returns the last payment.
+fn void_a_witnessed_chain(mesh: &mut Mesh, payments: usize, compacts: bool) -> BlockId {
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let earlier = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.cut_off(PAYER);
+    mesh.join(PAYER, RELAY);
+    let saved = (0..payments).map(|_| mesh.pay(PAYER, GATEWAY, 2)).last().unwrap();
+    mesh.within(30, |mesh| mesh.is_saved(PAYER, &saved));
+    mesh.lose_disk(PAYER);
+
+    replace_ledger(mesh);
+    mesh.chain(&[LEDGER, GATEWAY, PAYEE]);
+    mesh.within(30, |mesh| mesh.is_final(LEDGER, &earlier));
+    mesh.cut_off(PAYEE);
+    if compacts {
+        mesh.configure(RELAY, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    }
+    mesh.join(PAYEE, RELAY);
+    let key = mesh.town.fixture.ledger.public();
+    mesh.within(5, |mesh| *mesh[RELAY].network().ledger() == key);
+    mesh.cut_off(RELAY);
+    mesh.wait(2);
+    saved
+}
+
+#[test]
+fn a_witness_delivers_the_blocks_that_rested_on_a_void_leaf_and_only_then_releases_them() {
+    for (payments, compacts, restarts) in [(1, false, false), (1, false, true), (1, true, true), (1500, true, false)] {
+        println!("{payments} payments, compacts: {compacts}, restarts: {restarts}");
+        let mut mesh = Mesh::new("LGlll");
+        let saved = void_a_witnessed_chain(&mut mesh, payments, compacts);
+        if restarts {
+            assert!(mesh[RELAY].keep_all());
+            mesh.cut_power(RELAY);
+        }
+        mesh.throughout(60, |mesh| mesh.witnessed(RELAY) == 1);
+        mesh.join(GATEWAY, RELAY);
+        mesh.within(60, |mesh| mesh.is_final(LEDGER, &saved) && mesh.witnessed(RELAY) == 0);
+    }
+}
+
+#[test]
+fn a_witness_shows_the_payer_her_block_that_rested_on_a_void_leaf() {
+    let mut mesh = Mesh::new("LGlll");
+    let saved = void_a_witnessed_chain(&mut mesh, 1, true);
+    // Only its answer to the payer can tell of that block.
+    mesh.meddle(|from, _, message| match message {
+        Message::Light(_) if from == RELAY => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[GATEWAY, PAYER, RELAY]);
+    mesh.within(60, |mesh| mesh[PAYER].may_sign());
+    assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
+}

@@ -129,7 +129,7 @@ impl LightWallet {
             self.note_cheating(account);
             self.watch_tips(clock, account);
         }
-        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id) || !wallet.held().holds(id));
+        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
         for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
             self.note_payment(&id);

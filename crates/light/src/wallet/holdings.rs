@@ -32,6 +32,8 @@ pub(super) struct Holdings {
     proof_bytes: Charges,
     /// The latest block of each branch that it has witnessed, and the bytes of its chain.
     witnessed: Charges,
+    /// The signed runs of those whose chains have lost their base, as to a new ledger key. `held` may not keep them.
+    unrooted: BTreeMap<BlockId, Evidence>,
     /// When each account last changed, by a count.
     touched: BTreeMap<Address, u64>,
     changes: u64,
@@ -87,6 +89,7 @@ impl Holdings {
             bases: BTreeSet::new(),
             proof_bytes: Charges::default(),
             witnessed: Charges::default(),
+            unrooted: BTreeMap::new(),
             touched: BTreeMap::new(),
             changes: 0,
             kept_heap: 0,
@@ -94,7 +97,12 @@ impl Holdings {
     }
 
     pub fn insert(&mut self, evidence: &Verified) -> Changes {
-        let changes = self.held.insert(evidence);
+        let mut changes = self.held.insert(evidence);
+        for (id, runs) in &self.unrooted {
+            if changes.revised.contains(&id.account) && !self.held.holds(id) {
+                changes.extend(self.held.insert(&runs.clone().trusted(self.held.network())));
+            }
+        }
         self.changes += 1;
         self.touched.extend(changes.accounts.iter().map(|account| (*account, self.changes)));
         changes
@@ -171,12 +179,40 @@ impl Holdings {
     }
 
     pub fn add_witnessed(&mut self, id: BlockId, bytes: usize) {
-        self.witnessed_ancestors(&id).iter().for_each(|ancestor| self.witnessed.remove(ancestor));
+        let ancestors = self.witnessed_ancestors(&id);
+        if ancestors.iter().any(|ancestor| self.unrooted.contains_key(ancestor)) {
+            self.unrooted.insert(id, signed_runs(&self.held, &id));
+        }
+        for ancestor in &ancestors {
+            self.witnessed.remove(ancestor);
+            if *ancestor != id {
+                self.unrooted.remove(ancestor);
+            }
+        }
         self.witnessed.add(id, bytes);
     }
 
     pub fn release_witnessed(&mut self, id: &BlockId) {
         self.witnessed.remove(id);
+        self.unrooted.remove(id);
+    }
+
+    /// The witnessed blocks whose chains have lost their base, each with its signed runs.
+    pub fn unrooted(&self) -> &BTreeMap<BlockId, Evidence> {
+        &self.unrooted
+    }
+
+    pub fn add_unrooted(&mut self, id: BlockId, runs: Evidence) {
+        self.unrooted.insert(id, runs);
+    }
+
+    /// Sets aside the witnessed blocks that rested on the leaves which a new ledger key has just voided.
+    pub fn set_aside_unrooted(&mut self) {
+        for id in self.witnessed.charges.keys() {
+            if Builder::new(&self.held, usize::MAX).add_chain(id).is_err() {
+                self.unrooted.entry(*id).or_insert_with(|| signed_runs(&self.held, id));
+            }
+        }
     }
 
     /// Whether it is time to compact.
@@ -199,7 +235,8 @@ impl Holdings {
         (self.proved, self.bases) = (proved, bases);
         self.rebuild(&evidence);
         let witnessed = self.witnessed.charges.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
-        Record::of_evidence(evidence).into_iter().chain(witnessed).collect()
+        let unrooted = self.unrooted.iter().map(|(id, runs)| Record::Unrooted(*id, runs.clone()));
+        Record::of_evidence(evidence).into_iter().chain(witnessed).chain(unrooted).collect()
     }
 
     /// None of these can run out of room. One fails only if a new ledger key has voided the leaf that it rested on.
@@ -250,8 +287,11 @@ impl Holdings {
     fn rebuild(&mut self, evidence: &Evidence) {
         let network = self.held.network().clone();
         let evidence = evidence.clone().trusted(&network);
-        self.held = PartialLattice::new(network);
+        let before = std::mem::replace(&mut self.held, PartialLattice::new(network));
         let accounts = self.held.insert(&evidence).accounts;
+        for id in self.witnessed.charges.keys().filter(|id| !self.held.holds(id)) {
+            self.unrooted.entry(*id).or_insert_with(|| signed_runs(&before, id));
+        }
         self.touched.retain(|account, _| accounts.contains(account));
         self.kept_heap = self.held.heap();
     }
@@ -260,6 +300,12 @@ impl Holdings {
         let earlier = self.witnessed.charges.range(BlockId { seq: 0, hash: Hash::default(), ..*id }..=*id);
         earlier.map(|(block, _)| *block).filter(|block| self.held.leads_to(block, id)).collect()
     }
+}
+
+fn signed_runs(held: &PartialLattice, id: &BlockId) -> Evidence {
+    let mut builder = Builder::new(held, usize::MAX);
+    _ = builder.add_unrooted(id);
+    builder.finish()
 }
 
 impl Charges {

@@ -44,6 +44,8 @@ pub enum Record {
     Gap(Option<Gap>),
     /// A block that she has read in a gap, and that bears on an open payment.
     Anchored(BlockId, Body),
+    /// The signed runs up to a witnessed block whose chain has lost its base.
+    Unrooted(BlockId, Evidence),
 }
 
 impl Record {
@@ -129,6 +131,7 @@ impl LightWallet {
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
+            Record::Unrooted(id, runs) => self.holdings.add_unrooted(id, runs),
             Record::Gap(gap) => self.payments.memory.gap = gap,
             Record::Anchored(id, body) => self.payments.note_anchored(id, body),
         }

@@ -149,14 +149,14 @@ impl LightWallet {
     /// Whether the node is thought to lack a block that the wallet can give it.
     pub(super) fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
         let is_lacking = watch.standing.map_or(watch.is_sent_unasked, |standing| standing.judgement.is_none());
-        let is_held = self.held().holds(id) || self.held().is_tip(id);
+        let is_held = self.held().holds(id) || self.held().is_tip(id) || self.holdings.unrooted().contains_key(id);
         is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
     }
 
     /// What the node could prove about it, and the wallet has use for.
     pub(super) fn wants(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Vec<Want> {
         let held = self.held();
-        let known = if held.holds(id) { Some(*id) } else { None };
+        let known = if held.holds(id) || self.holdings.unrooted().contains_key(id) { Some(*id) } else { None };
         if self.payments.memory.missing == Some(*id) {
             return vec![Want { item: Item::Tail(*id, self.config.light_tail_blocks), known }];
         }

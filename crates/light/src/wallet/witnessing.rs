@@ -1,6 +1,7 @@
 //! The blocks that a light wallet keeps as a witness: when it takes one on, and when it releases one.
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{Address, BlockId, Keyring};
+use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 use kestrel_wallet::Keeping;
 
@@ -30,6 +31,22 @@ impl LightWallet {
         self.watch(clock, id);
         self.spreading.note_unconfirmed(clock, id.account);
         Keeping::Kept
+    }
+
+    /// An account's highest witnessed block whose chain has lost its base, with as many of its last runs as fit in a message.
+    pub fn unrooted_tip(&self, account: Address) -> Option<(BlockId, Evidence)> {
+        let (id, runs) = self.holdings.unrooted().iter().rfind(|(id, _)| id.account == account)?;
+        let evidence = if runs.fits_message() { runs.clone() } else { runs.page(runs.runs.last()?) };
+        Some((*id, evidence))
+    }
+
+    /// If a witnessed block's chain has lost its base: the page of it that follows the one delivered last, and its end.
+    pub(super) fn unrooted_page(&self, id: &BlockId, delivered: Option<BlockId>) -> Option<(BlockId, Evidence)> {
+        let runs = self.holdings.unrooted().get(id)?;
+        let run = runs.runs.iter().find(|run| delivered.is_none_or(|end| run.seq > end.seq))?;
+        let last = run.last_id(self.held().network()).ok()?;
+        // The last run goes on to the block that has its proof.
+        Some((if last.seq < id.seq { last } else { *id }, runs.page(run)))
     }
 
     pub(super) fn release_witnessed_if(&mut self, is_over: impl Fn(&Self, &BlockId) -> bool) {
