@@ -139,8 +139,9 @@ impl<D: Disk> Device<D> {
         log.sync()?;
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
         let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
-        if let Some(earlier) = &earlier {
+        if let Some(earlier) = &mut earlier {
             owner.inherit_proven_block(earlier);
+            owner.inherit_history(earlier);
         }
         self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
         self.insert_own_blocks(None);

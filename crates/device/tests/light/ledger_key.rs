@@ -5,6 +5,7 @@ use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Keyring, SecretKey,
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip};
 use kestrel_wallet::Refusal;
+use kestrel_wallet::page::Limit;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -216,4 +217,25 @@ fn a_witness_shows_the_payer_her_block_that_rested_on_a_void_leaf() {
     mesh.chain(&[GATEWAY, PAYER, RELAY]);
     mesh.within(60, |mesh| mesh[PAYER].may_sign());
     assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
+}
+
+#[test]
+fn the_page_keeps_its_history_and_its_provisional_money_over_a_new_ledger_key() {
+    fn look(mesh: &mut Mesh) -> (usize, Option<u64>) {
+        assert!(mesh[PAYEE].review_history());
+        let page = mesh[PAYEE].page(Limit { cents: 10_000, written_off: 0 });
+        (page.history().entries().len(), page.summary().money.map(|money| money.provisional))
+    }
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
+    let send = mesh.pay(PAYER, PAYEE, 700);
+    mesh.within(10, |mesh| mesh.is_claimed(PAYEE, &send));
+    assert_eq!(look(&mut mesh), (1, Some(700)));
+
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.throughout(60, |mesh| look(mesh).0 > 0);
+    assert_eq!(*mesh[PAYEE].network().ledger(), mesh.town.fixture.ledger.public());
+    assert_eq!(look(&mut mesh).1, Some(700));
 }

@@ -163,7 +163,7 @@ impl History {
     }
 
     /// Brings the payments that can change up to date, and with them the parts of the owner's balance.
-    pub(crate) fn review(&mut self, balance: u64, mut observe: impl FnMut(u32, &Entry) -> Observation) {
+    pub(crate) fn review(&mut self, view: &dyn View, mut observe: impl FnMut(u32, &Entry) -> Observation) {
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
@@ -185,7 +185,8 @@ impl History {
             }
             is_open
         });
-        self.money = money.complete(balance, self.lost_in_closed);
+        money.count_unlisted(view.unlisted_provisional());
+        self.money = money.complete(view.balance().cents, self.lost_in_closed);
     }
 
     /// The payments that come before a turn and a number, latest first, with their numbers.
@@ -230,6 +231,12 @@ impl Money {
         if status.is_final {
             self.lost_for_good = self.lost_for_good.saturating_add(entry.lost());
         }
+    }
+
+    /// Adds provisional money that she has, though its payments are not shown to bring it. It is therefore not lost.
+    fn count_unlisted(&mut self, cents: u64) {
+        self.provisional = self.provisional.saturating_add(cents);
+        self.lost = self.lost.saturating_sub(cents).max(self.lost_for_good);
     }
 
     fn complete(self, balance: u64, lost_in_closed: u64) -> Self {

@@ -161,11 +161,16 @@ impl Owner {
         &self.history
     }
 
+    /// Takes over the history of the same owner, who is started afresh in the same run. Her store lists each payment only once.
+    pub fn inherit_history(&mut self, earlier: &mut Self) {
+        self.history = std::mem::take(&mut earlier.history);
+    }
+
     /// Brings her history up to date. `is_durable` says whether all that the store knows of her payments is on its disk.
     pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
-        history.review(view.balance().cents, |number, entry| observe(self, view, number, entry, is_durable));
+        history.review(view, |number, entry| observe(self, view, number, entry, is_durable));
         self.history = history;
     }
 
