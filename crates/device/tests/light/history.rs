@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, Body, Run, StoredProof};
-use kestrel_proof::Evidence;
+use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof};
+use kestrel_proof::{Evidence, Judgement};
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::HeadReply;
 
@@ -105,4 +105,58 @@ fn a_forgotten_payment_that_is_shown_again_becomes_final_though_its_payer_has_si
     mesh.within(300, |mesh| mesh.is_final(WALLET, &income));
     assert_eq!(mesh.balance(WALLET), BALANCE + 30);
     mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_wallet_finds_all_its_final_payments_while_the_ledger_is_out_of_reach() {
+    let mut mesh = Mesh::new("LGll");
+    let sends = Vec::from_iter((0..100).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    mesh.publish_to(LEDGER);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(10, |mesh| mesh.is_final(GATEWAY, &sends[99]));
+    mesh.wait(5);
+    mesh.cut_off(LEDGER);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(60, |mesh| sends.iter().all(|send| mesh.is_final(WALLET, send) && mesh.is_claimed(WALLET, send)));
+    assert_eq!(mesh.balance(WALLET), BALANCE + 100);
+}
+
+/// She has signed five payments on an old disk, and the ledger has anchored so many blocks of the other branch.
+fn lose_light_log_after_a_fork(winners: u64) -> (Mesh, [BlockId; 5]) {
+    let mut mesh = Mesh::new("LGll");
+    let losers = [1, 2, 3, 4, 5].map(|cents| mesh.pay(WALLET, STRANGER, cents));
+    mesh.step();
+    let disk = mesh.backup(WALLET);
+    disk.tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            bytes.clear();
+        }
+    });
+    (0..winners).for_each(|_| _ = mesh.town.send(WALLET, STRANGER, 9));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.start_from(WALLET, disk);
+    (mesh, losers)
+}
+
+#[test]
+fn losers_that_only_the_wallet_log_has_end_as_lost_and_reach_the_ledger() {
+    for winners in [1, 3, 40] {
+        println!("{winners} winners");
+        let (mut mesh, losers) = lose_light_log_after_a_fork(winners);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+        for node in [WALLET, LEDGER] {
+            mesh.within(90, |mesh| losers.iter().all(|send| mesh[node].payment(send) == Some(Judgement::DEAD)));
+        }
+    }
+}
+
+#[test]
+fn they_end_as_lost_however_long_ago_the_fork_was() {
+    for winners in [3, 100] {
+        let (mut mesh, losers) = lose_light_log_after_a_fork(winners);
+        mesh.configure(WALLET, Config { light_tail_blocks: 1, ..Config::DEFAULT });
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+        mesh.within(90, |mesh| losers.iter().all(|send| mesh[WALLET].payment(send) == Some(Judgement::DEAD)));
+    }
 }

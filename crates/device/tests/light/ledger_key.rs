@@ -231,11 +231,12 @@ fn the_page_keeps_its_history_and_its_provisional_money_over_a_new_ledger_key() 
     mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
     let send = mesh.pay(PAYER, PAYEE, 700);
     mesh.within(10, |mesh| mesh.is_claimed(PAYEE, &send));
-    assert_eq!(look(&mut mesh), (1, Some(700)));
+    let (payments, provisional) = look(&mut mesh);
+    assert_eq!(provisional, Some(700));
 
     replace_ledger(&mut mesh);
     mesh.join(LEDGER, GATEWAY);
-    mesh.throughout(60, |mesh| look(mesh).0 > 0);
+    mesh.throughout(60, |mesh| look(mesh).0 >= payments);
     assert_eq!(*mesh[PAYEE].network().ledger(), mesh.town.fixture.ledger.public());
     assert_eq!(look(&mut mesh).1, Some(700));
 }

@@ -1,24 +1,29 @@
-//! A full node's index of the provisional payments that their payees may not have heard of.
+//! A full node's index of the payments that their payees may not have heard of.
 
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
-use crate::query::MOST_BLOCKS;
+use crate::query::{MOST_BLOCKS, MOST_WANTS};
 
 /// So many of a payee's latest blocks are searched for rejected claims. She asks about the earlier ones herself, now and then.
 pub(super) const SEARCHED_BLOCKS: usize = 1024;
+/// So many of her final payments are named at a time, which is as many as one query can ask proofs of.
+const MOST_SETTLED: usize = MOST_WANTS;
 
-/// The provisional sends that their payees have not claimed, each after its payee.
+/// The sends that their payees have not claimed, each after its payee.
 pub(super) struct Unclaimed {
+    /// Those that were provisional when they were last looked at.
     sends: BTreeSet<(Acct, Ref)>,
+    /// Those that are final, and have moved money.
+    settled: BTreeSet<(Acct, Ref)>,
     /// It reflects the blocks below this.
     pub indexed: u32,
 }
 
 impl Unclaimed {
     pub fn new(lattice: &Lattice<impl BlockStore>) -> Self {
-        let mut unclaimed = Self { sends: BTreeSet::new(), indexed: lattice.len() };
+        let mut unclaimed = Self { sends: BTreeSet::new(), settled: BTreeSet::new(), indexed: lattice.len() };
         lattice.unclaimed_sends().for_each(|send| unclaimed.add(lattice, send));
         unclaimed
     }
@@ -28,7 +33,10 @@ impl Unclaimed {
             let fields = lattice.fields(at);
             match fields.body {
                 LocalBody::Send { .. } => self.add(lattice, at),
-                LocalBody::Receive { source: Some(send), .. } => _ = self.sends.remove(&(fields.account, send)),
+                LocalBody::Receive { source: Some(send), .. } => {
+                    self.sends.remove(&(fields.account, send));
+                    self.settled.remove(&(fields.account, send));
+                }
                 _ => {}
             }
         }
@@ -36,15 +44,15 @@ impl Unclaimed {
     }
 
     fn add(&mut self, lattice: &Lattice<impl BlockStore>, send: Ref) {
-        if let LocalBody::Send { to, .. } = lattice.fields(send).body
-            && is_open(lattice, send)
-        {
+        let LocalBody::Send { to, .. } = lattice.fields(send).body else { return };
+        if is_open(lattice, send) {
             self.sends.insert((to, send));
+        } else if lattice.is_claimable(send) {
+            self.settled.insert((to, send));
         }
     }
 
-    /// The latest provisional payments to an account that it has not claimed, or whose claims are rejected. Its leaf lists
-    /// those that are anchored.
+    /// The latest provisional payments to an account that it has not claimed, or whose claims are rejected.
     pub fn payments_to(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
         let hers = (payee, Ref(0))..=(payee, Ref(u32::MAX));
         let (mut sends, mut stale) = (Vec::new(), Vec::new());
@@ -57,7 +65,10 @@ impl Unclaimed {
                 break;
             }
         }
-        stale.into_iter().for_each(|send| _ = self.sends.remove(&(payee, send)));
+        for send in stale {
+            self.sends.remove(&(payee, send));
+            self.add(lattice, send);
+        }
         if lattice.losers() > 0 {
             let is_rejected = |at: &Ref| !matches!(lattice.status(*at).verdict, Verdict::Applied | Verdict::Waiting);
             let claims = lattice.unanchored(payee).iter().rev().take(SEARCHED_BLOCKS).copied().filter(is_rejected);
@@ -65,6 +76,12 @@ impl Unclaimed {
                 .extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
         }
         sends.into_iter().map(|send| lattice.id(send)).collect()
+    }
+
+    /// The first few of the final payments to an account that it has not claimed.
+    pub fn settled_to(&self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
+        let hers = self.settled.range((payee, Ref(0))..=(payee, Ref(u32::MAX)));
+        hers.take(MOST_SETTLED).map(|(_, send)| lattice.id(*send)).collect()
     }
 }
 

@@ -46,6 +46,9 @@ impl LightWallet {
                 self.review(clock, false);
                 self.watch(clock, send);
             }
+            if self.dead_tips.contains(&send) {
+                self.records.extend(self.payments.close_as_dead(&self.holdings.held, send));
+            }
         }
     }
 
@@ -53,10 +56,16 @@ impl LightWallet {
         let held = &self.holdings.held;
         let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
         // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
+        // A branch that has lost is held all the same if it can be, since this may be its only copy.
+        let is_displaced = held.anchor(&self.me, last.seq).is_some_and(|hash| hash != last.hash);
         if source == RunSource::WalletLog
+            && !(is_displaced && held.is_rooted(&prev))
             && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
         {
             if last.seq <= anchored.seq {
+                if self.payments.memory.missing.is_some() && !held.is_anchored(&last) {
+                    return false;
+                }
                 if last.seq == anchored.seq && last != anchored {
                     self.dead_tips.insert(last);
                 }

@@ -16,6 +16,8 @@ use super::memory::Memory;
 /// So many payments that bring the owner nothing may be listed: of one payer, and in all.
 const MOST_WORTHLESS_A_PAYER: usize = 16;
 const MOST_WORTHLESS: usize = 1024;
+/// No more blocks than this can be shown between a send and its payer's leaf.
+const MOST_LINKS: u32 = 2000;
 
 /// One payment from or to the owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub struct Entry {
     pub number: u32,
     /// The sequence number of the owner's last block then. A payment to her is new only if her claim comes after that.
     pub turn: u32,
-    /// What it says. That is unknown for a send that only a receive of hers has named so far.
+    /// What it says. The history leaves out an entry without this, such as one that only a receive of hers has named so far.
     pub terms: Option<Terms>,
     /// How it stands.
     pub judgement: Judgement,
@@ -173,6 +175,14 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
+    /// A listed send of the owner's is on a branch that has lost for good, and that cannot be held.
+    pub fn close_as_dead(&mut self, held: &PartialLattice, send: BlockId) -> Option<Record> {
+        let entry = self.get(&send).filter(|entry| entry.closed_at.is_none())?;
+        let entry = Entry { judgement: Judgement::DEAD, closed_at: Some(held.last_root()), ..*entry };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
+    }
+
     /// Takes in a block from a gap. A receive does not say what it claims, so it lists no payment that is not listed already.
     pub fn list_anchored(&mut self, id: BlockId, body: &Body) -> Option<Record> {
         match *body {
@@ -307,7 +317,8 @@ impl Payments {
     pub fn store(&mut self, send: BlockId, entry: Entry) {
         let old = self.entries.insert(send, entry);
         let is_reopened = old.is_some_and(|old| old.closed_at.is_some()) && entry.closed_at.is_none();
-        self.is_reset |= is_reopened;
+        let is_withdrawn = old.is_some_and(|old| old.terms.is_some()) && entry.terms.is_none();
+        self.is_reset |= is_reopened || is_withdrawn;
         if old.and_then(|old| old.terms) != entry.terms || old.is_some_and(|old| old.number != entry.number) {
             self.unlisted.insert(entry.number);
         }
@@ -407,7 +418,22 @@ impl Payments {
         if self.is_over(held, send, &entry) {
             return Some(Entry { closed_at: Some(held.last_root()), ..entry });
         }
+        if self.is_beyond_proof(held, send, &entry) {
+            let closed_at = Some(held.last_root());
+            return Some(Entry { terms: None, judgement: Judgement::WAITING, closed_at, ..entry });
+        }
         Some(entry)
+    }
+
+    /// Whether this is an old payment that has been shown to her again, and whose payer has signed too much since for anybody
+    /// to prove how it ended. She has claimed it long ago or it has lost, so it is taken out of her history again.
+    fn is_beyond_proof(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
+        let is_undecided = send.account != self.owner && entry.claim.is_none() && !entry.judgement.is_final;
+        if !is_undecided || entry.is_first_claim || self.memory.lacking().is_some() {
+            return false;
+        }
+        let anchored = held.newest(&send.account).map_or(0, |base| base.head.seq);
+        anchored.saturating_sub(send.seq) > MOST_LINKS && held.is_unlisted(&self.owner, send)
     }
 
     /// The final verdict on a send, if it or her claim of it was in a gap, and her leaf speaks of that sequence number.
