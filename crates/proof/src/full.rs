@@ -1,6 +1,6 @@
 //! A full node as a prover.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{
@@ -15,6 +15,8 @@ const WAITING_SHOWN: usize = 64;
 const FURTHER: usize = 200;
 /// Finding a block by its id takes as long as walking back over so many.
 const LOOK_UP_STEPS: usize = 8;
+/// The start of a lost branch is remembered for one in so many of its blocks.
+const MILESTONE_BLOCKS: u32 = 64;
 
 /// A lattice, with its state tree at a checkpoint whose root is held.
 ///
@@ -24,18 +26,15 @@ pub struct FullProver<'a, S> {
     lattice: &'a Lattice<S>,
     tree: Option<(&'a State, StateRoot)>,
     steps: Cell<u64>,
+    /// Some lost blocks, each with the start of its branch, so that a long branch is walked only once.
+    milestones: RefCell<BTreeMap<Ref, Ref>>,
 }
 
 impl<'a, S: BlockStore> FullProver<'a, S> {
     /// `tree` must be ready, and its root the ledger's.
     pub fn new(lattice: &'a Lattice<S>, tree: Option<(&'a State, StateRoot)>) -> Self {
         assert!(tree.is_none_or(|(state, root)| state.is_ready() && root.number == state.number()));
-        Self { lattice, tree, steps: Cell::new(0) }
-    }
-
-    /// About how many blocks it has read. A short answer can take many, so whoever asks must be charged for them.
-    pub fn steps(&self) -> u64 {
-        self.steps.get()
+        Self { lattice, tree, steps: Cell::new(0), milestones: RefCell::default() }
     }
 
     /// Adds work that was done beside it for the same answer.
@@ -111,8 +110,21 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
 
     /// For a block that has lost, the start of its branch.
     fn first_lost(&self, id: &BlockId) -> Option<Ref> {
-        let lattice = self.lattice;
-        self.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost).last()
+        let (lattice, mut milestones) = (self.lattice, self.milestones.borrow_mut());
+        let (mut first, mut passed) = (None, Vec::new());
+        for at in self.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost) {
+            first = Some(at);
+            if let Some(known) = milestones.get(&at) {
+                first = Some(*known);
+                break;
+            }
+            if lattice.fields(at).seq.is_multiple_of(MILESTONE_BLOCKS) {
+                passed.push(at);
+            }
+        }
+        let first = first?;
+        milestones.extend(passed.into_iter().map(|at| (at, first)));
+        Some(first)
     }
 
     /// The lowest place where an account has two blocks, or else two of its receives that name one send.
@@ -130,6 +142,11 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
 }
 
 impl<S: BlockStore> Prover for FullProver<'_, S> {
+    /// A short answer can take many, so whoever asks must be charged for them.
+    fn steps(&self) -> u64 {
+        self.steps.get()
+    }
+
     fn block(&self, id: &BlockId) -> Option<Block> {
         self.count_steps(LOOK_UP_STEPS);
         self.lattice.find(id).filter(|_| id.seq > 0).map(|at| self.lattice.block(at))
@@ -166,7 +183,9 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
         let lattice = self.lattice;
         let Some((first, last)) = lattice.find(earlier).zip(lattice.find(later)) else { return false };
-        let met = self.lineage(last).find(|at| *at == first || lattice.is_winner(*at));
+        // A winner is not on a lost branch, so the walk can begin at the start of that.
+        let from = if lattice.is_winner(first) { self.first_lost(later).unwrap_or(last) } else { last };
+        let met = self.lineage(from).find(|at| *at == first || lattice.is_winner(*at));
         let is_before = |winner: Ref| lattice.is_winner(first) && earlier.seq <= lattice.fields(winner).seq;
         earlier.account == later.account && met.is_some_and(|at| at == first || is_before(at))
     }

@@ -13,6 +13,8 @@ use crate::{Builder, Evidence, Prover, Start, TooLarge, Upset};
 const LOOK_AHEAD: u32 = 32;
 /// A source that does is taken to cost this many times its own chain.
 const DEEP_SOURCE: usize = 8;
+/// A proof is given up once its prover has taken so many steps over it, which is about a tenth of a second.
+const MOST_STEPS: u64 = 1 << 20;
 
 /// Which of a payer's receives are followed to their sources.
 #[derive(Clone, Copy)]
@@ -52,7 +54,11 @@ impl<P: Prover> Builder<'_, P> {
     /// Adds what lets a reader judge a send to `payee`, or the last block of the account `payee`.
     pub fn add_payment(&mut self, payee: &Address, send: &BlockId, sources: Sources) -> Result<(), TooLarge> {
         let (mut needed, mut seen) = (vec![(*payee, *send)], BTreeSet::new());
+        let last_step = self.prover.steps() + MOST_STEPS;
         while let Some((payee, next)) = needed.pop() {
+            if self.prover.steps() > last_step {
+                return Err(TooLarge);
+            }
             let is_known = next != *send && self.known_funds.is_some_and(|known| known.contains(&next));
             let is_new = seen.insert((payee, next));
             if is_known || !is_new {

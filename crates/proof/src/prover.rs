@@ -43,6 +43,11 @@ pub enum Upset {
 
 /// A set of blocks and account proofs.
 pub trait Prover {
+    /// About how many blocks it has read. A store that is small need not count.
+    fn steps(&self) -> u64 {
+        0
+    }
+
     /// A block other than an `open`, if it is held.
     fn block(&self, id: &BlockId) -> Option<Block>;
 

@@ -278,10 +278,21 @@ impl Payments {
         records
     }
 
-    /// The entries that the stale sends should have now.
+    /// The entries that the stale sends should have now. It leaves out those that cannot be listed, and so need no proof.
     fn judge_stale(&mut self, held: &PartialLattice) -> Vec<(BlockId, Entry)> {
-        let stale = std::mem::take(&mut self.stale);
-        stale.into_iter().filter_map(|send| Some((send, self.judge(held, &send)?))).collect()
+        let (mut reviewed, mut worthless) = (Vec::new(), BTreeMap::<Address, usize>::new());
+        for send in std::mem::take(&mut self.stale) {
+            let Some(entry) = self.judge(held, &send) else { continue };
+            if self.get(&send).is_none() && self.brings_nothing(&send, &entry) {
+                let of_payer = worthless.entry(send.account).or_default();
+                *of_payer += 1;
+                if *of_payer > MOST_WORTHLESS_A_PAYER {
+                    continue;
+                }
+            }
+            reviewed.push((send, entry));
+        }
+        reviewed
     }
 
     /// The proofs that must be kept for these entries to have their verdicts.

@@ -38,8 +38,16 @@ impl PartialLattice {
     }
 
     fn reach(&self, goal: Goal) {
-        let (mut stack, mut entered) = (vec![goal], BTreeSet::from([goal]));
+        let (mut stack, mut entered) = (vec![goal], BTreeSet::new());
         while let Some(&goal) = stack.last() {
+            // A step starts again after each goal that it asks for, and a leaf can ask for thousands. So those come first.
+            if entered.insert(goal)
+                && let Goal::Leaf(account, number) = goal
+            {
+                let needed = self.goals_of_leaf(&self.accounts[&account].leaves[&number]);
+                stack.extend(needed.filter(|needed| !entered.contains(needed)));
+                continue;
+            }
             let step = match goal {
                 Goal::Block(id) => self.block_step(&id),
                 Goal::Leaf(account, number) => self.leaf_step(&self.accounts[&account].leaves[&number]),
@@ -52,10 +60,7 @@ impl PartialLattice {
                 }
                 // Hashes rule out a cycle. Were there one all the same, it would prove nothing.
                 Err(needed) if entered.contains(&needed) => _ = self.cache.borrow_mut().insert(needed, After::UNKNOWN),
-                Err(needed) => {
-                    entered.insert(needed);
-                    stack.push(needed);
-                }
+                Err(needed) => stack.push(needed),
             }
         }
     }
