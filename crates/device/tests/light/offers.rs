@@ -52,6 +52,7 @@ fn flood(is_payee_in_range: bool) -> (Mesh, Vec<BlockId>, usize) {
         mesh.join(CARRIER, PAYEE);
         mesh.wait(1);
     }
+    offered.set(0);
     let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[flooder].public(), mesh.now);
     let keep = Keep { id: mesh.town.heads[flooder], evidence };
     mesh[CARRIER].link_up(peer, key);
