@@ -145,6 +145,7 @@ kinds! {
     NoRoomForProof: "payments left waiting by a light wallet with no room for their proofs",
     OfferOwed: "flushes of a witness with no route, and with a block that it had yet to offer",
     ProofTooLarge: "proofs of funds that were asked for, and were over the cap",
+    Gap: "flushes of a light wallet that had yet to read a gap in its owner's chain",
     HistoryForgotten: "settled payments that a light wallet forgot",
     BudgetSpent: "neighbours supplied with all that their budget allows",
     FalseRoute: "false routes announced",

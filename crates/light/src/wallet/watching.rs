@@ -11,7 +11,6 @@ use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_sync::{Clock, Timer};
 
-use super::memory::RETURNED_BLOCKS;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
 use crate::{Destination, Item, Want};
@@ -135,7 +134,7 @@ impl LightWallet {
         if may_bring_new_money { Urgency::Awaited } else { Urgency::Next }
     }
 
-    fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
+    pub(super) fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
         self.payments.get(send).filter(|entry| entry.closed_at.is_none())
     }
 
@@ -150,16 +149,20 @@ impl LightWallet {
     /// Whether the node is thought to lack a block that the wallet can give it.
     pub(super) fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
         let is_lacking = watch.standing.map_or(watch.is_sent_unasked, |standing| standing.judgement.is_none());
-        let is_held = self.held().holds(id) || self.held().is_tip(id);
+        let is_held = self.held().holds(id) || self.held().is_tip(id) || self.holdings.unrooted().contains_key(id);
         is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
     }
 
     /// What the node could prove about it, and the wallet has use for.
     pub(super) fn wants(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Vec<Want> {
         let held = self.held();
-        let known = if held.holds(id) { Some(*id) } else { None };
+        let known = if held.holds(id) || self.holdings.unrooted().contains_key(id) { Some(*id) } else { None };
         if self.payments.memory.missing == Some(*id) {
-            return vec![Want { item: Item::Tail(*id, RETURNED_BLOCKS), known }];
+            return vec![Want { item: Item::Tail(*id, self.config.light_tail_blocks), known }];
+        }
+        if let Some(gap) = self.payments.memory.gap.filter(|gap| gap.last == *id) {
+            let blocks = u16::try_from(id.seq - gap.after).unwrap_or(u16::MAX).min(self.config.light_page_blocks);
+            return vec![Want { item: Item::Tail(*id, blocks), known }];
         }
         if self.lacks_own(id) {
             // The second shows at once that the block exists, however many pages lead up to it.
