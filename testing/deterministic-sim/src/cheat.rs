@@ -182,7 +182,7 @@ impl World {
         process.device.link_up(peer, key);
         messages
             .iter()
-            .for_each(|message| self.deliver(victim, peer, message.encode(), Knowledge::None, Duration::ZERO));
+            .for_each(|message| self.deliver(victim, peer, message.encode(), Knowledge::default(), Duration::ZERO));
         let stay = self.random.millis(1..=3000);
         self.part(victim, peer, stay);
     }

@@ -46,6 +46,14 @@ impl World {
         }
     }
 
+    /// The owner tells her wallet to stop waiting.
+    pub fn overrule(&mut self, host: usize) {
+        trace!(self, "{}'S OWNER OVERRULES", self.hosts[host].name);
+        self.note_damaged_disk(host);
+        // OVERRULE
+        self.flush_soon(host);
+    }
+
     /// Orders that reach the device between two flushes.
     fn batch_of_orders(&mut self, host: usize) -> Checked {
         if self.is_healed {

@@ -9,7 +9,7 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::Peer;
 use kestrel_wallet::{Identity, Order};
 
-use crate::check::{LightHistory, Observed};
+use crate::check::{LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -31,6 +31,7 @@ pub struct Host {
     pub durable: BTreeSet<Hash>,
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
+    pub memory: Memory,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
     /// Those that a fault has destroyed.
@@ -85,6 +86,7 @@ impl Host {
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
+            memory: Memory::default(),
             witnessed: BTreeSet::new(),
             lost_witnessed: BTreeSet::new(),
             page: LightHistory::default(),
@@ -256,7 +258,7 @@ impl World {
         self.check_device(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
-        self.hosts[host].process().observed.asked.clear();
+        self.note_flushed(host);
         if host < self.plan.wallets && self.random.percent(self.plan.page_views) {
             self.check_page(host)?;
         }

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Address, Block, BlockId, Body, StoredProof};
-use kestrel_light::Report;
+use kestrel_lattice::{Block, BlockId, Body, StoredProof};
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
@@ -38,8 +37,6 @@ pub struct World {
     /// The gateway whose checkpoints the last restore of a backup relied on.
     pub last_copy: Option<usize>,
     pub overheard: Overheard,
-    /// The reports that a lying full node has made up, each after the address of its asker.
-    pub false_reports: Vec<(Address, Report)>,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -75,7 +72,6 @@ impl World {
             is_healed: false,
             last_copy: None,
             overheard: Overheard::default(),
-            false_reports: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
@@ -109,6 +105,7 @@ impl World {
         self.scatter(self.plan.movements, Self::movement);
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.after(self.plan.fault_phase, Self::heal);
+        self.watch_reach()?;
         while let Some(((at, _), event)) = self.events.pop_first() {
             self.now = at;
             event(self)?;
@@ -168,6 +165,7 @@ impl World {
         }
         let witness = 1 + self.random.below(self.plan.honest() - 1);
         let witness = if self.plan.is_light(witness) { self.plan.wallets } else { witness };
+        let mut bare_keys = Vec::new();
         for (index, host) in self.hosts.iter_mut().enumerate() {
             if self.plan.new_keys.contains(&index) || self.plan.liar(index) == Some(Liar::Relay) {
                 host.declare_new_key(&self.fixture.network);
@@ -179,8 +177,10 @@ impl World {
             } else {
                 // It starts empty, and so has forgotten what was signed in its name.
                 host.forgotten.extend(history.iter().map(|(id, ..)| id.hash));
+                bare_keys.push(index);
             }
         }
+        bare_keys.into_iter().for_each(|host| self.note_empty_disk(host));
         for cheat in &mut self.cheats {
             cheat.remember(history.iter().map(|(id, ..)| *id));
         }

@@ -58,7 +58,7 @@ impl World {
         ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
         let now = self.hosts[host].clock(self.now);
         let observed = &self.hosts[host].process.as_ref().expect("it is running").observed;
-        let has_compared = observed.told.is_some() || observed.light.least_reported.is_some();
+        let has_compared = observed.contacts.first_answer_at.is_some();
         ensure!(row.state.claimed || has_compared, "before any peer has said whether its owner has claimed it");
         let is_restored = !observed.light.has_lost_disk || observed.light.least_reported.is_some();
         ensure!(is_restored, "after losing its disk, and before a certified node has answered");

@@ -6,7 +6,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Query, Report, Standing};
 use kestrel_wallet::{Check, View};
 
-use super::Knowledge;
+use super::forks::Answer;
 use super::light::wallet;
 use crate::world::World;
 use crate::{Checked, Event};
@@ -34,12 +34,12 @@ impl Confirmations {
     }
 
     /// An altered report, or one that a liar made up, tells nothing.
-    pub fn knowledge_in(&self, report: &Report) -> Knowledge {
+    pub fn answer_in(&self, report: &Report) -> Option<Answer> {
         let confirmation = &report.signed.confirmation;
         if !self.reports.get(&confirmation.query).is_some_and(|reports| reports.contains(report)) {
-            return Knowledge::None;
+            return None;
         }
-        Knowledge::Reported(confirmation.query, confirmation.head.map_or(1, |head| head.seq + 1))
+        Some(Answer::Reported(confirmation.query, confirmation.head))
     }
 }
 
@@ -69,6 +69,7 @@ impl World {
             ensure!(self.holds_chain(host, id, false), "{name} confirmed {id:?} before it was durable");
             ensure!(self.can_prove(host, id), "{name} confirmed {id:?}, and could not pass it on");
             self.oracle.check_final(id, (*judgement).into())?;
+            self.oracle.receipts.insert((*id, host));
         }
 
         let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();
