@@ -9,18 +9,22 @@ import { once } from "node:events";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const KESTREL = resolve(process.env.KESTREL ?? new URL("../target/debug/kestrel", import.meta.url).pathname);
 export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
 const PATIENCE_MS = 60_000;
+/** How much of the nodes' logs a failing test prints. */
+const LOG_LINES = 200;
 
 export class Rig {
   dir = mkdtempSync(join(tmpdir(), "kestrel-browser-"));
   /** Whatever a page threw, or the browser refused it under its security policy. It fails the test. */
   errors = [];
   #processes = [];
+  #logs = [];
   #browser;
   #flags;
 
@@ -30,6 +34,7 @@ export class Rig {
     test.after(async () => {
       await (await this.#browser)?.close();
       await Promise.all(this.#processes.map((child) => end(child, "SIGKILL")));
+      if (test.passed !== true || this.errors.length) console.error(this.#logs.slice(-LOG_LINES).join("\n"));
       rmSync(this.dir, { recursive: true });
       assert.deepEqual(this.errors, []);
     });
@@ -41,8 +46,10 @@ export class Rig {
   }
 
   /** Starts a command that keeps running. */
-  spawn(words, stdio = "ignore") {
-    const child = spawn(KESTREL, words.split(" "), { cwd: this.dir, stdio });
+  spawn(words, stdio) {
+    const child = spawn(KESTREL, words.split(" "), { cwd: this.dir, stdio: stdio ?? ["ignore", "ignore", "pipe"] });
+    const name = words.match(/--data (\S+)/)?.[1] ?? words;
+    if (!stdio) createInterface(child.stderr).on("line", (line) => this.#logs.push(`${name}: ${line}`));
     this.#processes.push(child);
     return child;
   }

@@ -54,7 +54,7 @@ impl Machine {
     /// Starts a node, and waits until it answers. It is known by its data folder.
     fn start(&mut self, line: &str) {
         let data = line.split_whitespace().skip_while(|word| *word != "--data").nth(1).unwrap();
-        self.running.insert(data.into(), Process::start(self.shell(&format!("exec {line}")).stderr(Stdio::null())));
+        self.running.insert(data.into(), Process::start(&mut self.shell(&format!("exec {line}"))));
         PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
     }
 

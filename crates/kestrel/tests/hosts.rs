@@ -22,6 +22,7 @@ fn one_share_returns_with_its_disks_and_another_without() {
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = [1, 2, 3].map(|host| format!("127.{high}.{low}.{host}:7100")).join(",");
     let seed = std::process::id().to_string();
+    println!("seed {seed}");
     let start = |more: &[&str]| {
         let common = ["--seed", &seed, "--forged", "net", "--hosts", &hosts];
         Process::start(sim().args(common).args(more).stdout(Stdio::piped()))

@@ -5,7 +5,7 @@
 mod rig;
 
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
@@ -18,6 +18,11 @@ const PATIENCE: Patience = Patience { seconds: 30, pause_ms: 50 };
 fn sim(args: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.arg("sim").args(args);
+    if !args.contains(&"--check") {
+        let seed = rand::random::<u32>().to_string();
+        println!("kestrel sim {} --seed {seed}", args.join(" "));
+        command.args(["--seed", &seed]);
+    }
     command
 }
 
@@ -25,10 +30,22 @@ fn text(output: &Output) -> String {
     format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr))
 }
 
+/// A folder of logs, which are printed if the test fails.
+struct Logs(PathBuf);
+
+impl Drop for Logs {
+    fn drop(&mut self) {
+        kestrel_adversary::cluster::print_logs_on_failure(&self.0);
+    }
+}
+
 /// Runs a scenario, requires that every promise held, and returns all that it printed and its report.
 fn run(args: &[&str]) -> (String, Value) {
     let output = sim(args).arg("--json").output().unwrap();
     let printed = text(&output);
+    // The record of a run that failed is kept, but a CI machine may not be.
+    let record = printed.split_once("its record is in ").and_then(|(_, rest)| rest.split([':', '\n']).next());
+    let _logs = record.map(|record| Logs(Path::new(record).join("logs")));
     assert!(output.status.success(), "{printed}");
     let report = serde_json::from_str(String::from_utf8_lossy(&output.stdout).lines().last().unwrap()).unwrap();
     (printed, report)
@@ -176,6 +193,11 @@ fn an_anchor_outranks_a_lower_hash() {
 #[test]
 fn a_wallet_that_forgot_catches_up_before_it_signs() {
     holds(&["forgetful"], &[("disks_lost", 5), ("forked_accounts", 0)]);
+}
+
+#[test]
+fn a_wiped_wallet_that_is_cut_off_from_the_ledger_signs_nothing() {
+    holds(&["stale-valleys"], &[("disks_lost", 2), ("forked_accounts", 0)]);
 }
 
 #[test]

@@ -17,6 +17,8 @@ use serde_json::{Value, json};
 const PEOPLE: usize = 140;
 /// Accounts up to this one have key files.
 const KEYS: usize = 20;
+/// How much of each log a failing test prints.
+const LOG_LINES: usize = 100;
 /// In cents.
 pub const GRANT: u64 = 5000;
 
@@ -167,6 +169,27 @@ impl Cluster {
     }
 }
 
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        print_logs_on_failure(&self.folder());
+    }
+}
+
+/// If this thread's test is failing, prints the end of each log file in a folder.
+pub fn print_logs_on_failure(folder: &Path) {
+    if !std::thread::panicking() {
+        return;
+    }
+    let mut logs = Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()));
+    logs.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
+    logs.sort();
+    for path in logs {
+        let text = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
+        let lines = Vec::from_iter(text.lines());
+        eprintln!("---- {} ----\n{}", path.display(), lines[lines.len().saturating_sub(LOG_LINES)..].join("\n"));
+    }
+}
+
 impl Process {
     /// A call under `/v1/`.
     pub fn get(&self, path: &str) -> (u16, Value) {
@@ -187,6 +210,13 @@ impl Process {
     pub fn pay(&self, key: impl std::fmt::Display, to: Address) -> (u16, Value) {
         let order = json!({ "to": to.to_string(), "amount": 1 }).to_string();
         self.call(&format!("POST /v1/payments HTTP/1.1\r\nIdempotency-Key: {key}"), &order)
+    }
+
+    /// Its owner stops waiting for the ledger. Only for a wallet that is being set up from a bare key, or one that the
+    /// test has just seen to wait.
+    pub fn overrule(&self) {
+        let (status, answer) = self.call("POST /v1/wallet/overrule HTTP/1.1", r#"{"confirm": true}"#);
+        assert!((200..300).contains(&status), "{status} {answer}");
     }
 
     /// What it has logged since it started.

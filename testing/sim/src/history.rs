@@ -105,6 +105,11 @@ pub enum Event {
         /// What it is now.
         reach: Reach,
     },
+    /// A path from the node to a ledger, over open links and running nodes, came or went. The node itself may be down.
+    LedgerPath {
+        /// Whether there is one now.
+        open: bool,
+    },
     /// The driver has first seen every node to be right, after the load and the faults.
     AtRest,
     /// Every fault is healed and all nodes agree, so each later answer must match the last dumps.

@@ -40,6 +40,7 @@ struct Report {
     verdicts: BTreeMap<Verdict, usize>,
     forked_accounts: usize,
     excused_forks: usize,
+    excused_losses: usize,
     crashes: usize,
     disks_lost: usize,
     payments: usize,
@@ -140,6 +141,7 @@ impl Report {
             blocks: record.ledger.len(),
             forked_accounts: record.forked.len(),
             excused_forks: findings.excused_forks,
+            excused_losses: findings.excused_losses,
             crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
             disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
             maybe_paid: record.pays().filter(|(_, pay)| pay.call.status == 409).count(),
@@ -277,7 +279,9 @@ impl fmt::Display for Report {
             "{processes} processes, {accounts} accounts ({forked_accounts} forked), {blocks} blocks ({rejected} not applied)."
         )?;
         if crashes + disks_lost > 0 {
-            writeln!(out, "{crashes} crashes, {disks_lost} lost disks, {} forks excused by one.", self.excused_forks)?;
+            let (forks, losses) = (self.excused_forks, self.excused_losses);
+            write!(out, "{crashes} crashes, {disks_lost} lost disks. ")?;
+            writeln!(out, "{forks} forks by wallets that could not know better cost {losses} saved payments.")?;
         }
         if self.payments > 0 {
             let Self { payments, saved, refused, misses, in_range_misses, .. } = self;

@@ -15,7 +15,7 @@ macro_rules! built_in {
 /// The scenarios that ship inside the binary, by name.
 pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "story" "steady" "flood" "walker" "chaos" "chaos-far"
-    "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy"
+    "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy" "stale-valleys"
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
     "light" "light-chaos" "light-disks" "light-village" "road"

@@ -22,7 +22,7 @@ const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 20 };
 const SIDES: u16 = 7;
 
 struct Valley {
-    root: tempfile::TempDir,
+    root: rig::Folder,
     host: String,
 }
 
@@ -39,7 +39,7 @@ impl Valley {
 
     fn of(trace: &str, keys: &str) -> Self {
         let host = own_host().to_string();
-        let valley = Self { root: tempfile::tempdir().unwrap(), host };
+        let valley = Self { root: rig::Folder::new(), host };
         fs::write(valley.path("trace.csv"), trace).unwrap();
         valley.output(&format!("forge trace.csv net --keys {keys} --certify {keys}")).unwrap();
         valley

@@ -30,6 +30,25 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
 
+/// A temporary folder. If the test fails, the nodes' logs in it are printed before it is deleted.
+pub struct Folder(tempfile::TempDir);
+
+impl Folder {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        kestrel_adversary::cluster::print_logs_on_failure(self.path());
+    }
+}
+
 /// A process, which is killed when this is dropped.
 pub struct Process(pub Child);
 

@@ -5,6 +5,7 @@ mod answers;
 mod cheating;
 mod crashes;
 mod dumps;
+mod forks;
 mod funds;
 mod left_behind;
 mod light;
@@ -72,8 +73,10 @@ const PROMISES: [(Promise, &str); 12] = [
 pub struct Findings {
     /// Each broken promise, with the evidence.
     pub breaches: Vec<(Promise, String)>,
-    /// Honest accounts that forked after losing a disk while a neighbour was out of reach: a known cost.
+    /// The forks of honest accounts that had lost a disk, and can have met nobody who knew better. That has no cure.
     pub excused_forks: usize,
+    /// The saved payments that lost to those forks.
+    pub excused_losses: usize,
 }
 
 impl Findings {
@@ -99,6 +102,7 @@ pub fn check(record: &Record) -> Findings {
     let holdings = dumps::check(record, &untainted, &mut findings);
     crashes::check(record, &holdings, &mut findings);
     payments::check(record, &funds, &mut findings);
+    forks::check(record, &mut findings);
     answers::check(record, &balances, &funds, &mut findings);
     left_behind::check(record, &mut findings);
     memory::check(record, &mut findings);

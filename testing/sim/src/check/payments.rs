@@ -5,11 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::funds::Funds;
 use super::record::{Block, Kind, NodeLog, Record};
 use super::{Findings, Promise};
-use crate::history::{Event, Order, Pay, Reach, Verdict};
+use crate::history::{Event, Order, Pay, Verdict};
 use crate::plan::Role;
-
-/// How long a wallet that lost its disk may need all of its neighbours, once it can reach any.
-const CATCH_UP_SECONDS: f64 = 10.0;
 
 /// The tries with one idempotency key on one disk of one node, each with the time of its answer.
 struct Key<'a> {
@@ -39,7 +36,6 @@ pub(super) fn check(record: &Record, funds: &Funds, findings: &mut Findings) {
     nothing_else_is_signed(record, &keys, findings);
     retries_pay_nothing_more(record, findings);
     grants_are_paid_once(record, findings);
-    honest_wallets_do_not_fork(record, &keys, findings);
 }
 
 impl<'a> Key<'a> {
@@ -198,42 +194,4 @@ fn grants_are_paid_once(record: &Record, findings: &mut Findings) {
             format!("the grant {terms:?} was paid {paid} times")
         });
     }
-}
-
-fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Findings) {
-    for (node, log) in record.nodes.iter().filter(|(_, log)| log.role != Role::Cheat) {
-        if !record.forked.contains(&log.address) {
-            continue;
-        }
-        let is_excused = log.has_excuse
-            && (1..).zip(&log.disks_lost).any(|(disk, &lost)| {
-                // An old disk can answer a retry without signing.
-                let new_keys = keys.iter().filter(|key| key.node == node && key.disk == disk);
-                let is_old = |id| keys.iter().any(|key| key.node == node && key.disk < disk && key.ids().contains(id));
-                let tries = new_keys
-                    .filter(|key| key.first_sent >= lost || !key.ids().into_iter().any(is_old))
-                    .flat_map(|key| &key.tries);
-                let signed =
-                    tries.filter(|(_, pay)| pay.call.told.is_some()).map(|(t, _)| *t).fold(f64::INFINITY, f64::min);
-                missed_a_neighbour(log, lost, signed)
-            });
-        findings.excused_forks += usize::from(is_excused);
-        findings.require(is_excused, Promise::NoFork, || {
-            let own = record.ledger.values().filter(|block| block.account == log.address);
-            let first = own.filter(|block| block.verdict == Verdict::Lost).min_by_key(|block| block.seq);
-            format!("{node} forked; it lost disks at {:?} s; its first loser is {first:?}", log.disks_lost)
-        });
-    }
-    if record.cheats.is_empty() {
-        for block in record.ledger.values().filter(|block| !record.before.contains_key(&block.id)) {
-            let is_sound = matches!(block.verdict, Verdict::Applied | Verdict::Waiting);
-            findings.require(is_sound, Promise::Balances, || format!("nobody forked, and a wallet signed {block:?}"));
-        }
-    }
-}
-
-/// Whether, between losing a disk and signing again, a node met only some of its neighbours: perhaps none that knew better.
-fn missed_a_neighbour(log: &NodeLog, lost: f64, signed: f64) -> bool {
-    let back = log.reach.iter().find(|(t, reach)| *t >= lost && *reach > Reach::Alone).map_or(lost, |(t, _)| *t);
-    signed >= back && log.reaches(back, signed.min(back + CATCH_UP_SECONDS)).any(|reach| reach == Reach::Some)
 }

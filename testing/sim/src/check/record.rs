@@ -76,7 +76,11 @@ pub(crate) struct NodeLog {
     pub is_light: bool,
     pub crashes: Vec<f64>,
     pub disks_lost: Vec<f64>,
+    /// Those of them that left the disk empty.
+    pub wipes: Vec<f64>,
     pub reach: Vec<(f64, Reach)>,
+    /// Whether a path led to the ledger, from each time on.
+    pub ledger_paths: Vec<(f64, bool)>,
     /// False if the driver kept its neighbours in reach whenever it lost its disk.
     pub has_excuse: bool,
 }
@@ -120,7 +124,9 @@ impl Record {
                     is_light,
                     crashes: vec![],
                     disks_lost: vec![],
+                    wipes: vec![],
                     reach: vec![],
+                    ledger_paths: vec![],
                     has_excuse: true,
                 };
                 nodes.insert(entry.node.clone(), log);
@@ -134,7 +140,13 @@ impl Record {
                     let log = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {
                         Event::Crash => log.crashes.push(*t),
-                        Event::DiskLost { .. } => log.disks_lost.push(*t),
+                        Event::DiskLost { empty } => {
+                            log.disks_lost.push(*t);
+                            if *empty {
+                                log.wipes.push(*t);
+                            }
+                        }
+                        Event::LedgerPath { open } => log.ledger_paths.push((*t, *open)),
                         Event::Reach { reach } => log.reach.push((*t, *reach)),
                         Event::NoExcuse => log.has_excuse = false,
                         _ => {}
@@ -255,9 +267,12 @@ impl fmt::Display for Outcome {
 impl NodeLog {
     /// Every reach that the node had from one time to another.
     pub fn reaches(&self, from: f64, to: f64) -> impl Iterator<Item = Reach> {
-        let (earlier, later) = self.reach.split_at(self.reach.partition_point(|(t, _)| *t <= from));
-        let first = earlier.last().map_or(Reach::All, |(_, reach)| *reach);
-        std::iter::once(first).chain(later.iter().take_while(move |(t, _)| *t <= to).map(|(_, reach)| *reach))
+        states_between(&self.reach, Reach::All, from, to)
+    }
+
+    /// Whether a path led to the ledger, for each spell from one time to another.
+    pub fn paths_to_ledger(&self, from: f64, to: f64) -> impl Iterator<Item = bool> {
+        states_between(&self.ledger_paths, true, from, to)
     }
 
     /// Whether the node could exchange nothing with anyone for this whole time.
@@ -275,6 +290,13 @@ impl NodeLog {
     pub fn disk_at(&self, t: f64) -> usize {
         self.disks_lost.partition_point(|lost| *lost <= t)
     }
+}
+
+/// Every state that held from one time to another, given the first and the times of its changes.
+fn states_between<T: Copy>(changes: &[(f64, T)], first: T, from: f64, to: f64) -> impl Iterator<Item = T> {
+    let (earlier, later) = changes.split_at(changes.partition_point(|(t, _)| *t <= from));
+    let first = earlier.last().map_or(first, |(_, state)| *state);
+    std::iter::once(first).chain(later.iter().take_while(move |(t, _)| *t <= to).map(|(_, state)| *state))
 }
 
 /// An id's account and sequence number.

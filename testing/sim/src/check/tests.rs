@@ -367,6 +367,46 @@ fn an_honest_fork_is_excused_only_by_a_lost_disk_and_a_missing_neighbour() {
     assert_eq!((findings.breaches, findings.excused_forks), (vec![], 1));
 }
 
+const HONEST: Edit = ("history", "'c1','event':'node','role':'cheat'", "'c1','event':'node','role':'phone'");
+
+#[test]
+fn an_honest_payers_saved_payment_may_lose_only_to_a_fork_that_is_excused() {
+    let pays_both = ("history", "'t':6,'node':'c2'", "'t':6,'node':'c1'");
+    let old = ("history", "", "{'t':1,'node':'c1','event':'disk-lost'}");
+    breaks(Promise::Saved, &[("C.2.a was saved, and it lost", &[HONEST, pays_both, old])]);
+    let missing = ("history", "", "{'t':2,'node':'c1','event':'reach','reach':'some'}");
+    let findings = judge(&[HONEST, pays_both, old, missing]);
+    assert_eq!((findings.breaches, findings.excused_losses), (vec![], 1));
+}
+
+#[test]
+fn a_fork_of_an_anchored_block_is_excused_only_on_an_old_disk_with_the_ledger_out_of_reach() {
+    let anchored = (
+        "history",
+        "",
+        "{'t':10,'node':'a','event':'payment','id':'C.2.f','sent':9,'status':200,'told':{'verdict':'applied','final':true}}",
+    );
+    let old = ("history", "", "{'t':12,'node':'c1','event':'disk-lost'}");
+    let wiped = ("history", "", "{'t':12,'node':'c1','event':'disk-lost','empty':true}");
+    let missing = ("history", "", "{'t':13,'node':'c1','event':'reach','reach':'some'}");
+    let cut_off = ("history", "", "{'t':13,'node':'c1','event':'ledger-path','open':false}");
+    breaks(
+        Promise::NoFork,
+        &[("c1 forked", &[HONEST, anchored, old, missing]), ("c1 forked", &[HONEST, anchored, wiped, missing, cut_off])],
+    );
+    assert_eq!(judge(&[HONEST, anchored, old, missing, cut_off]).excused_forks, 1);
+    assert_eq!(judge(&[HONEST, wiped, missing]).excused_forks, 1);
+}
+
+#[test]
+fn a_wiped_wallet_signs_nothing_until_it_can_reach_the_ledger() {
+    let wiped = ("history", "", "{'t':6.5,'node':'b','event':'disk-lost','empty':true}");
+    let cut_off = ("history", "", "{'t':6,'node':'b','event':'ledger-path','open':false}");
+    breaks(Promise::NoFork, &[("no path to the ledger", &[wiped, cut_off])]);
+    let healed = ("history", "", "{'t':6.8,'node':'b','event':'ledger-path','open':true}");
+    assert!(judge(&[wiped, cut_off, healed]).breaches.iter().all(|(promise, _)| *promise != Promise::NoFork));
+}
+
 #[test]
 fn an_empty_node_must_not_answer_before_it_has_met_a_peer() {
     let wiped = ("history", "", "{'t':7.5,'node':'b','event':'disk-lost','empty':true}");

@@ -9,10 +9,12 @@ use anyhow::Result;
 use super::Mesh;
 use crate::history::{Event, Reach};
 use crate::locked;
+use crate::plan::Role;
 
 pub(super) struct Network {
     running: Vec<bool>,
     reach: Vec<Reach>,
+    has_ledger_path: Vec<bool>,
     /// The (link, direction) pairs that each cut closes. Cuts may overlap.
     cuts: BTreeMap<Cut, Vec<(usize, usize)>>,
     cuts_made: u64,
@@ -21,7 +23,7 @@ pub(super) struct Network {
 impl Network {
     /// All nodes run, and nothing is cut.
     pub(super) fn whole(nodes: usize) -> Self {
-        Self { running: vec![true; nodes], reach: vec![Reach::All; nodes], cuts: BTreeMap::new(), cuts_made: 0 }
+        Self { running: vec![true; nodes], reach: vec![Reach::All; nodes], has_ledger_path: vec![true; nodes], cuts: BTreeMap::new(), cuts_made: 0 }
     }
 }
 
@@ -155,5 +157,33 @@ impl Mesh {
                 self.record(node, Event::Reach { reach });
             }
         }
+        for (node, open) in self.ledger_paths(network).into_iter().enumerate() {
+            if replace(&mut network.has_ledger_path[node], open) != open {
+                self.record(node, Event::LedgerPath { open });
+            }
+        }
+    }
+
+    /// Whether links that are open both ways lead from each node, through running ones, to a ledger.
+    fn ledger_paths(&self, network: &Network) -> Vec<bool> {
+        let mut neighbours = vec![Vec::new(); self.devices.len()];
+        for (link, _) in self.plan.links.iter().zip(self.open_ways(network)).filter(|(_, open)| *open == [true; 2]) {
+            neighbours[link.ends[0]].push(link.ends[1]);
+            neighbours[link.ends[1]].push(link.ends[0]);
+        }
+        let mut has_path = Vec::from_iter(self.plan.nodes.iter().map(|node| node.role == Role::Ledger));
+        let mut queue = self.plan.all(|node| node.role == Role::Ledger);
+        while let Some(node) = queue.pop() {
+            if !network.running[node] {
+                continue;
+            }
+            for &other in &neighbours[node] {
+                if !has_path[other] {
+                    has_path[other] = true;
+                    queue.push(other);
+                }
+            }
+        }
+        has_path
     }
 }
