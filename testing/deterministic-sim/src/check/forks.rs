@@ -80,14 +80,6 @@ impl Oracle {
         self.blocks.range(first..=BlockId { account, seq: u32::MAX, hash: Hash::MAX }).map(|(id, _)| *id)
     }
 
-    /// The blocks that a block after `prev` cannot stand together with: those in its place, and any that has displaced its
-    /// past for good.
-    pub(super) fn rivals_of_next(&self, prev: &BlockId) -> Vec<BlockId> {
-        let mut anchored = self.blocks_of(prev.account).filter(|id| id.seq <= prev.seq && self.is_anchored(id));
-        let displacing = anchored.find(|id| !self.leads_to(id, prev));
-        self.children(prev).chain(displacing).collect()
-    }
-
     /// Whether `id` is `head`, or comes before it in its chain.
     pub(super) fn leads_to(&self, id: &BlockId, head: &BlockId) -> bool {
         self.chain(head).any(|(block, _)| block == id)
@@ -311,10 +303,6 @@ impl World {
         ensure!(!is_named(&contacts.named), "{signed}, though an answer had told it of that block");
         ensure!(!is_named(&memory.proved), "{signed}, though an answer had told it of that block before a restart");
 
-        if let Some(wiped) = &memory.wiped {
-            ensure!(!wiped.anchored.contains(&rival), "{signed}, which was anchored before its disk was wiped");
-        }
-
         if let Some(&(since, links)) = contacts.in_reach.get(&rival) {
             let reach = format!("which has been in reach over {links} links since {:.1} s", since.as_secs_f64());
             ensure!(self.now < since + TIME_TO_ASK + EACH_LINK * links, "{signed}, {reach}");
@@ -325,12 +313,18 @@ impl World {
     }
 
     /// A wallet has signed a block in this run, whether or not that forks.
-    pub(super) fn check_may_sign(&mut self, host: usize, id: BlockId) -> Checked {
+    pub(super) fn check_may_sign(&mut self, host: usize, id: BlockId, prev: &BlockId) -> Checked {
         let Host { name, memory, process, .. } = &self.hosts[host];
         let contacts = &process.as_ref().expect("it is running").observed.contacts;
         ensure!(contacts.first_answer_at.is_some(), "{name} signed {id:?} before comparing its chain with a peer's");
         let has_heard = memory.wiped.as_ref().is_none_or(|wiped| wiped.has_heard_from_ledger);
         ensure!(has_heard, "{name} signed {id:?} on a wiped disk, with no word from the ledger or a gateway since");
+        let mut anchored = memory.wiped.iter().flat_map(|wiped| &wiped.anchored);
+        let missed = anchored.find(|anchor| !self.oracle.leads_to(anchor, prev));
+        ensure!(
+            missed.is_none(),
+            "{name} signed {id:?} without {missed:?}, which was anchored before its disk was wiped"
+        );
         let light = &process.as_ref().expect("it is running").observed.light;
         if light.has_lost_disk {
             // It needs only one answer, and may have replaced the queries of the others.

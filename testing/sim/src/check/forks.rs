@@ -66,8 +66,8 @@ fn forks_were_unknowable(record: &Record, node: &str, signings: &[f64], findings
     for loser in first_losers {
         let winner = own.iter().find(|block| block.seq == loser.seq && !is_lost(&block.id));
         let mut losses = log.disks_lost.iter().zip(signings);
-        let is_allowed = log.has_excuse
-            && losses.any(|(&lost, &signed)| could_not_know(record, log, winner.copied(), lost, signed));
+        let is_allowed =
+            log.has_excuse && losses.any(|(&lost, &signed)| could_not_know(record, log, winner.copied(), lost, signed));
         findings.excused_forks += usize::from(is_allowed);
         findings.require(is_allowed, Promise::NoFork, || {
             format!("{node} forked; it lost disks at {:?} s; the loser is {loser:?}", log.disks_lost)

@@ -392,7 +392,10 @@ fn a_fork_of_an_anchored_block_is_excused_only_on_an_old_disk_with_the_ledger_ou
     let cut_off = ("history", "", "{'t':13,'node':'c1','event':'ledger-path','open':false}");
     breaks(
         Promise::NoFork,
-        &[("c1 forked", &[HONEST, anchored, old, missing]), ("c1 forked", &[HONEST, anchored, wiped, missing, cut_off])],
+        &[
+            ("c1 forked", &[HONEST, anchored, old, missing]),
+            ("c1 forked", &[HONEST, anchored, wiped, missing, cut_off]),
+        ],
     );
     assert_eq!(judge(&[HONEST, anchored, old, missing, cut_off]).excused_forks, 1);
     assert_eq!(judge(&[HONEST, wiped, missing]).excused_forks, 1);

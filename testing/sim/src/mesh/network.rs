@@ -23,7 +23,13 @@ pub(super) struct Network {
 impl Network {
     /// All nodes run, and nothing is cut.
     pub(super) fn whole(nodes: usize) -> Self {
-        Self { running: vec![true; nodes], reach: vec![Reach::All; nodes], has_ledger_path: vec![true; nodes], cuts: BTreeMap::new(), cuts_made: 0 }
+        Self {
+            running: vec![true; nodes],
+            reach: vec![Reach::All; nodes],
+            has_ledger_path: vec![true; nodes],
+            cuts: BTreeMap::new(),
+            cuts_made: 0,
+        }
     }
 }
 
