@@ -68,6 +68,7 @@ test("with only an uncertified full node in reach, the page does not say that pa
   rig.forge([`${TODAY},all,0,2,5000,1`], [1, 2, 3], [3]);
   const uncertified = await rig.phone(1);
   const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [uncertified] });
+  await stall.overrule();
   const [till, arabic] = await Promise.all([rig.open(stall.link), rig.open(stall.link, { ...PHONE, locale: "ar" })]);
   await sees(till, ".kind", /They are not being checked.*has not approved it/);
   await sees(till, "#notices", "Go near an agency-approved phone");
@@ -90,6 +91,7 @@ test("a payment whose check fails is left unclaimed, and the stall can take it a
   const mule = await rig.phone(3, { side: "east" });
   const certified = await rig.phone(4, { side: "west", peers: [mule] });
   const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [certified] });
+  await stall.overrule();
   await Promise.all([mule.ready(), certified.ready(), stall.ready()]);
   for (const cents of [500, 700]) await mule.pay(stall, cents);
   await until(async () => (await stall.call("history")).payments.filter((payment) => payment.withheld).length === 2);

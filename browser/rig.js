@@ -16,6 +16,8 @@ import { chromium } from "playwright-core";
 export const KESTREL = resolve(process.env.KESTREL ?? new URL("../target/debug/kestrel", import.meta.url).pathname);
 export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
 const PATIENCE_MS = 60_000;
+/** A wallet that has lost its disk listens to its neighbours for 12 s. */
+const LONGER_THAN_LISTENING_MS = 14_000;
 /** How much of the nodes' logs a failing test prints. */
 const LOG_LINES = 200;
 
@@ -128,6 +130,21 @@ export class Node {
   pay(payee, amount) {
     const key = { "Idempotency-Key": randomUUID() };
     return until(() => this.call("payments", { to: payee.address, amount }, key));
+  }
+
+  /** Its owner stops waiting for the ledger. For a wallet that is being set up from a bare key. */
+  async overrule() {
+    await this.call("wallet/overrule", { confirm: true });
+    return this;
+  }
+
+  /** Requires that a wallet which has lost its disk waits for the ledger, though it has a peer. Then its owner overrules. */
+  async waitsThenOverrules() {
+    await until(async () => (await this.call("status")).peers > 0);
+    await sleep(LONGER_THAN_LISTENING_MS);
+    const { may_sign, waits_for } = await this.call("status");
+    assert.deepEqual({ may_sign, waits_for }, { may_sign: false, waits_for: "ledger" });
+    await this.overrule();
   }
 
   /** Waits until it may sign. */

@@ -270,6 +270,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await resident.stop("SIGKILL");
     for (const name of readdirSync(join(rig.dir, resident.data))) if (name !== "api-token") rmSync(join(rig.dir, resident.data, name), { recursive: true });
     await resident.start([stall]);
+    await resident.waitsThenOverrules();
     await resident.ready();
     await purse.locator("button.sign").tap();
     await sees(purse, "[role=alert]", "You may have paid this already");
@@ -294,6 +295,7 @@ describe("the wallet", { concurrency: 3 }, () => {
 
     await found.stop();
     await found.start([stall]);
+    await found.waitsThenOverrules();
     await sees(purse, ".total", "46.75");
     await purse.locator(".history li").nth(19).waitFor();
     await tap(purse, "Show older");

@@ -82,6 +82,14 @@ impl Node {
         Some(self.request(line, &format!("{}Idempotency-Key: once\r\n", self.token()?), body)?.1)
     }
 
+    /// Its owner stops waiting for the ledger. Only for a wallet that is being set up from a bare key, or one that the
+    /// test has just seen to wait.
+    pub fn overrule(&self) {
+        let headers = format!("{}Content-Type: application/json\r\n", self.token().unwrap());
+        let (status, answer) = self.request("POST /v1/wallet/overrule", &headers, r#"{"confirm": true}"#).unwrap();
+        assert!((200..300).contains(&status), "{status} {answer}");
+    }
+
     /// The header that authorises a call, once the node has written its token.
     pub fn token(&self) -> Option<String> {
         Some(format!("Authorization: Bearer {}\r\n", fs::read_to_string(self.data.join("api-token")).ok()?.trim()))

@@ -1,8 +1,12 @@
 //! Paying from a terminal, and keeping a key.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use crate::{PATIENCE, Town};
+
+/// A wallet that has lost its disk listens to its neighbours for 12 s.
+const LONGER_THAN_LISTENING: Duration = Duration::from_secs(14);
 
 #[test]
 fn a_script_pays_once_and_is_told_what_went_wrong() {
@@ -51,6 +55,11 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork_or_pay_t
     );
 
     let retry = format!("{pay} --config found.toml --idempotency-key rice");
+    PATIENCE.until(|| town.json("status --config found.toml")["caught_up"] == true);
+    std::thread::sleep(LONGER_THAN_LISTENING);
+    assert_eq!(town.json("status --config found.toml")["waits_for"], "ledger");
+    assert_eq!(town.json(&retry)["status"], 503, "a neighbour's word is not enough");
+    town.run("overrule --config found.toml --yes");
     PATIENCE.until(|| town.json(&retry)["code"] != "not-ready");
     let refusal = town.json(&retry);
     assert_eq!((&refusal["status"], &refusal["earlier"]), (&409.into(), &first), "{refusal}");
@@ -97,7 +106,7 @@ fn a_key_that_was_never_enrolled_gets_no_link_by_saying_that_it_is_returning() {
         let stranger = scope.spawn(|| town.complaint(&restore, &phrase));
         while !stranger.is_finished() {
             assert_eq!(town.json("status --data net/all")["peers"], 0);
-            std::thread::sleep(std::time::Duration::from_millis(200));
+            std::thread::sleep(Duration::from_millis(200));
         }
         assert!(stranger.join().unwrap().contains("no peer that knows"));
     });

@@ -17,6 +17,7 @@ const THREE_DAYS: u32 = 3 * 24 * 60;
 struct Village {
     town: Town,
     addresses: BTreeMap<&'static str, String>,
+    has_ledger: bool,
 }
 
 impl Village {
@@ -28,7 +29,7 @@ impl Village {
         let town = Town { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
         town.write("trace.csv", &format!("{TRACE_HEADER}{rows}"));
         town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 --certify {accounts} {flags}"));
-        Self { town, addresses: BTreeMap::new() }
+        Self { town, addresses: BTreeMap::new(), has_ledger: false }
     }
 
     fn address(&mut self, data: &'static str) -> String {
@@ -36,6 +37,7 @@ impl Village {
         self.addresses.entry(data).or_insert_with(new).clone()
     }
 
+    /// In a village with no ledger, the owner of a wallet that is set up from a bare key does not wait for one.
     fn start(&mut self, data: &'static str, words: &str, peers: &[&'static str]) -> Node {
         let dial = |peer: &&'static str| {
             format!(" --{} {}", if peer.ends_with("ledger") { "ledger" } else { "peer" }, self.address(peer))
@@ -43,9 +45,13 @@ impl Village {
         let (peers, address) = (peers.iter().map(dial).collect::<String>(), self.address(data));
         let words =
             format!("{words} --network net/network.json --data {data} --listen {address} --api {address}{peers}");
+        let is_bare_key = !self.town.dir.path().join(data).exists();
         let process = Process::start(&mut self.town.command(&words));
         let node = Node { process, data: self.town.dir.path().join(data), address };
         PATIENCE.until(|| node.status().is_some_and(|status| status["address"].is_string()));
+        if is_bare_key && !self.has_ledger {
+            node.overrule();
+        }
         node
     }
 
@@ -59,6 +65,7 @@ impl Village {
 
     /// Starts the ledger and a gateway on the forged blocks, and waits until those are final.
     fn settle(&mut self) -> (Node, Node) {
+        self.has_ledger = true;
         let ledger = self.start("net/ledger", "ledger --key net/keys/ledger.key", &[]);
         let gateway = self.full("net/all", 3, &["net/ledger"]);
         wait(&gateway, "status", json!({ "provisional": 0, "may_sign": true }));

@@ -79,9 +79,11 @@ impl Town {
     }
 
     /// Starts `payer` on the forged blocks and `stall` on none, and returns their addresses once the payer may sign.
+    /// There is no ledger, so the stall's owner does not wait for one.
     fn start_both(&mut self) -> (String, String) {
         let payer = self.start("payer", "key = 'net/keys/1.key'\ndata = 'net/all'");
         let stall = self.start("stall", &format!("key = 'net/keys/2.key'\ndata = 'stall'\npeer = ['{payer}']"));
+        self.run("overrule --data stall --yes");
         PATIENCE.until(|| self.json("status --config payer.toml")["may_sign"] == true);
         (payer, stall)
     }
