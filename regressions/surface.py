@@ -293,6 +293,7 @@ def restore_fails_beside_a_light_wallet():
     with Market() as market:
         full = market.phone(2)
         light = market.phone(3, "--peer", full.at, "--light")
+        light.overrule()  # It starts from a bare key, and no ledger runs.
         ready(light)
         phrase = market.run("key", "phrase", "--key", "net/keys/1.key").stdout
         flags = ["--network", "net/network.json", "--wait", 20]
@@ -309,6 +310,7 @@ def dump_cuts_a_light_wallets_log():
         with Market() as market:
             payer, stall = market.pair()
             node = market.phone(3, "--peer", stall.at, *flags)
+            node.overrule()  # A light wallet starts from a bare key, and no ledger runs.
             ready(node)
             for number in range(5):
                 payer.call("payments", {"to": market.address[3], "amount": 1}, f"key {number}")

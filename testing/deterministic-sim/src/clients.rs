@@ -97,7 +97,7 @@ impl World {
         Ok(())
     }
 
-    fn new_order(&mut self, host: usize) -> Order {
+    pub fn new_order(&mut self, host: usize) -> Order {
         let payee = self.wallet(1);
         let cheat = self.random.pick(&self.cheats).filter(|_| self.random.percent(20));
         let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);

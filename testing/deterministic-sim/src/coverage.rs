@@ -49,6 +49,7 @@ kinds! {
     FullDisk: "flushes on a full disk",
     Wipe: "wiped disks",
     OldDisk: "old disks",
+    ReturnedElsewhere: "wallets that came back among strangers, on an empty or old disk",
     CrashBeforeCommit: "ledger crashes between prepare and commit",
     CrashBeforeRelease: "ledger crashes between commit and release",
     LateCommit: "commits that landed after their ledger died",

@@ -46,6 +46,8 @@ pub struct Plan {
     pub page_views: u64,
     /// See [`crate::topology`].
     pub movements: u64,
+    /// How many wallets come back among strangers, on an empty or old disk.
+    pub returns: u64,
     pub key_rotations: u64,
     pub has_long_branch: bool,
     pub cheats_guess_salts: bool,
@@ -121,6 +123,7 @@ impl Plan {
             has_flood: random.below(200) == 0,
             page_views: random.sometimes(1..=30),
             movements: random.sometimes(1..=2 * wallets as u64),
+            returns: random.sometimes(1..=2),
             key_rotations: if random.percent(10) { random.within(1..=2) } else { 0 },
             has_long_branch: cheats > 0 && !is_large && random.below(70) == 0,
             cheats_guess_salts: random.percent(50),

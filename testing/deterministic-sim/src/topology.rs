@@ -84,7 +84,7 @@ impl World {
         }
     }
 
-    fn move_on(&mut self, walker: usize) {
+    pub fn move_on(&mut self, walker: usize) {
         trace!(self, "{} WALKS ON", self.hosts[walker].name);
         self.coverage.note(Event::Walk);
         for edge in 0..self.edges.len() {

@@ -103,6 +103,7 @@ impl World {
         self.scatter(self.plan.replays, Self::replay_evidence);
         self.scatter(self.plan.has_flood.into(), Self::flood);
         self.scatter(self.plan.movements, Self::movement);
+        self.scatter(self.plan.returns, Self::return_elsewhere);
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.after(self.plan.fault_phase, Self::heal);
         self.watch_reach()?;
