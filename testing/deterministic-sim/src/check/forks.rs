@@ -21,8 +21,9 @@ use crate::{Checked, Event};
 /// asked and to answer. A route or a circuit takes seconds to form.
 const TIME_TO_ASK: Duration = Duration::from_secs(3);
 const EACH_LINK: Duration = Duration::from_secs(3);
-/// After a start she must hear every device within so many links, however soon another has answered.
+/// After a start she must hear every device within so many links that came into reach with the first to answer.
 const NEAR: u32 = 4;
+const SAME_MOMENT: Duration = Duration::from_secs(1);
 
 /// What a message tells its reader of her own chain.
 #[derive(Clone, Copy, Default)]
@@ -48,6 +49,9 @@ pub struct Contacts {
     pub asked: BTreeMap<Peer, Option<BlockId>>,
     /// When a neighbour or a certified node first answered for her chain.
     pub first_answer_at: Option<Duration>,
+    /// The links on which a neighbour has.
+    answered: BTreeSet<Peer>,
+    has_signed: bool,
     /// The blocks that those answers have named.
     named: BTreeSet<BlockId>,
     /// For each block of hers that she lacks, since when she could have asked for it, and over how many links at most.
@@ -145,14 +149,17 @@ impl World {
     }
 
     /// A host's device is about to be given a message.
-    pub fn hear(&mut self, host: usize, knowledge: Knowledge) {
+    pub fn hear(&mut self, host: usize, peer: Peer, knowledge: Knowledge) {
         if let Some(wiped) = &mut self.hosts[host].memory.wiped {
             wiped.has_heard_from_ledger |= knowledge.ledger_news >= Some(wiped.at);
         }
         let observed = &mut self.hosts[host].process.as_mut().expect("it is running").observed;
         observed.contacts.ledger_news = observed.contacts.ledger_news.max(knowledge.ledger_news);
         let head = match knowledge.answer {
-            Some(Answer::HeadReply(head)) => head,
+            Some(Answer::HeadReply(head)) => {
+                observed.contacts.answered.insert(peer);
+                head
+            }
             Some(Answer::Reported(query, head)) if observed.light.queries.contains(&query) => {
                 let height = head.map_or(1, |head| head.seq + 1);
                 observed.light.least_reported = Some(height.min(observed.light.least_reported.unwrap_or(u32::MAX)));
@@ -303,11 +310,21 @@ impl World {
         ensure!(!is_named(&contacts.named), "{signed}, though an answer had told it of that block");
         ensure!(!is_named(&memory.proved), "{signed}, though an answer had told it of that block before a restart");
 
+        // Her first signature in a run is the one that can fork, so it waits for a question that is still open.
+        let links = &process.as_ref().expect("it is running").links;
+        let open = links.iter().filter(|(peer, _)| !contacts.has_signed && !contacts.answered.contains(peer));
+        for edge in open.filter_map(|(_, edge)| *edge).filter(|edge| self.is_sound(*edge)) {
+            let [a, b] = self.edges[edge].ends;
+            let knows =
+                self.provable_head(a + b - host, id.account).is_some_and(|it| self.oracle.leads_to(&rival, &it));
+            ensure!(!knows, "{signed}, while its question to a neighbour that holds it was still open");
+        }
+
         if let Some(&(since, links)) = contacts.in_reach.get(&rival) {
             let reach = format!("which has been in reach over {links} links since {:.1} s", since.as_secs_f64());
             ensure!(self.now < since + TIME_TO_ASK + EACH_LINK * links, "{signed}, {reach}");
-            let was_there = contacts.first_answer_at.is_some_and(|first| since <= first);
-            ensure!(!was_there || links > NEAR, "{signed}, {reach}, before its first answer");
+            let was_there = contacts.first_answer_at.is_some_and(|first| since <= first + SAME_MOMENT);
+            ensure!(!was_there || links > NEAR, "{signed}, {reach}, as early as its first answer");
         }
         Ok(())
     }
@@ -333,6 +350,10 @@ impl World {
             self.coverage.note(Event::LightRestored);
         }
         Ok(())
+    }
+
+    pub(super) fn note_signed(&mut self, host: usize) {
+        self.hosts[host].process().observed.contacts.has_signed = true;
     }
 
     /// Whether a wallet has proof that she signed a block which no honest disk holds with its past. Nobody can give it back.
