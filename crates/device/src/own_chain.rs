@@ -1,4 +1,4 @@
-//! After every start, an owner asks each neighbour what it holds of her chain. [`kestrel_wallet::Readiness`] says what she
+//! After every start, an owner asks on each link and circuit what the other end holds of her chain. [`kestrel_wallet::Readiness`] says what she
 //! makes of the answers.
 
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub(crate) struct HeadExchange {
 impl<D: Disk> Device<D> {
     pub(crate) fn request_head(&mut self, peer: Peer) {
         let Some(account) = &mut self.account else { return };
-        account.owner.link_up(peer, self.cx.address_of(peer));
+        account.owner.link_up(&self.cx.clock, peer, self.cx.address_of(peer));
         let height = self.role.view().head().map_or(1, |head| head.seq + 1);
         self.cx.send(peer, Message::HeadRequest(height));
     }

@@ -2,13 +2,14 @@
 
 use std::io;
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{BlockId, Body, Network};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::head_query::HeadQueries;
 use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
 
@@ -18,6 +19,9 @@ const CLAIMS_A_FLUSH: usize = 64;
 /// The owner, and her wallet log.
 pub(crate) struct Account<F> {
     pub owner: Owner,
+    pub head_queries: HeadQueries,
+    /// What she was last said to wait for, in the log.
+    pub reported: Option<Readiness>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -30,6 +34,13 @@ impl<F: File> Account<F> {
     pub fn sync(&mut self) -> io::Result<()> {
         self.has_signed = false;
         self.log.sync()
+    }
+
+    /// Writes an entry, and lets the owner record it.
+    pub fn write(&mut self, network: &Network, entry: LogEntry) -> io::Result<()> {
+        self.log.write(&entry)?;
+        self.owner.record(network, entry);
+        Ok(())
     }
 
     /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
@@ -87,7 +98,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether its owner can sign now without a risk of forking that she could have known of.
     pub fn may_sign(&self) -> bool {
-        self.owner().is_some_and(|owner| owner.readiness(&*self.role.view()) == Readiness::Ready)
+        self.readiness() == Some(Readiness::Ready)
     }
 
     /// Whether another device has this payment, if the owner remembers making it.
@@ -140,11 +151,13 @@ impl<D: Disk> Device<D> {
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
         let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
         if let Some(earlier) = &earlier {
-            owner.inherit_proven_block(earlier);
+            owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
         }
-        self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
+        let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
+        self.account = Some(Account { owner, head_queries, reported, log, last_signed, has_signed, unsent });
+        self.retry_chain_state();
         self.insert_own_blocks(None);
-        Ok(())
+        self.cx.failure.take().map_or(Ok(()), Err)
     }
 
     pub(crate) fn poll_owner(&mut self) {
@@ -153,7 +166,9 @@ impl<D: Disk> Device<D> {
             return;
         }
         self.insert_own_blocks(None);
+        self.poll_head_query();
         self.claim();
+        self.poll_waits();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
         }
@@ -161,9 +176,9 @@ impl<D: Disk> Device<D> {
     }
 
     fn claim(&mut self) {
-        let (claimable, clock) = (self.role.take_claimable(), &self.cx.clock);
+        let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
-        account.owner.poll(clock, &*self.role.view(), claimable);
+        account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
         for _ in 0..CLAIMS_A_FLUSH {
             let Some(account) = &mut self.account else { return };
             let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };
@@ -200,13 +215,11 @@ impl<D: Disk> Device<D> {
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
         let mut entries = account.owner.entries_before(&*self.role.view(), block);
-        entries.extend(account.owner.neighbours_entry());
         entries.push(entry);
         for entry in entries {
-            if !self.cx.is_sound() || account.log.write(&entry).is_err() {
+            if !self.cx.is_sound() || account.write(network, entry).is_err() {
                 return Err(Refusal::StorageFull);
             }
-            account.owner.record(network, entry);
         }
         (account.last_signed, account.has_signed, self.sleep.has_news) = (Some(id), true, true);
         Ok(id)

@@ -36,6 +36,6 @@ pub use log::LogEntry;
 pub use message::{HeadReply, Keep, Message, Receipt};
 pub use orders::{Order, Refusal};
 pub use owner::{Owner, RunSource};
-pub use readiness::Readiness;
-pub use view::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
+pub use readiness::{ChainState, Hearsay, Readiness};
+pub use view::{Balance, Check, Listing, Payment, Trace, View};
 pub use witness::{Answer, KeepRequest, Keeping, Store, Unsaved, Witnessing};

@@ -3,6 +3,8 @@
 use kestrel_lattice::{Address, Block, BlockId, Hash, Signed};
 use serde::{Deserialize, Serialize};
 
+use crate::ChainState;
+
 /// One entry of the wallet log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogEntry {
@@ -26,6 +28,8 @@ pub enum LogEntry {
         /// That device.
         witness: Address,
     },
-    /// These neighbours were in range when she signed her next block. Each goes by its [`Address::prefix`].
+    /// Her neighbours, as earlier builds recorded them. It is ignored, since the list is as old as the disk that it is on.
     Neighbours(Vec<u64>),
+    /// What she knows that this device lacks of her chain, from now on.
+    Chain(ChainState),
 }

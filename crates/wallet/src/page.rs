@@ -121,7 +121,7 @@ impl<'a> Page<'a> {
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
         let trace = self.view.trace(send);
-        let is_comparing = matches!(self.owner.readiness(&*self.view), Readiness::Asking | Readiness::Listening);
+        let is_comparing = !matches!(self.owner.readiness(&*self.view), Readiness::Ready | Readiness::MissingBlocks);
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
         let context = AdviceContext {

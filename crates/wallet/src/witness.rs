@@ -86,10 +86,6 @@ impl Witnesses {
         self.0.remove(&peer);
     }
 
-    pub fn addresses(&self) -> impl Iterator<Item = Address> {
-        self.neighbours().map(|witness| witness.address)
-    }
-
     fn neighbours(&self) -> impl Iterator<Item = &Witness> {
         self.0.iter().filter(|(peer, _)| !peer.is_circuit()).map(|(_, witness)| witness)
     }

@@ -74,7 +74,7 @@ impl<D: Disk> Full<D> {
     pub(super) fn held_of(&self, address: &Address, height: u32) -> HeadReply {
         let lattice = &self.lattice;
         let mut reply = HeadReply {
-            is_caught_up: self.can_claim_caught_up(),
+            is_caught_up: self.vouches(),
             head: None,
             evidence: Evidence::default(),
             checkpoints: Vec::new(),

@@ -1,4 +1,4 @@
-//! `kestrel pay`, `balance`, `history`, `claim`, `status` and `page`: a running node, from a terminal or a script.
+//! `kestrel pay`, `balance`, `history`, `claim`, `overrule`, `status` and `page`: a running node, from a terminal or a script.
 
 pub mod api;
 pub mod words;
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 /// A wallet that has just started listens to its neighbours before it may sign.
 const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
-const WHY_NOT_READY: &str = "waiting for another device to confirm this wallet's last block";
+const WHY_NOT_READY: &str = "waiting for another device to confirm this wallet's last block: see `kestrel status`";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -42,6 +42,17 @@ pub enum Command {
         /// The payment's id, as `kestrel history` gives it
         id: BlockId,
         /// Do not ask first. Only a terminal is ever asked
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        node: Target,
+    },
+    /// Stop waiting for the ledger after a lost disk, or for a later block of yours that nobody gives back
+    ///
+    /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, your next
+    /// payment marks your account as a cheat's for good, and one of the two is rejected.
+    Overrule {
+        /// Do not ask first. Without a terminal, this is required
         #[arg(long, short)]
         yes: bool,
         #[command(flatten)]
@@ -98,6 +109,7 @@ pub fn run(command: Command) -> Result<()> {
             node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
         }
         Command::Claim { id, yes, node } => node.show(|api| claim(api, id, yes), words::claimed),
+        Command::Overrule { yes, node } => node.show(|api| overrule(api, yes), words::overruled),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
         Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
         Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
@@ -163,6 +175,29 @@ fn claim(api: &Api, id: BlockId, yes: bool) -> Result<Value> {
     }
     let send = || api.send(api.request(Method::POST, &format!("history/{id}/claim")));
     api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send)
+}
+
+fn overrule(api: &Api, yes: bool) -> Result<Value> {
+    if api.get("status")?["can_overrule"] != true {
+        return Ok(json!({ "overruled": null }));
+    }
+    let last = match api.get("history?limit=1&direction=out") {
+        Ok(page) => words::list(&page["payments"]).next().cloned(),
+        Err(error) if api::code(&error) == Some("not-ready") => None,
+        Err(error) => return Err(error),
+    };
+    match last {
+        Some(last) => {
+            eprintln!("The last payment of yours that this wallet knows of:\n{}", words::history(&json!([last])))
+        }
+        None => eprintln!("This wallet knows of no payment of yours."),
+    }
+    eprintln!("Warning: if you have paid or been paid since, going on can mark your account as a cheat's for good.");
+    if !yes {
+        ensure!(std::io::stdin().is_terminal(), "nothing was overruled: add --yes if you are sure");
+        ensure!(agrees("Stop waiting?")?, "nothing was overruled");
+    }
+    api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true })))
 }
 
 fn agrees(question: &str) -> Result<bool> {

@@ -30,6 +30,14 @@ pub(super) fn claimed(payment: &Value) -> String {
     format!("{} is claimed{risk}", amount(&payment["moved"]))
 }
 
+pub(super) fn overruled(answer: &Value) -> String {
+    match answer["overruled"].as_str() {
+        Some("ledger") => "no longer waiting for the ledger; `kestrel status` shows when the wallet may sign".into(),
+        Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
+        None => "the wallet is not waiting for anything that can be overruled".into(),
+    }
+}
+
 pub(super) fn balance(wallet: &Value) -> String {
     let shown = ["balance", "final", "provisional"].into_iter();
     let shown = shown.chain(["unclaimed", "lost"].into_iter().filter(|part| wallet[part] != 0));
@@ -78,6 +86,12 @@ pub(super) fn status(status: &Value) -> String {
             format!("lacks blocks for checkpoint {}, so nothing more is final here", status["uncounted_checkpoint"])
         }
         Some(settlement) => format!("ledger, {settlement}"),
+        None if status["waits_for"] == "ledger" => {
+            "restoring; it signs nothing until the ledger has answered, or its owner runs `kestrel overrule`".into()
+        }
+        None if status["can_overrule"] == true => {
+            "lacks a block that its owner has signed; it signs nothing until it has that, or she runs `kestrel overrule`".into()
+        }
         None if status["light"].is_object() && status["caught_up"] != true => {
             "restoring; it signs nothing until a certified node has told it of its account".into()
         }

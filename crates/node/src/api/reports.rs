@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_lattice::{Address, BlockStore, Hash, Lattice, Verdict};
 use kestrel_store::{File, Folder, Log};
-use kestrel_wallet::View;
+use kestrel_wallet::{Readiness, View};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -51,6 +51,12 @@ pub struct Status {
     /// of an earlier one. Nothing more becomes final here until it is.
     uncounted_checkpoint: Option<u64>,
     may_sign: bool,
+    /// If its owner may not sign, what she waits for. `ledger`: this device has lost her chain, and only the ledger can say
+    /// where that ends. `neighbours`: no device that knows her chain has answered. `answers`: one has, and the others get
+    /// some time. `own_blocks`: she has signed a block that this device does not have back yet.
+    waits_for: Option<&'static str>,
+    /// Whether the owner can end that wait with `POST /v1/wallet/overrule`.
+    can_overrule: bool,
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.
     dropped_bytes: usize,
@@ -182,6 +188,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             caught_up: device.is_caught_up(),
             uncounted_checkpoint: device.uncounted_checkpoint(),
             may_sign: device.may_sign(),
+            waits_for: device.readiness().and_then(Readiness::waits_for),
+            can_overrule: device.can_overrule(),
             storage_full: device.is_storage_full(),
             dropped_bytes: store.map_or(0, |it| it.dropped()),
             repaired_files: store.map_or(0, |it| it.repaired()),

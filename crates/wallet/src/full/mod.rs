@@ -12,7 +12,7 @@ use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice
 use kestrel_proof::{FullProver, Judgement, Prover};
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
-use crate::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
+use crate::{Balance, Check, Listing, Payment, Trace, View};
 
 /// What a full node keeps beside its lattice in order to find one account's payments.
 pub struct FullAccount {
@@ -91,10 +91,6 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn is_caught_up(&self) -> bool {
         self.is_caught_up
-    }
-
-    fn certified_answer(&self) -> CertifiedAnswer {
-        CertifiedAnswer::None
     }
 
     fn head(&self) -> Option<BlockId> {

@@ -1,9 +1,10 @@
 //! One account's owner: what she has signed, and what she would sign next.
 
+mod chain;
 mod neighbours;
 mod signing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
@@ -13,10 +14,7 @@ use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{Listing, LogEntry, View};
-
-/// The most neighbours that she remembers across a restart. With more in range, she remembers none.
-const MOST_NEIGHBOURS: usize = 32;
+use crate::{ChainState, Listing, LogEntry, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -34,8 +32,8 @@ pub struct Owner {
     returned: Option<Run>,
     /// The sends that were already rejected when she claimed them, and what each recovered then.
     recovered: BTreeMap<BlockId, u64>,
-    /// As in the last [`LogEntry::Neighbours`].
-    known_neighbours: Vec<u64>,
+    /// As in the last [`LogEntry::Chain`].
+    logged_state: Option<ChainState>,
     history: History,
 }
 
@@ -56,28 +54,29 @@ impl Owner {
             address: key.public().address(),
             key,
             orders: Orders::default(),
-            comparison: Comparison::new(now, !is_caught_up, &[]),
+            comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
             witnesses: Witnesses::default(),
             not_yet_inserted: BTreeMap::new(),
             last_logged: None,
             returned: None,
             recovered: BTreeMap::new(),
-            known_neighbours: Vec::new(),
+            logged_state: None,
             history: History::default(),
         };
         for entry in entries {
             owner.record(network, entry);
         }
-        owner.comparison = Comparison::new(now, !is_caught_up, &owner.known_neighbours);
+        // A log that has her blocks has all that she signed on this disk, whatever has become of the device's other files.
+        let is_lost = !is_caught_up && owner.last_logged.is_none();
+        let state = owner.logged_state.unwrap_or(ChainState { is_lost, ..ChainState::default() });
+        owner.comparison = Comparison::new(now, !is_caught_up, state);
         owner
     }
 
-    /// Keeps what the same owner had seen proved of her chain, before she was started afresh in the same run.
-    pub fn inherit_proven_block(&mut self, earlier: &Self) {
-        if let Some(id) = earlier.comparison.proven() {
-            self.comparison.prove(id);
-        }
+    /// Keeps what the same owner knew that she lacked of her chain, before she was started afresh in the same run.
+    pub fn inherit_chain_state(&mut self, earlier: &Self, is_caught_up: bool, now: Duration) {
+        self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
     }
 
     /// Her address.
@@ -97,13 +96,15 @@ impl Owner {
                     _ => {}
                 }
                 self.last_logged = Some(id);
+                self.comparison.note_signed();
                 self.not_yet_inserted.insert(id, Run::of_block(block, signature));
             }
             LogEntry::Saved { id, except, .. } => {
                 self.witnesses.note_saved();
                 return self.orders.save(&id, &except);
             }
-            LogEntry::Neighbours(neighbours) => self.known_neighbours = neighbours,
+            LogEntry::Neighbours(_) => {}
+            LogEntry::Chain(state) => self.logged_state = Some(state),
         }
         Vec::new()
     }
@@ -137,16 +138,6 @@ impl Owner {
         }
         entries.reverse();
         entries
-    }
-
-    /// The entry to write before she next signs, if other neighbours are in range than her log says.
-    pub fn neighbours_entry(&self) -> Option<LogEntry> {
-        let present: BTreeSet<u64> = self.witnesses.addresses().map(|address| address.prefix()).collect();
-        if present.is_empty() {
-            return None;
-        }
-        let remembered = if present.len() <= MOST_NEIGHBOURS { Vec::from_iter(present) } else { Vec::new() };
-        if remembered == self.known_neighbours { None } else { Some(LogEntry::Neighbours(remembered)) }
     }
 
     fn head(&self, view: &dyn View) -> Option<BlockId> {

@@ -5,17 +5,12 @@ use kestrel_proof::{Base, Verified};
 use kestrel_sync::{Clock, Peer};
 
 use super::Owner;
-use crate::{KeepRequest, LogEntry, Readiness, Unsaved, View};
+use crate::{KeepRequest, LogEntry, Unsaved, View};
 
 impl Owner {
-    /// A link has come up. The neighbour is to be sent [`crate::Message::HeadRequest`].
-    pub fn link_up(&mut self, peer: Peer, address: Address) {
-        self.comparison.link_up(peer, address);
-        self.witnesses.link_up(peer, address);
-    }
-
-    /// A circuit to a full node has come up. That is no neighbour, but it can be a witness.
-    pub fn circuit_up(&mut self, peer: Peer, address: Address) {
+    /// A link or a circuit has come up. Its other end is to be sent [`crate::Message::HeadRequest`].
+    pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
+        self.comparison.link_up(clock.now(), peer);
         self.witnesses.link_up(peer, address);
     }
 
@@ -28,11 +23,6 @@ impl Owner {
     /// A neighbour has said that it is a light wallet.
     pub fn note_light(&mut self, peer: Peer) {
         self.witnesses.note_light(peer);
-    }
-
-    /// Whether she may sign without a risk of forking that she could have known of.
-    pub fn readiness(&self, view: &dyn View) -> Readiness {
-        self.comparison.readiness(view, self.head(view))
     }
 
     /// Takes a neighbour's word for her highest block there. Returns that block if she should fetch it.

@@ -4,7 +4,7 @@ use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Signed, Verdict};
 use kestrel_sync::Clock;
 
 use super::Owner;
-use crate::{Check, LogEntry, Order, Readiness, Refusal, View, claims};
+use crate::{Check, Hearsay, LogEntry, Order, Readiness, Refusal, View, claims};
 
 impl Owner {
     /// The block that was signed for this order before, if one was.
@@ -59,8 +59,10 @@ impl Owner {
 
     /// Does what is due of comparing her chain and of tracing payments. `claimable` are the sends to her that may have
     /// become worth claiming since the last call.
-    pub fn poll(&mut self, clock: &Clock, view: &dyn View, claimable: Vec<BlockId>) {
-        self.comparison.poll(clock, view);
+    pub fn poll(&mut self, clock: &Clock, view: &dyn View, hearsay: Hearsay, claimable: Vec<BlockId>) {
+        // Her head matters only until she is first ready.
+        let head = if self.has_compared() { None } else { self.head(view) };
+        self.comparison.poll(clock, view, head, hearsay);
         self.claims.review(clock, view, claimable);
     }
 
@@ -83,6 +85,7 @@ impl Owner {
 
     fn ready_head(&self, view: &dyn View) -> Result<BlockId, Refusal> {
         match (self.readiness(view), self.head(view)) {
+            (Readiness::Ready, _) if self.comparison.is_paused() => Err(Refusal::Checking),
             (Readiness::Ready, Some(head)) => Ok(head),
             _ => Err(Refusal::NotReady),
         }

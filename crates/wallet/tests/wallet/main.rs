@@ -13,7 +13,7 @@ use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, MemoryStore};
 use kestrel_sync::{Clock, Peer};
 use kestrel_wallet::full::{FullAccount, FullView};
-use kestrel_wallet::{LogEntry, Order, Owner, Readiness, Refusal};
+use kestrel_wallet::{Hearsay, LogEntry, Order, Owner, Readiness, Refusal};
 
 /// Longer than any of an owner's timers.
 const HOUR: Duration = Duration::from_secs(3600);
@@ -29,7 +29,7 @@ struct Wallet {
 /// One with an empty wallet log, who has compared her chain with a neighbour's and may sign.
 fn wallet(town: &Town, account: usize) -> Wallet {
     let mut wallet = Wallet::start(town, account, Vec::new());
-    wallet.owner.link_up(Peer(0), town.heads[0].account);
+    wallet.owner.link_up(&wallet.clock, Peer(0), town.heads[0].account);
     wallet.hear(town, Peer(0), true, None);
     wallet.wait(town);
     wallet.owner.link_down(Peer(0));
@@ -49,7 +49,7 @@ impl Wallet {
 
     fn poll(&mut self, town: &Town) {
         let claimable = self.account.take_claimable(&town.lattice);
-        self.owner.poll(&self.clock, &self.account.view(&town.lattice, true), claimable);
+        self.owner.poll(&self.clock, &self.account.view(&town.lattice, true), Hearsay::default(), claimable);
     }
 
     /// Lets every timer run out.

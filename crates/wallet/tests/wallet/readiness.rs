@@ -3,7 +3,7 @@ use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, BlockId, Proof, Run};
 use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Readiness, Refusal};
+use kestrel_wallet::{LogEntry, Readiness, Refusal};
 
 use crate::signing::order;
 use crate::{Wallet, record, wallet};
@@ -34,12 +34,14 @@ fn she_signs_nothing_until_a_neighbour_that_has_caught_up_agrees() {
     let town = Town::new(&[50, 0]);
     let mut owner = Wallet::start(&town, 1, Vec::new());
     owner.wait(&town);
-    owner.owner.link_up(Peer(1), town.heads[2].account);
+    owner.owner.link_up(&owner.clock, Peer(1), town.heads[2].account);
     owner.hear(&town, Peer(1), false, None);
     owner.wait(&town);
     assert_eq!(owner.readiness(&town), Readiness::Asking);
     assert_eq!(owner.pay(&town, &order(&town, 1, 2, 5)), Err(Refusal::NotReady));
     owner.hear(&town, Peer(1), true, Some(town.heads[1]));
+    assert_eq!(owner.readiness(&town), Readiness::Listening, "the wait is counted from the first answer");
+    owner.wait(&town);
     assert_eq!(owner.readiness(&town), Readiness::Ready);
 }
 
@@ -47,7 +49,7 @@ fn she_signs_nothing_until_a_neighbour_that_has_caught_up_agrees() {
 fn a_block_that_is_claimed_and_never_proved_holds_her_up_for_only_so_long() {
     let town = Town::new(&[50, 0]);
     let (mut owner, invented) = (Wallet::start(&town, 1, Vec::new()), BlockId { seq: 9, ..town.heads[1] });
-    [1, 2].into_iter().for_each(|peer| owner.owner.link_up(Peer(peer), town.heads[2].account));
+    [1, 2].into_iter().for_each(|peer| owner.owner.link_up(&owner.clock, Peer(peer), town.heads[2].account));
     assert_eq!(owner.hear(&town, Peer(1), true, Some(invented)), Some(invented));
     owner.wait(&town);
     assert_eq!(owner.readiness(&town), Readiness::Asking);
@@ -58,21 +60,15 @@ fn a_block_that_is_claimed_and_never_proved_holds_her_up_for_only_so_long() {
 }
 
 #[test]
-fn a_restart_need_not_wait_once_those_who_saw_her_last_payment_agree() {
-    let mut town = Town::new(&[50, 0]);
-    let mut owner = wallet(&town, 1);
-    [0, 2].into_iter().for_each(|at| owner.owner.link_up(Peer(at as _), town.heads[at].account));
-    let entry = owner.owner.neighbours_entry().unwrap();
-    record(&mut town, &mut owner, entry);
-    assert_eq!(owner.owner.neighbours_entry(), None);
-
-    let mut restarted = Wallet::start(&town, 1, owner.log);
-    let readiness = [0, 2].map(|at| {
-        restarted.owner.link_up(Peer(at as _), town.heads[at].account);
-        restarted.hear(&town, Peer(at as _), true, Some(town.heads[1]));
-        restarted.readiness(&town)
-    });
-    assert_eq!(readiness, [Readiness::Listening, Readiness::Ready]);
+fn a_restart_waits_even_if_all_the_neighbours_that_its_disk_remembers_agree() {
+    let town = Town::new(&[50, 0]);
+    let remembered = LogEntry::Neighbours(vec![town.heads[2].account.prefix()]);
+    let mut restarted = Wallet::start(&town, 1, vec![remembered]);
+    restarted.owner.link_up(&restarted.clock, Peer(2), town.heads[2].account);
+    restarted.hear(&town, Peer(2), true, Some(town.heads[1]));
+    assert_eq!(restarted.readiness(&town), Readiness::Listening);
+    restarted.wait(&town);
+    assert_eq!(restarted.readiness(&town), Readiness::Ready);
 }
 
 #[test]
@@ -97,7 +93,7 @@ fn a_logged_block_that_her_store_has_lost_is_put_back_before_she_signs() {
     record(&mut before_the_crash, &mut owner, entry.clone());
 
     let mut restarted = Wallet::start(&town, 1, vec![entry]);
-    restarted.owner.link_up(Peer(1), town.heads[2].account);
+    restarted.owner.link_up(&restarted.clock, Peer(1), town.heads[2].account);
     restarted.hear(&town, Peer(1), true, None);
     restarted.wait(&town);
     assert_eq!(restarted.pay(&town, &order(&town, 2, 2, 5)), Err(Refusal::NotReady));

@@ -46,7 +46,7 @@ fn a_light_payee_and_a_current_full_node_are_asked_first_and_each_link_once() {
     let mut town = Town::new(&[50, 0, 0]);
     let mut owner = wallet(&town, 1);
     let [full, payee, bystander] = [0, 2, 3].map(|account| {
-        owner.owner.link_up(Peer(account as _), town.heads[account].account);
+        owner.owner.link_up(&owner.clock, Peer(account as _), town.heads[account].account);
         Peer(account as _)
     });
     owner.hear(&town, full, true, Some(town.heads[1]));
@@ -64,7 +64,7 @@ fn a_light_payee_and_a_current_full_node_are_asked_first_and_each_link_once() {
 fn a_light_payee_gets_its_proof_even_if_a_later_payment_goes_elsewhere() {
     let mut town = Town::new(&[50, 0, 0]);
     let mut owner = wallet(&town, 1);
-    owner.owner.link_up(Peer(2), town.heads[2].account);
+    owner.owner.link_up(&owner.clock, Peer(2), town.heads[2].account);
     owner.owner.note_light(Peer(2));
     let paid = pay(&mut town, &mut owner, 1);
     let entry = owner.pay(&town, &order(&town, 2, 3, 1)).unwrap();

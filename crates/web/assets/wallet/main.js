@@ -8,13 +8,15 @@ import { note } from "../common/icons.js";
 import { explain, loadTexts, t } from "../common/text.js";
 import { announceFlips } from "./flips.js";
 import { home } from "./home.js";
+import { overrule } from "./overrule.js";
+import { to } from "./parts.js";
 import { amount, choosePayee, confirm } from "./pay.js";
 import { payment } from "./payment.js";
 import { limit, request, till } from "./request.js";
 import { scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
 
-const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, limit };
+const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, limit, overrule };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();
@@ -43,10 +45,13 @@ function notices() {
     wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
     wallet.waiting && note("care", "wait", t("notice-waiting")),
     !wallet.may_sign && note("care", "wait", t(whyNotReady(wallet))),
+    wallet.can_overrule && h("a.button", { href: to("overrule") }, t("overrule-offer")),
   ];
 }
 
-function whyNotReady({ light, money, peers }) {
+function whyNotReady({ light, money, peers, waits_for, can_overrule }) {
+  if (waits_for === "ledger") return "notice-find-the-ledger";
+  if (can_overrule) return "notice-later-payment";
   // A light wallet with an empty disk can learn of its account only from a certified node.
   if (light && !money && !light.certified_node_in_reach) return "notice-find-a-certified-node";
   return peers ? "notice-catching-up" : "notice-find-a-phone";

@@ -3,6 +3,7 @@
 mod events;
 mod history;
 mod limit;
+mod overrule;
 mod request;
 pub mod scan;
 mod view;
@@ -40,6 +41,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(request::read))
         .routes(routes!(summary))
         .routes(routes!(limit::set))
+        .routes(routes!(overrule::overrule))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
         .routes(routes!(history::claim))

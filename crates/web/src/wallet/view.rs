@@ -32,6 +32,10 @@ pub struct Summary {
     payments: u32,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
+    /// If she may not, what she waits for, as in `GET /v1/status`.
+    waits_for: Option<&'static str>,
+    /// Whether she can end that wait with `POST /v1/wallet/overrule`.
+    can_overrule: bool,
     /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
     waiting: bool,
     /// If one of her payments is not saved, why: `alone`, `no-room` on any neighbour, or still `asking` them.
@@ -157,6 +161,8 @@ impl<'a> View<'a> {
             limit: self.limit.cents,
             payments: account.next_number,
             may_sign: account.readiness == Readiness::Ready,
+            waits_for: account.readiness.waits_for(),
+            can_overrule: device.can_overrule(),
             waiting: account.has_waiting_send,
             unsaved: account.unsaved.map(|why| match why {
                 Unsaved::Alone => "alone",

@@ -23,6 +23,15 @@ phones-near =
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-find-a-certified-node = You cannot pay yet. Go near an agency-approved phone, such as an aid worker’s or a kiosk.
+notice-find-the-ledger = You cannot pay yet. This phone has no record of your payments. Go near a kiosk that can reach the agency.
+notice-later-payment = You cannot pay yet. This phone is missing your latest payment. Go near a kiosk, or the phone that you last traded with.
+overrule-offer = I cannot wait
+overrule-title = Pay without waiting?
+overrule-last-payment = This is the last payment of yours that this phone knows of:
+overrule-no-payment = This phone knows of no payment of yours.
+overrule-warning = If you have paid or been paid since, keep waiting. Otherwise one of your payments can be rejected, and your account marked for good as having spent money twice.
+overrule-keep-waiting = Keep waiting
+overrule-confirm = I have not traded since. Stop waiting
 notice-catching-up = Catching up. You can pay when it is done.
 notice-waiting = You cannot pay yet. One of your payments is waiting for its money.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.

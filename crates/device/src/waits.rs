@@ -1,0 +1,111 @@
+//! What the owner waits for before she signs: keeping that across restarts, telling her of it, and letting her overrule it.
+
+use std::io;
+
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+use kestrel_wallet::Readiness;
+
+use crate::Device;
+use crate::role::AnyRole;
+
+/// What a client can ask for.
+impl<D: Disk> Device<D> {
+    /// Whether its owner may sign, and if not, what she waits for. The ledger has no owner.
+    pub fn readiness(&self) -> Option<Readiness> {
+        Some(self.owner()?.readiness(&*self.role.view()))
+    }
+
+    /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.
+    pub fn can_overrule(&self) -> bool {
+        self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
+    }
+
+    /// Durably ends the first of those waits, and says whether there was one. If she has signed a block that no device in
+    /// reach holds, her next block then forks her account. So only she may decide this, after seeing her last known payment.
+    pub fn overrule_wait(&mut self) -> io::Result<bool> {
+        let Some(account) = &mut self.account else { return Ok(false) };
+        let (had_lost_chain, later) = (account.owner.has_lost_chain(), account.owner.later_block());
+        if !account.owner.overrule(&*self.role.view()) {
+            return Ok(false);
+        }
+        if had_lost_chain {
+            tracing::warn!("the owner has overruled the wait for the ledger");
+        } else {
+            tracing::warn!(block = ?later, "the owner has overruled the wait for a later block of hers");
+            if let AnyRole::Light(light) = &mut self.role {
+                light.wallet.abandon_own_block();
+            }
+        }
+        self.sleep.has_news = true;
+        self.log_chain_state()?;
+        Ok(true)
+    }
+
+    /// Records durably that this device has lost its owner's chain. An empty disk needs no such call. Call it before any
+    /// link comes up.
+    pub fn record_lost_chain(&mut self) -> io::Result<()> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.owner.set_chain_lost(true);
+        self.log_chain_state()
+    }
+}
+
+impl<D: Disk> Device<D> {
+    pub(crate) fn poll_waits(&mut self) {
+        self.retry_chain_state();
+        let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
+        if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
+            light.wallet.seek_own_block(&self.cx.clock, later);
+        }
+        if account.reported == readiness {
+            return;
+        }
+        account.reported = readiness;
+        match readiness {
+            Some(Readiness::AwaitingLedger) => tracing::warn!(
+                "this device has nothing of its owner's chain, so it signs nothing until the ledger has answered; \
+                 the owner can overrule that on her page, or with `kestrel overrule`"
+            ),
+            Some(Readiness::MissingBlocks) if account.owner.later_block().is_some() => tracing::warn!(
+                "the owner has signed a later block than this device holds, so it signs nothing until it has that back; \
+                 the owner can overrule that on her page, or with `kestrel overrule`"
+            ),
+            Some(Readiness::MissingBlocks) => tracing::info!("fetching the rest of the owner's chain"),
+            Some(Readiness::Asking) => tracing::info!("waiting for a peer that knows the owner's chain"),
+            Some(Readiness::Listening) => tracing::info!("waiting for other peers and routes to answer"),
+            Some(Readiness::Ready) => tracing::info!("the owner may sign"),
+            None => {}
+        }
+    }
+
+    /// Brings the wallet log up to date with what the owner knows that she lacks. While the disk is full, each flush tries again.
+    pub(crate) fn retry_chain_state(&mut self) {
+        if self.owner().is_some_and(|owner| owner.chain_entry().is_some()) && self.write_chain_state().is_err() {
+            self.cx.clock.wake_after(Timer::Retry);
+        }
+    }
+
+    /// The same for a caller who must know that it has worked.
+    pub(crate) fn log_chain_state(&mut self) -> io::Result<()> {
+        self.write_chain_state()?;
+        match &self.cx.failure {
+            // The next flush must still report it.
+            Some(failure) => Err(failure.kind().into()),
+            None => Ok(()),
+        }
+    }
+
+    /// A lost chain is recorded before the role writes anything that could pass for it. Any other entry may end a wait for
+    /// what the role has just taken, so that is made durable first.
+    fn write_chain_state(&mut self) -> io::Result<()> {
+        if !self.owner().is_some_and(|owner| owner.has_lost_chain()) && !self.keep_all() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let Some(account) = &mut self.account else { return Ok(()) };
+        let Some(entry) = account.owner.chain_entry() else { return Ok(()) };
+        account.write(self.role.network(), entry)?;
+        self.cx.note_sync(account.sync());
+        Ok(())
+    }
+}

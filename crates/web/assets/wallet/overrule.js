@@ -1,0 +1,44 @@
+// The owner decides to stop waiting. She is first shown the last payment of hers that this phone knows of.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { explain, money, t, when } from "../common/text.js";
+import { heading, person, to } from "./parts.js";
+import { oneAtATime, state } from "./state.js";
+
+export function overrule(_, { watch }) {
+  const [last, complaint] = [h("section.stack.last-payment"), h("div.stack", { role: "alert" })];
+  const onclick = () => {
+    // A second tap would end a second wait, of which she has not been told.
+    button.disabled = true;
+    call("wallet/overrule", { body: { confirm: true } }).then(
+      () => (location.hash = to("")),
+      (error) => show(complaint, note("bad", "warning", explain(error))),
+    );
+  };
+  const button = h("button", { hidden: true, onclick }, t("overrule-confirm"));
+  // More of her history may arrive while she reads.
+  watch(oneAtATime(async () => {
+    const page = await call("history?limit=1&direction=out").catch((error) => (error.code === "not-ready" ? { payments: [] } : null));
+    if (page) show(last, describe(page.payments[0]));
+    button.hidden = !page || !state.wallet.can_overrule;
+  }));
+  return [
+    heading(t("overrule-title")),
+    last,
+    note("bad", "warning", t("overrule-warning")),
+    complaint,
+    h("a.button.main", { href: to("") }, t("overrule-keep-waiting")),
+    button,
+  ];
+}
+
+function describe(payment) {
+  if (!payment) return h("p", {}, t("overrule-no-payment"));
+  return [
+    h("p", {}, t("overrule-last-payment")),
+    person(payment.with),
+    h("p.row", {}, h("b.grow", {}, money(payment.amount)), payment.time !== null && h("time.soft", {}, when(payment.time))),
+  ];
+}
