@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Amount, Hash};
-use kestrel_wallet::{Order, Refusal};
+use kestrel_wallet::{Order, Readiness, Refusal};
 
 use crate::host::Host;
 use crate::world::World;
@@ -48,10 +48,16 @@ impl World {
 
     /// The owner tells her wallet to stop waiting.
     pub fn overrule(&mut self, host: usize) {
-        trace!(self, "{}'S OWNER OVERRULES", self.hosts[host].name);
-        self.note_damaged_disk(host);
-        // OVERRULE
-        self.flush_soon(host);
+        self.on(host, Duration::ZERO, move |world| {
+            let device = &mut world.hosts[host].process().device;
+            let was_awaiting_ledger = device.readiness() == Some(Readiness::AwaitingLedger);
+            // A disk that fails here is dealt with by the flush.
+            if device.overrule_wait().unwrap_or(true) {
+                trace!(world, "{}'S OWNER OVERRULES", world.hosts[host].name);
+                world.note_overruled(host, was_awaiting_ledger);
+            }
+            world.flush(host)
+        });
     }
 
     /// Orders that reach the device between two flushes.
@@ -84,6 +90,13 @@ impl World {
                 self.check_answer(host, &order, id)?;
             }
             Err(Refusal::NotReady) => self.coverage.note(Event::NotReady),
+            Err(Refusal::Checking) => {
+                self.coverage.note(Event::Checking);
+                self.on(host, Duration::from_millis(500), move |world| {
+                    world.submit(host, order)?;
+                    world.flush(host)
+                });
+            }
             Err(Refusal::StorageFull) => self.coverage.note(Event::RefusedFull),
             Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {

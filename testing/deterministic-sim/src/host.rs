@@ -6,8 +6,8 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network, NodeCertificate, PublicKey, StoredProof};
 use kestrel_node::{Action, Device};
 use kestrel_store::{Log, MemoryDisk};
-use kestrel_sync::Peer;
-use kestrel_wallet::{Identity, Order};
+use kestrel_sync::{Peer, Timer};
+use kestrel_wallet::{Identity, Order, Readiness};
 
 use crate::check::{LightHistory, Memory, Observed};
 use crate::ledger::Driver;
@@ -71,6 +71,8 @@ pub struct Process {
     pub observed: Observed,
     started_at: Duration,
     is_flush_due: bool,
+    /// Its clock is yet to leap over the time for which its wallet listens after the first answer.
+    is_hasty: bool,
 }
 
 impl Host {
@@ -161,7 +163,8 @@ impl World {
             device.certify(self.certificate(host));
         }
         // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
-        let leap = if self.random.percent(80) { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
+        let is_hasty = self.random.percent(80);
+        let leap = if is_hasty { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
         let blocks = device.light_wallet().map_or_else(|| device.lattice().len() as usize, |it| it.held().blocks());
         trace!(self, "{} starts with {blocks} blocks", self.hosts[host].name);
         self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
@@ -178,6 +181,7 @@ impl World {
             observed,
             started_at: self.now,
             is_flush_due: false,
+            is_hasty,
         });
         self.leap(host, leap);
         if self.is_ledger(host) {
@@ -294,9 +298,20 @@ impl World {
         }
     }
 
+    /// A wallet that holds all that its owner has signed has nothing to learn by listening. Any other gets its whole time.
+    fn skip_listening(&mut self, host: usize) {
+        let process = self.hosts[host].process();
+        let is_listening = process.is_hasty && process.device.readiness() == Some(Readiness::Listening);
+        if is_listening && self.forgotten_own_blocks(host).is_empty() {
+            self.hosts[host].process().is_hasty = false;
+            self.leap(host, Timer::HeadReplies.period());
+        }
+    }
+
     /// The device is flushed only when it has asked to be, so that a forgotten wake-up shows as a stall.
     fn tick(&mut self, host: usize) -> Checked {
         self.on(host, TICK, move |world| world.tick(host));
+        self.skip_listening(host);
         let now = self.hosts[host].clock(self.now);
         if self.hosts[host].process().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
     }

@@ -16,7 +16,7 @@ use crate::light::Overheard;
 use crate::net::Edge;
 use crate::plan::Plan;
 use crate::random::Random;
-use crate::{Checked, Coverage};
+use crate::{Checked, Coverage, Event};
 
 type Task = Box<dyn FnOnce(&mut World) -> Checked>;
 
@@ -181,7 +181,17 @@ impl World {
                 bare_keys.push(index);
             }
         }
-        bare_keys.into_iter().for_each(|host| self.note_empty_disk(host));
+        for host in bare_keys {
+            self.note_empty_disk(host);
+            // Every host has started by then, and no fault has struck.
+            if host < self.plan.wallets && self.random.percent(50) {
+                self.after(Duration::from_millis(600), move |world| {
+                    world.coverage.note(Event::BareKeyOverruled);
+                    world.overrule(host);
+                    Ok(())
+                });
+            }
+        }
         for cheat in &mut self.cheats {
             cheat.remember(history.iter().map(|(id, ..)| *id));
         }

@@ -191,6 +191,17 @@ impl World {
         memory.wiped = None;
     }
 
+    /// An owner has taken on herself the risk that her wallet was waiting to rule out.
+    pub fn note_overruled(&mut self, host: usize, was_awaiting_ledger: bool) {
+        let Host { memory, process, .. } = &mut self.hosts[host];
+        if was_awaiting_ledger {
+ memory.wiped = None;
+ } else {
+            memory.proved.clear();
+            process.as_mut().expect("it is running").observed.contacts.named.clear();
+        }
+    }
+
     /// A host's disk is empty, so its wallet can tell that it has lost its owner's chain.
     pub fn note_empty_disk(&mut self, host: usize) {
         let own = self.oracle.blocks_of(self.hosts[host].address);
@@ -229,16 +240,21 @@ impl World {
         Ok(())
     }
 
+    /// The blocks of its owner's that a running host has lost and not got back, but for those that can no longer win.
+    pub fn forgotten_own_blocks(&self, host: usize) -> Vec<BlockId> {
+        let Host { address, forgotten, process, .. } = &self.hosts[host];
+        let mut lacking = Vec::from_iter(self.oracle.blocks_of(*address).filter(|id| forgotten.contains(&id.hash)));
+        if let Some(view) = process.as_ref().expect("it is running").device.view() {
+            lacking.retain(|id| !view.holds(id) && !self.oracle.is_dead(id));
+        }
+        lacking
+    }
+
     /// The blocks of its owner's that a host lacks and could ask for now, each with the links that the question must pass.
     ///
     /// She can ask her neighbours, the ledger, and whichever certified node her route leads to.
     fn forgotten_in_reach(&self, host: usize) -> BTreeMap<BlockId, u32> {
-        let (owner, forgotten) = (self.hosts[host].address, &self.hosts[host].forgotten);
-        let process = self.hosts[host].process.as_ref().expect("it is running");
-        let mut lacking = Vec::from_iter(self.oracle.blocks_of(owner).filter(|id| forgotten.contains(&id.hash)));
-        if let Some(view) = process.device.view() {
-            lacking.retain(|id| !view.holds(id) && !self.oracle.is_dead(id));
-        }
+        let (owner, lacking) = (self.hosts[host].address, self.forgotten_own_blocks(host));
         if lacking.is_empty() {
             return BTreeMap::new();
         }

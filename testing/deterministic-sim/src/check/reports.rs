@@ -48,7 +48,7 @@ impl World {
         let (digest, asker) = (query.digest(&self.fixture.network), self.hosts[host].address);
         if query.question.asker != asker {
             self.coverage.note(Event::Relayed);
-        } else if self.plan.is_light(host) && query.is_from(&self.fixture.network, &self.hosts[host].key) {
+        } else if query.is_from(&self.fixture.network, &self.hosts[host].key) {
             // A liar may have had her relay an old query of her own, which is then no question of this process.
             if self.oracle.confirmations.askers.insert(digest, asker).is_none() {
                 self.hosts[host].process().observed.light.queries.insert(digest);
