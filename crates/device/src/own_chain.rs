@@ -45,7 +45,7 @@ impl<D: Disk> Device<D> {
         let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
 
         let owner = &mut self.account.as_mut().expect("it was just read").owner;
-        if let Some(lacking) = owner.hear_head_reply(&*self.role.view(), peer, is_caught_up, head) {
+        if let Some(lacking) = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head) {
             self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
         }
         admitted

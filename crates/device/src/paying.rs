@@ -22,6 +22,8 @@ pub(crate) struct Account<F> {
     pub head_queries: HeadQueries,
     /// What she was last said to wait for, in the log.
     pub reported: Option<Readiness>,
+    /// Her head when the role's log was last synced for its sake.
+    pub synced_head: Option<BlockId>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -154,7 +156,9 @@ impl<D: Disk> Device<D> {
             owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
         }
         let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
-        self.account = Some(Account { owner, head_queries, reported, log, last_signed, has_signed, unsent });
+        let synced_head = self.role.view().head();
+        self.account =
+            Some(Account { owner, head_queries, reported, synced_head, log, last_signed, has_signed, unsent });
         self.retry_chain_state();
         self.insert_own_blocks(None);
         self.cx.failure.take().map_or(Ok(()), Err)

@@ -53,6 +53,7 @@ impl<D: Disk> Device<D> {
 
 impl<D: Disk> Device<D> {
     pub(crate) fn poll_waits(&mut self) {
+        self.keep_returned_blocks();
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
         if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
@@ -76,6 +77,15 @@ impl<D: Disk> Device<D> {
             Some(Readiness::Listening) => tracing::info!("waiting for other peers and routes to answer"),
             Some(Readiness::Ready) => tracing::info!("the owner may sign"),
             None => {}
+        }
+    }
+
+    /// Her blocks that have come back are in no wallet log until she signs, and a power cut must not make her forget them again.
+    fn keep_returned_blocks(&mut self) {
+        let Some(account) = self.account.as_ref().filter(|account| !account.owner.has_signed()) else { return };
+        let head = self.role.view().head();
+        if head != account.synced_head && self.keep_all() {
+            self.account.as_mut().expect("it was just read").synced_head = head;
         }
     }
 

@@ -17,6 +17,8 @@ const LINK: Peer = Peer(0);
 fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<MemoryDisk> {
     let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
     let mut device = Device::open(disk.clone(), &fixture.network, identity, [0; 32]).unwrap();
+    // This stands for a disk that was never lost, though it may be old.
+    device.declare_new_key().unwrap();
     device.admit(|lattice| {
         lattice.insert(&fixture.network.id(&fixture.open(other)), &fixture.open(other), None);
         lattice.store_mut().set_caught_up(true);

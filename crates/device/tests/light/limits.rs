@@ -139,7 +139,7 @@ fn compaction_and_power_cuts_never_take_back_a_verdict_or_money() {
                     mesh.cut(payer, payee);
                     mesh.join(payer, payee);
                     let order = mesh.order(payee, 1 + mesh.balance(payer) * dice.roll(1..9) as u64 / 10);
-                    sends.extend(mesh[payer].pay(&order).map(|send| (payer, payee, send)));
+                    sends.extend(mesh.submit(payer, &order).map(|send| (payer, payee, send)));
                 }
             }
             for _ in 0..dice.roll(1..200) {

@@ -25,6 +25,7 @@ fn after_a_power_cut_a_light_neighbour_s_word_is_enough_and_a_retry_pays_once() 
     assert_eq!((mesh[WALLET].pay(&order), mesh.balance(WALLET)), (Ok(send), BALANCE + 93));
     mesh.throughout(60, |mesh| !mesh[WALLET].may_sign());
     mesh.join(WALLET, NEIGHBOUR);
+    mesh.throughout(6, |mesh| !mesh[WALLET].may_sign());
     mesh.within(1, |mesh| mesh[WALLET].may_sign());
     assert_eq!(mesh.pay(WALLET, NEIGHBOUR, 8).seq, send.seq + 2);
 }

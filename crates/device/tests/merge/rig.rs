@@ -6,9 +6,10 @@ use std::time::Duration;
 use kestrel_device::{Action, Device, Message};
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Amount, Block, BlockId, BlsSignature, Body, Domain, Hash, SecretKey, Signed, StoredProof};
+use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Identity, Keep, Order, Refusal};
+use kestrel_wallet::{HeadReply, Identity, Keep, Order, Readiness, Refusal};
 
 pub const SLOW: usize = 20_000;
 pub const FAST: usize = 2_000_000;
@@ -88,6 +89,16 @@ pub fn as_keep(message: &Message) -> Option<&Keep> {
     }
 }
 
+/// Gives an owner the first answer, from which her listening is counted.
+fn meet_passer_by(device: &mut Device<MemoryDisk>, fixture: &Fixture) {
+    let peer = Peer(1 << 20);
+    let reply = HeadReply { is_caught_up: true, head: None, evidence: Evidence::default(), checkpoints: Vec::new() };
+    device.link_up(peer, fixture.key(PEOPLE).public());
+    device.receive(peer, &Message::from(kestrel_wallet::Message::HeadReply(reply)).encode(), Duration::ZERO);
+    device.flush(Duration::ZERO).unwrap();
+    device.link_down(peer);
+}
+
 #[derive(Default)]
 struct Way {
     lanes: [VecDeque<(usize, Vec<u8>)>; 3],
@@ -146,6 +157,12 @@ impl Mesh {
                 }
                 lattice.store_mut().set_caught_up(history.is_some());
             });
+            // These are set up from bare keys, with no ledger in reach.
+            assert_eq!(device.readiness(), Some(Readiness::AwaitingLedger));
+            device.overrule_wait().unwrap();
+            if history.is_some() {
+                meet_passer_by(&mut device, &fixture);
+            }
             device.flush(AWAKE).unwrap();
             device
         };

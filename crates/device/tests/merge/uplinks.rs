@@ -271,6 +271,7 @@ fn a_ledger_that_has_not_read_its_database_tells_nobody_that_it_is_caught_up() {
     // Its log is whole, and says that it was caught up. But it may be an old one.
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED), None]);
     mesh.make_ledger(LEDGER);
+    mesh.restart(1);
     (1..=2).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
     for (state, seconds) in [(SettlementState::Restoring, 20), (SettlementState::Unavailable, 40)] {
         mesh.phones[LEDGER].set_settlement(state);

@@ -28,13 +28,14 @@ impl Owner {
     /// Takes a neighbour's word for her highest block there. Returns that block if she should fetch it.
     pub fn hear_head_reply(
         &mut self,
+        clock: &Clock,
         view: &dyn View,
         peer: Peer,
         is_caught_up: bool,
         head: Option<BlockId>,
     ) -> Option<BlockId> {
         let head = head.filter(|head| head.account == self.address);
-        if !self.comparison.hear(peer, is_caught_up, head) {
+        if !self.comparison.hear(clock.now(), peer, is_caught_up, head) {
             return None;
         }
         if head.is_some_and(|head| !view.holds(&head)) {

@@ -60,7 +60,8 @@ impl Wallet {
 
     /// Takes a neighbour's word for her highest block there. Returns the block that she would fetch.
     fn hear(&mut self, town: &Town, peer: Peer, is_caught_up: bool, head: Option<BlockId>) -> Option<BlockId> {
-        let wanted = self.owner.hear_head_reply(&self.account.view(&town.lattice, true), peer, is_caught_up, head);
+        let wanted =
+            self.owner.hear_head_reply(&self.clock, &self.account.view(&town.lattice, true), peer, is_caught_up, head);
         self.poll(town);
         wanted
     }

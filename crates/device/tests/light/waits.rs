@@ -1,0 +1,371 @@
+//! When an owner may sign. Each test runs with a light wallet and with a full phone, since the rule is the same for both.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Block, BlockId, Run};
+use kestrel_light::{Destination, Message as Light, Route};
+use kestrel_proof::Evidence;
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Config, Peer, gossip, session, transfer};
+use kestrel_wallet::{HeadReply, Readiness, Refusal};
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+/// A certified node with no uplink.
+const KIOSK: usize = 2;
+const RELAY: usize = 3;
+const OWNER: usize = 4;
+const NO_DEVICE: usize = 5;
+
+fn for_both_roles(test: impl Fn(Mesh)) {
+    for kinds in ["LGGll", "LGGlF"] {
+        println!("{kinds}");
+        test(Mesh::new(kinds));
+    }
+}
+
+/// She pays at the gateway, and that becomes final. Returns her disk from before, and the payment.
+fn pay_at_the_gateway(mesh: &mut Mesh) -> (MemoryDisk, BlockId) {
+    let old = mesh.backup(OWNER);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+    mesh.within(5, |mesh| mesh.is_final(OWNER, &paid));
+    mesh.cut_off(OWNER);
+    (old, paid)
+}
+
+#[track_caller]
+fn pays_after(mesh: &mut Mesh, seconds: u64, last: &BlockId) {
+    mesh.within(seconds, |mesh| mesh[OWNER].may_sign());
+    assert_eq!(mesh.pay(OWNER, NO_DEVICE, 8).seq, last.seq + 1);
+}
+
+fn is_awaiting_ledger(mesh: &mut Mesh) -> bool {
+    mesh[OWNER].readiness() == Some(Readiness::AwaitingLedger)
+}
+
+/// Holds back the messages that `is_held` picks, until the returned flag is set. They then go with that link's next message.
+fn hold_back(mesh: &mut Mesh, is_held: impl Fn(usize, usize, &Message) -> bool + 'static) -> Rc<Cell<bool>> {
+    let (is_released, held) = (Rc::new(Cell::new(false)), RefCell::new(Vec::new()));
+    let flag = Rc::clone(&is_released);
+    mesh.meddle(move |from, to, message| {
+        let mut held = held.borrow_mut();
+        if !is_released.get() && is_held(from, to, &message) {
+            held.push((from, to, message));
+            return Vec::new();
+        }
+        let due = held.extract_if(.., |it| is_released.get() && (it.0, it.1) == (from, to));
+        due.map(|(.., message)| message).chain([message]).collect()
+    });
+    flag
+}
+
+fn is_piece(message: &Message) -> bool {
+    matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Piece(..))))
+}
+
+/// Lets a few blocks make a large bundle.
+fn use_small_bundles(mesh: &mut Mesh, nodes: &[usize]) {
+    for node in nodes {
+        mesh.configure(*node, Config { large_blocks: 10, inline_bytes: 1, ..Config::DEFAULT });
+    }
+}
+
+#[test]
+fn a_lost_chain_waits_for_the_ledger_for_hours_and_across_restarts_and_claims_nothing() {
+    for_both_roles(|mut mesh| {
+        let (_, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.lose_disk(OWNER);
+        mesh.join(KIOSK, OWNER);
+        let income = mesh.pay(KIOSK, OWNER, 5);
+        mesh.throughout(2 * 3600, is_awaiting_ledger);
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(200, is_awaiting_ledger);
+        assert!(!mesh.is_claimed(OWNER, &income));
+
+        mesh.chain(&[GATEWAY, RELAY, OWNER]);
+        mesh.within(60, |mesh| mesh.is_claimed(OWNER, &income));
+        assert_eq!(mesh.pay(OWNER, NO_DEVICE, 8).seq, paid.seq + 2);
+        mesh.wait(60);
+        mesh.assert_nobody_cheated();
+    });
+}
+
+#[test]
+fn an_overrule_outlasts_a_power_cut_and_she_still_needs_a_peer_that_has_caught_up() {
+    for_both_roles(|mut mesh| {
+        assert!(!mesh[OWNER].overrule_wait().unwrap() && mesh[OWNER].may_sign(), "there is nothing to overrule");
+        mesh.join(KIOSK, OWNER);
+        let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &paid));
+        mesh.lose_disk(OWNER);
+        mesh.throughout(200, is_awaiting_ledger);
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.cut_power(OWNER);
+        mesh.throughout(200, |mesh| mesh[OWNER].readiness() == Some(Readiness::Asking) && !mesh[OWNER].can_overrule());
+        mesh.join(KIOSK, OWNER);
+        pays_after(&mut mesh, 10, &paid);
+    });
+}
+
+#[test]
+fn a_lost_block_log_beside_a_sound_wallet_log_is_no_lost_chain() {
+    for_both_roles(|mut mesh| {
+        let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.step();
+        let disk = mesh.backup(OWNER);
+        disk.tamper(|name, bytes, _| {
+            if !name.starts_with("wallet-") {
+                bytes.clear();
+            }
+        });
+        mesh.start_from(OWNER, disk);
+        mesh.join(KIOSK, OWNER);
+        pays_after(&mut mesh, 15, &paid);
+    });
+}
+
+#[test]
+fn a_village_with_no_gateway_trades_after_all_its_phones_have_lost_power_together() {
+    for kinds in ["LGlFlF", "Llllll", "LFFFFF"] {
+        let mut mesh = Mesh::new(kinds);
+        (1..6).for_each(|phone| mesh.cut_power(phone));
+        mesh.chain(&[1, 2, 3, 4, 5]);
+        mesh.within(8, |mesh| (1..6).all(|phone| mesh[phone].may_sign()));
+        let paid = mesh.pay(5, 4, 7);
+        mesh.within(10, |mesh| mesh.is_claimed(4, &paid));
+    }
+}
+
+#[test]
+fn the_ledger_s_answer_does_not_hide_a_block_that_waits_at_a_gateway_on_the_way() {
+    for is_wiped in [true, false] {
+        for_both_roles(|mut mesh| {
+            let old = mesh.backup(OWNER);
+            mesh.join(GATEWAY, OWNER);
+            let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+            mesh.within(3, |mesh| mesh.is_saved(OWNER, &paid));
+            mesh.start_from(OWNER, if is_wiped { MemoryDisk::default() } else { old });
+
+            // The uplink carries queries, and none of the gateway's blocks.
+            mesh.meddle(|from, to, message| match message {
+                Message::Gossip(_) | Message::Session(_) if (from, to) == (GATEWAY, LEDGER) => Vec::new(),
+                _ => vec![message],
+            });
+            mesh.chain(&[LEDGER, GATEWAY, RELAY]);
+            mesh.pay(GATEWAY, NO_DEVICE, 1);
+            mesh.wait(40);
+            mesh.join(RELAY, OWNER);
+            mesh.within(30, |mesh| mesh[OWNER].may_sign());
+            assert_eq!(mesh[LEDGER].payment(&paid), None);
+            pays_after(&mut mesh, 0, &paid);
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_has_just_met_the_ledger_again_does_not_speak_for_it() {
+    for_both_roles(|mut mesh| {
+        mesh.lose_disk(OWNER);
+        let last = mesh.town.send(OWNER, GATEWAY, 1);
+        mesh.publish_to(LEDGER);
+        mesh.within(5, |mesh| mesh.is_final(LEDGER, &last));
+        let ledger = mesh[LEDGER].identity().key.public();
+        mesh.meddle(move |from, _, message| match &message {
+            Message::Light(Light::Report(_, report)) => {
+                let signed = &report.signed;
+                assert!(signed.key == ledger || signed.confirmation.destination != Destination::Ledger);
+                vec![message]
+            }
+            Message::Gossip(gossip::Message::Tip { .. }) | Message::Light(_) => vec![message],
+            _ if from == LEDGER => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        mesh.throughout(200, |mesh| !mesh[OWNER].may_sign() || mesh[OWNER].view().unwrap().holds(&last));
+        mesh.stop_meddling();
+        mesh.cut(LEDGER, GATEWAY);
+        mesh.join(LEDGER, GATEWAY);
+        pays_after(&mut mesh, 20, &last);
+    });
+}
+
+#[test]
+fn an_old_disk_waits_for_a_gateway_that_takes_a_minute_and_a_half_to_answer() {
+    for_both_roles(|mut mesh| {
+        let (old, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.join(GATEWAY, RELAY);
+        mesh.wait(30);
+        mesh.start_from(OWNER, old);
+        // However long she has been alone.
+        mesh.wait(600);
+        let is_released = hold_back(&mut mesh, |from, _, _| from == GATEWAY);
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(90, |mesh| !mesh[OWNER].may_sign());
+        is_released.set(true);
+        pays_after(&mut mesh, 130, &paid);
+    });
+}
+
+#[test]
+fn a_route_that_forms_after_she_is_ready_is_waited_for_too() {
+    for_both_roles(|mut mesh| {
+        let (old, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.start_from(OWNER, old);
+        mesh.join(RELAY, OWNER);
+        mesh.within(7, |mesh| mesh[OWNER].may_sign());
+        let is_route = |message: &Message| matches!(message, Message::Light(Light::Route(_) | Light::Hello(_)));
+        let is_released = hold_back(&mut mesh, move |from, _, message| from == GATEWAY && !is_route(message));
+        mesh.join(GATEWAY, RELAY);
+        mesh.within(1, |mesh| mesh.route(OWNER).is_some_and(|(end, _)| end == Destination::Ledger));
+        let order = mesh.order(NO_DEVICE, 8);
+        mesh.throughout(30, |mesh| matches!(mesh[OWNER].pay(&order), Err(Refusal::Checking | Refusal::NotReady)));
+        is_released.set(true);
+        mesh.within(130, |mesh| mesh[OWNER].view().unwrap().holds(&paid));
+        pays_after(&mut mesh, 130, &paid);
+    });
+}
+
+#[test]
+fn a_false_route_holds_her_up_once_for_two_minutes() {
+    for_both_roles(|mut mesh| {
+        let claim = Route { destination: Destination::Ledger, path: vec![[7; 4]] };
+        mesh.meddle(move |from, _, message| match message {
+            Message::Light(Light::Hello(_)) if from == RELAY => vec![message, Light::Route(Some(claim.clone())).into()],
+            Message::Light(_) if from == RELAY => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.cut_power(OWNER);
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(119, |mesh| !mesh[OWNER].may_sign());
+        mesh.within(2, |mesh| mesh[OWNER].may_sign());
+        mesh.cut(RELAY, OWNER);
+        mesh.wait(5);
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(300, |mesh| mesh[OWNER].may_sign());
+        mesh.pay(OWNER, NO_DEVICE, 8);
+    });
+}
+
+#[test]
+fn silent_links_that_come_and_go_do_not_stop_her_for_good() {
+    for_both_roles(|mut mesh| {
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+        let order = mesh.order(KIOSK, 8);
+        let churn = |mesh: &mut Mesh| {
+            if mesh.now.as_millis() % 1500 == 0 {
+                mesh.cut(RELAY, OWNER);
+                mesh.join(RELAY, OWNER);
+            }
+        };
+        mesh.within(121, |mesh| {
+            churn(mesh);
+            mesh[OWNER].may_sign()
+        });
+        mesh.within(30, |mesh| {
+            churn(mesh);
+            mesh.now.as_millis() % 1500 == 0
+        });
+        mesh.within(4, |mesh| {
+            churn(mesh);
+            mesh[OWNER].pay(&order).is_ok()
+        });
+    });
+}
+
+#[test]
+fn a_node_in_a_backlog_does_not_vouch_and_a_dripped_bundle_does_not_stop_it_for_good() {
+    for_both_roles(|mut mesh| {
+        (0..200).for_each(|_| _ = mesh.town.send(NO_DEVICE, RELAY, 1));
+        mesh.publish_to(GATEWAY);
+        use_small_bundles(&mut mesh, &[GATEWAY, KIOSK]);
+        mesh.meddle(|_, _, message| if is_piece(&message) { Vec::new() } else { vec![message] });
+        mesh.join(GATEWAY, KIOSK);
+        mesh.within(10, |mesh| mesh[KIOSK].merge_progress().is_some());
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(20, |mesh| mesh[OWNER].readiness() == Some(Readiness::Asking));
+        mesh.within(240, |mesh| mesh[OWNER].may_sign());
+    });
+}
+
+#[test]
+fn proof_of_a_later_block_stops_her_across_restarts_until_she_overrules() {
+    for_both_roles(|mut mesh| {
+        // She is shown only the second of two blocks that she has forgotten, and no device has the first.
+        let (network, to) = (mesh.town.fixture.network.clone(), mesh.address(GATEWAY));
+        let first = network.id(&Block::after(&mesh.town.heads[OWNER], send(to, 1)));
+        let second = Block::after(&first, send(to, 2));
+        let (id, key) = (network.id(&second), mesh.town.keys[OWNER].clone());
+        let evidence = Evidence::of_run(Run::of_block(second, key.sign_block(&id)));
+        let reply = HeadReply { is_caught_up: true, head: Some(id), evidence, checkpoints: Vec::new() };
+        mesh.meddle(move |from, _, message| match message {
+            Message::Owner(kestrel_wallet::Message::HeadReply(_)) if from == RELAY => {
+                vec![kestrel_wallet::Message::HeadReply(reply.clone()).into()]
+            }
+            _ => vec![message],
+        });
+        mesh.join(RELAY, OWNER);
+        mesh.wait(1);
+
+        mesh.cut_power(OWNER);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        mesh.throughout(600, |mesh| !mesh[OWNER].may_sign());
+        assert_eq!(mesh[OWNER].readiness(), Some(Readiness::MissingBlocks));
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+
+        // It does not stop her again, though its holder goes on showing it.
+        mesh.cut_power(OWNER);
+        mesh.join(RELAY, OWNER);
+        mesh.within(15, |mesh| mesh[OWNER].may_sign());
+    });
+}
+
+#[test]
+fn a_block_that_she_has_been_given_back_outlasts_a_power_cut() {
+    for_both_roles(|mut mesh| {
+        let old = mesh.backup(OWNER);
+        mesh.join(KIOSK, OWNER);
+        let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &paid));
+        mesh.start_from(OWNER, old);
+        mesh.join(KIOSK, OWNER);
+        mesh.within(3, |mesh| mesh[OWNER].view().unwrap().holds(&paid));
+        mesh.step();
+        mesh.cut_power(OWNER);
+        mesh.join(RELAY, OWNER);
+        pays_after(&mut mesh, 7, &paid);
+    });
+}
+
+#[test]
+fn a_link_that_comes_up_after_her_first_signature_costs_no_wait() {
+    for_both_roles(|mut mesh| {
+        let (silent, key, order) = (Peer(1 << 20), mesh.town.keys[RELAY].public(), mesh.order(NO_DEVICE, 2));
+        mesh.pay(OWNER, NO_DEVICE, 1);
+        mesh[OWNER].link_up(silent, key);
+        assert!(mesh[OWNER].pay(&order).is_ok());
+    });
+}
+
+/// No rule can pass this: see `journal/b03-old-disk.md`.
+#[test]
+#[should_panic(expected = "she has signed one sequence number twice")]
+fn an_old_disk_whose_only_witness_stays_away_does_not_fork() {
+    let mut mesh = Mesh::new("LGGll");
+    let old = mesh.backup(OWNER);
+    mesh.join(RELAY, OWNER);
+    let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+    mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+    mesh.start_from(OWNER, old);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(200, |mesh| mesh[OWNER].may_sign());
+    assert_ne!(mesh.pay(OWNER, NO_DEVICE, 8).seq, saved.seq, "she has signed one sequence number twice");
+}
