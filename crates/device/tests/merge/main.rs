@@ -94,8 +94,8 @@ fn a_long_chain_that_the_other_valley_lacks_is_not_pushed_at_it_with_each_paymen
     let [a, b] = VALLEYS.each_ref().map(Some);
     let mut mesh = Mesh::new(&[a, b, a]);
     mesh.join(0, 2, FAST);
-    mesh.until(|mesh| mesh.phones[0].may_sign());
-    (0..1000).for_each(|_| _ = mesh.pay(0).unwrap());
+    mesh.until(|mesh| mesh.pay(0).is_ok());
+    (1..1000).for_each(|_| _ = mesh.pay(0).unwrap());
     mesh.until(|mesh| mesh.unsaved.is_empty());
     mesh.join(0, 1, SLOW);
     let pushed = Rc::new(Cell::new(0));

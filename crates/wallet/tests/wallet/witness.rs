@@ -51,6 +51,7 @@ fn a_light_payee_and_a_current_full_node_are_asked_first_and_each_link_once() {
     });
     owner.hear(&town, full, true, Some(town.heads[1]));
     [payee, bystander].into_iter().for_each(|peer| owner.owner.note_light(peer));
+    owner.wait(&town);
     let paid = pay(&mut town, &mut owner, 1);
     assert_eq!(asked(&town, &mut owner), [(full, paid, false), (payee, paid, true)]);
     assert_eq!(asked(&town, &mut owner), []);
@@ -66,6 +67,7 @@ fn a_light_payee_gets_its_proof_even_if_a_later_payment_goes_elsewhere() {
     let mut owner = wallet(&town, 1);
     owner.owner.link_up(&owner.clock, Peer(2), town.heads[2].account);
     owner.owner.note_light(Peer(2));
+    owner.wait(&town);
     let paid = pay(&mut town, &mut owner, 1);
     let entry = owner.pay(&town, &order(&town, 2, 3, 1)).unwrap();
     record(&mut town, &mut owner, entry);
