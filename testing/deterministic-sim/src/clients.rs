@@ -46,6 +46,14 @@ impl World {
         }
     }
 
+    /// The owner tells her wallet to stop waiting.
+    pub fn overrule(&mut self, host: usize) {
+        trace!(self, "{}'S OWNER OVERRULES", self.hosts[host].name);
+        self.note_damaged_disk(host);
+        // OVERRULE
+        self.flush_soon(host);
+    }
+
     /// Orders that reach the device between two flushes.
     fn batch_of_orders(&mut self, host: usize) -> Checked {
         if self.is_healed {
@@ -89,7 +97,7 @@ impl World {
         Ok(())
     }
 
-    fn new_order(&mut self, host: usize) -> Order {
+    pub fn new_order(&mut self, host: usize) -> Order {
         let payee = self.wallet(1);
         let cheat = self.random.pick(&self.cheats).filter(|_| self.random.percent(20));
         let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);

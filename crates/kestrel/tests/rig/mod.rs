@@ -30,6 +30,25 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
 
+/// A temporary folder. If the test fails, the nodes' logs in it are printed before it is deleted.
+pub struct Folder(tempfile::TempDir);
+
+impl Folder {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        kestrel_adversary::cluster::print_logs_on_failure(self.path());
+    }
+}
+
 /// A process, which is killed when this is dropped.
 pub struct Process(pub Child);
 
@@ -61,6 +80,14 @@ impl Node {
     /// The answer, if the node is up. All payments that are made so have one idempotency key.
     pub fn call(&self, line: &str, body: &str) -> Option<Value> {
         Some(self.request(line, &format!("{}Idempotency-Key: once\r\n", self.token()?), body)?.1)
+    }
+
+    /// Its owner stops waiting for the ledger. Only for a wallet that is being set up from a bare key, or one that the
+    /// test has just seen to wait.
+    pub fn overrule(&self) {
+        let headers = format!("{}Content-Type: application/json\r\n", self.token().unwrap());
+        let (status, answer) = self.request("POST /v1/wallet/overrule", &headers, r#"{"confirm": true}"#).unwrap();
+        assert!((200..300).contains(&status), "{status} {answer}");
     }
 
     /// The header that authorises a call, once the node has written its token.
