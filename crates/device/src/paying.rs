@@ -10,6 +10,7 @@ use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
 use crate::head_query::HeadQueries;
+use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
 
@@ -30,6 +31,7 @@ pub(crate) struct Account<F> {
     has_signed: bool,
     /// Her requests for receipts whose evidence could not be made yet.
     pub unsent: Vec<KeepRequest>,
+    pub requests: Requests,
 }
 
 impl<F: File> Account<F> {
@@ -129,6 +131,9 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= self.cx.failure.is_some();
         let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
         owner.review_history(&*self.role.view(), listing, is_durable);
+        if is_complete {
+            self.note_readiness_for_requests();
+        }
         is_complete
     }
 
@@ -155,10 +160,19 @@ impl<D: Disk> Device<D> {
         if let Some(earlier) = &earlier {
             owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
         }
-        let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
+        let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
         let synced_head = self.role.view().head();
-        self.account =
-            Some(Account { owner, head_queries, reported, synced_head, log, last_signed, has_signed, unsent });
+        self.account = Some(Account {
+            owner,
+            head_queries,
+            reported,
+            synced_head,
+            log,
+            last_signed,
+            has_signed,
+            unsent,
+            requests,
+        });
         self.retry_chain_state();
         self.insert_own_blocks(None);
         self.cx.failure.take().map_or(Ok(()), Err)
@@ -173,6 +187,7 @@ impl<D: Disk> Device<D> {
         self.poll_head_query();
         self.claim();
         self.poll_waits();
+        self.poll_requests();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
         }
@@ -218,6 +233,9 @@ impl<D: Disk> Device<D> {
         }
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
+        if let Some(send) = block.source_id() {
+            account.requests.note_claim(send);
+        }
         let mut entries = account.owner.entries_before(&*self.role.view(), block);
         entries.push(entry);
         for entry in entries {
