@@ -62,6 +62,7 @@ fn a_bad_payment_signs_nothing() {
     let payer = Node::start(dir, 1, "ours/all", None);
     assert_eq!(payer.pay("first", &payee, json!(10)).0, 503, "it has met nobody");
     let witness = Node::start(dir, 2, "new", Some(&payer));
+    witness.overrule();
     PATIENCE.until(|| payer.pay("first", &payee, json!(10)).0 == 201);
     PATIENCE.until(|| payer.get(&format!("accounts/{payee}")).1["balance"] == 10);
     let before = payer.get("status").1["digest"].clone();

@@ -171,7 +171,15 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 2] = [Event::Overruled, Event::Stranded];
+const RARE: [Event; 7] = [
+    Event::Overruled,
+    Event::Stranded,
+    Event::ForkOnEmptyDisk,
+    Event::ForkJustInReach,
+    Event::ForkFromCrashedFlush,
+    Event::SharedBlock,
+    Event::GoneWithLyingWitness,
+];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -142,6 +142,10 @@ impl Plan {
             let recent_blocks = 10 * random.within(0..=2) as u32;
             plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
         }
+        if plan.returns > 0 {
+            // A wallet that has forgotten blocks listens for a long time, and should get to sign before all is healed.
+            plan.fault_phase += Duration::from_secs(15);
+        }
         if plan.has_long_branch {
             // In slices of a few blocks, it would take the checks minutes.
             plan.config = Config::DEFAULT;

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
-    cluster, first_advice, invented, light, mainland, page, ready,
+    cluster, first_advice, invented, light, mainland, overruled, page, ready,
 };
 
 const NEIGHBOUR: usize = 3;
@@ -54,7 +54,8 @@ fn rootless_a_full_node_goes_on_proving_after_checkpoints_without_their_roots() 
     let village = cluster.start(VILLAGE, &[]);
 
     // Both have empty disks, so they need the node's word and its proof of their leaves.
-    let [stall, customer] = ready(&cluster, [STALL, 4], &[VILLAGE]);
+    let [stall, customer] = overruled(&cluster, [STALL, 4], &[VILLAGE]);
+    [&stall, &customer].into_iter().for_each(await_signing);
     assert_eq!(stall.get("wallet").1["money"]["final"], GRANT);
     let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
     cheat.wire(&stall).keep(id, after(&old_leaf, [run]));

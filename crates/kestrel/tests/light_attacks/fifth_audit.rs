@@ -17,7 +17,7 @@ use crate::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_
 use crate::third_audit::{happens_within, relay, spend_the_grant};
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, invented, light, mainland, page, payment, ready, show_pages,
+    first_advice, invented, light, mainland, overruled, page, payment, ready, show_pages,
 };
 
 /// An honest light wallet between `NEAR` and the stall.
@@ -216,7 +216,8 @@ fn stretch_the_longest_route_does_not_hide_the_certified_node_next_door() {
     let nodes = mainland(&cluster);
     let [old_leaf, _] = spend_the_grant(&cluster, &Cheat::new(&cluster, CHEAT), &nodes[1]);
     let village = cut_off_village(&cluster, &nodes);
-    let [stall] = ready(&cluster, [STALL], &[VILLAGE]);
+    let [stall] = overruled(&cluster, [STALL], &[VILLAGE]);
+    await_signing(&stall);
     let _wire = stretch(&cluster, &village);
     // With some route she does not offer the payment to her neighbours for 15 s.
     let decoy = Cheat::new(&cluster, MULE).wire(&stall);
@@ -231,7 +232,7 @@ fn stretch_nor_does_it_keep_a_wallet_from_being_restored() {
     let nodes = mainland(&cluster);
     let village = cut_off_village(&cluster, &nodes);
     let _wire = stretch(&cluster, &village);
-    let wallet = light(&cluster, STALL, &[VILLAGE]);
+    let [wallet] = overruled(&cluster, [STALL], &[VILLAGE]);
     let may_sign = happens_within(130, || wallet.status()["may_sign"] == true);
     assert!(may_sign, "she may not sign, and her route is {}", wallet.status()["route"]);
 }

@@ -23,6 +23,7 @@ mod sixth_audit;
 mod third_audit;
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use kestrel_adversary::cheat::Cheat;
 use kestrel_adversary::cluster::{Cluster, Process, eventually, settle};
@@ -39,6 +40,8 @@ const STALL: usize = 2;
 const CHEAT: usize = 10;
 const MULE: usize = 11;
 const BYSTANDER: usize = 12;
+/// A wallet that has lost its disk listens to its neighbours for 12 s.
+const LONGER_THAN_LISTENING: Duration = Duration::from_secs(14);
 
 fn cluster() -> Cluster {
     Cluster::new(env!("CARGO_BIN_EXE_kestrel").as_ref())
@@ -52,6 +55,20 @@ fn light(cluster: &Cluster, node: usize, dials: &[usize]) -> Process {
 fn ready<const N: usize>(cluster: &Cluster, nodes: [usize; N], dials: &[usize]) -> [Process; N] {
     let wallets = nodes.map(|node| light(cluster, node, dials));
     wallets.iter().for_each(await_signing);
+    wallets
+}
+
+/// Starts light wallets on empty disks with no ledger in reach. They must wait for it, whatever their neighbours say, until
+/// their owners overrule that.
+fn overruled<const N: usize>(cluster: &Cluster, nodes: [usize; N], dials: &[usize]) -> [Process; N] {
+    let wallets = nodes.map(|node| light(cluster, node, dials));
+    eventually("they have links", || wallets.iter().all(|wallet| wallet.status()["peers"] != 0));
+    std::thread::sleep(LONGER_THAN_LISTENING);
+    for wallet in &wallets {
+        let status = wallet.status();
+        assert!(status["may_sign"] == false && status["waits_for"] == "ledger", "{status}");
+        wallet.overrule();
+    }
     wallets
 }
 

@@ -195,8 +195,8 @@ impl World {
     pub fn note_overruled(&mut self, host: usize, was_awaiting_ledger: bool) {
         let Host { memory, process, .. } = &mut self.hosts[host];
         if was_awaiting_ledger {
- memory.wiped = None;
- } else {
+            memory.wiped = None;
+        } else {
             memory.proved.clear();
             process.as_mut().expect("it is running").observed.contacts.named.clear();
         }
