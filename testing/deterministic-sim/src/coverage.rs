@@ -171,12 +171,14 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 7] = [
+const RARE: [Event; 9] = [
     Event::Overruled,
     Event::Stranded,
+    Event::ForkOnOldDisk,
     Event::ForkOnEmptyDisk,
     Event::ForkJustInReach,
     Event::ForkFromCrashedFlush,
+    Event::SavedLost,
     Event::SharedBlock,
     Event::GoneWithLyingWitness,
 ];

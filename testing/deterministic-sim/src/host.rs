@@ -305,6 +305,7 @@ impl World {
         if is_listening && self.forgotten_own_blocks(host).is_empty() {
             self.hosts[host].process().is_hasty = false;
             self.leap(host, Timer::HeadReplies.period());
+            self.restart_offer_waits(host);
         }
     }
 

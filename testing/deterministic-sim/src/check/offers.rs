@@ -50,6 +50,11 @@ impl World {
         }
     }
 
+    /// The simulation has moved a wallet's clock on, which gave it no time to offer anything.
+    pub fn restart_offer_waits(&mut self, host: usize) {
+        self.hosts[host].process().observed.offers.owed.clear();
+    }
+
     pub(super) fn check_offers(&mut self, host: usize) -> Checked {
         let now = self.hosts[host].clock(self.now);
         let wallet = wallet(&self.hosts[host]);
