@@ -9,18 +9,24 @@ import { once } from "node:events";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const KESTREL = resolve(process.env.KESTREL ?? new URL("../target/debug/kestrel", import.meta.url).pathname);
 export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
 const PATIENCE_MS = 60_000;
+/** A wallet that has lost its disk listens to its neighbours for 12 s. */
+const LONGER_THAN_LISTENING_MS = 14_000;
+/** How much of the nodes' logs a failing test prints. */
+const LOG_LINES = 200;
 
 export class Rig {
   dir = mkdtempSync(join(tmpdir(), "kestrel-browser-"));
   /** Whatever a page threw, or the browser refused it under its security policy. It fails the test. */
   errors = [];
   #processes = [];
+  #logs = [];
   #browser;
   #flags;
 
@@ -30,6 +36,7 @@ export class Rig {
     test.after(async () => {
       await (await this.#browser)?.close();
       await Promise.all(this.#processes.map((child) => end(child, "SIGKILL")));
+      if (test.passed !== true || this.errors.length) console.error(this.#logs.slice(-LOG_LINES).join("\n"));
       rmSync(this.dir, { recursive: true });
       assert.deepEqual(this.errors, []);
     });
@@ -41,8 +48,10 @@ export class Rig {
   }
 
   /** Starts a command that keeps running. */
-  spawn(words, stdio = "ignore") {
-    const child = spawn(KESTREL, words.split(" "), { cwd: this.dir, stdio });
+  spawn(words, stdio) {
+    const child = spawn(KESTREL, words.split(" "), { cwd: this.dir, stdio: stdio ?? ["ignore", "ignore", "pipe"] });
+    const name = words.match(/--data (\S+)/)?.[1] ?? words;
+    if (!stdio) createInterface(child.stderr).on("line", (line) => this.#logs.push(`${name}: ${line}`));
     this.#processes.push(child);
     return child;
   }
@@ -121,6 +130,21 @@ export class Node {
   pay(payee, amount) {
     const key = { "Idempotency-Key": randomUUID() };
     return until(() => this.call("payments", { to: payee.address, amount }, key));
+  }
+
+  /** Its owner stops waiting for the ledger. For a wallet that is being set up from a bare key. */
+  async overrule() {
+    await this.call("wallet/overrule", { confirm: true });
+    return this;
+  }
+
+  /** Requires that a wallet which has lost its disk waits for the ledger, though it has a peer. Then its owner overrules. */
+  async waitsThenOverrules() {
+    await until(async () => (await this.call("status")).peers > 0);
+    await sleep(LONGER_THAN_LISTENING_MS);
+    const { may_sign, waits_for } = await this.call("status");
+    assert.deepEqual({ may_sign, waits_for }, { may_sign: false, waits_for: "ledger" });
+    await this.overrule();
   }
 
   /** Waits until it may sign. */

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Amount, Hash};
-use kestrel_wallet::{Order, Refusal};
+use kestrel_wallet::{Order, Readiness, Refusal};
 
 use crate::host::Host;
 use crate::world::World;
@@ -46,6 +46,20 @@ impl World {
         }
     }
 
+    /// The owner tells her wallet to stop waiting.
+    pub fn overrule(&mut self, host: usize) {
+        self.on(host, Duration::ZERO, move |world| {
+            let device = &mut world.hosts[host].process().device;
+            let was_awaiting_ledger = device.readiness() == Some(Readiness::AwaitingLedger);
+            // A disk that fails here is dealt with by the flush.
+            if device.overrule_wait().unwrap_or(true) {
+                trace!(world, "{}'S OWNER OVERRULES", world.hosts[host].name);
+                world.note_overruled(host, was_awaiting_ledger);
+            }
+            world.flush(host)
+        });
+    }
+
     /// Orders that reach the device between two flushes.
     fn batch_of_orders(&mut self, host: usize) -> Checked {
         if self.is_healed {
@@ -76,6 +90,13 @@ impl World {
                 self.check_answer(host, &order, id)?;
             }
             Err(Refusal::NotReady) => self.coverage.note(Event::NotReady),
+            Err(Refusal::Checking) => {
+                self.coverage.note(Event::Checking);
+                self.on(host, Duration::from_millis(500), move |world| {
+                    world.submit(host, order)?;
+                    world.flush(host)
+                });
+            }
             Err(Refusal::StorageFull) => self.coverage.note(Event::RefusedFull),
             Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {
@@ -89,7 +110,7 @@ impl World {
         Ok(())
     }
 
-    fn new_order(&mut self, host: usize) -> Order {
+    pub fn new_order(&mut self, host: usize) -> Order {
         let payee = self.wallet(1);
         let cheat = self.random.pick(&self.cheats).filter(|_| self.random.percent(20));
         let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);

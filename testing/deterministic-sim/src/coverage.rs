@@ -49,6 +49,7 @@ kinds! {
     FullDisk: "flushes on a full disk",
     Wipe: "wiped disks",
     OldDisk: "old disks",
+    ReturnedElsewhere: "wallets that came back among strangers, on an empty or old disk",
     CrashBeforeCommit: "ledger crashes between prepare and commit",
     CrashBeforeRelease: "ledger crashes between commit and release",
     LateCommit: "commits that landed after their ledger died",
@@ -92,13 +93,11 @@ kinds! {
     Retry: "retries answered with the same block",
     KeyReused: "keys refused for another payment",
     NotReady: "payments refused before catching up",
+    Checking: "payments put off while a new link or route answered",
     RefusedFull: "payments refused for a full disk",
     MaybePaid: "retries refused after a lost disk, as perhaps paid already",
     RefusedWaiting: "payments refused behind a waiting send",
     Remembered: "wallets that got their chain back and signed on",
-    Accident: "honest forks, after forgetting and meeting nobody who knew",
-    Forgetful: "wallets restarted, as they waited for a block of their own that no disk holds",
-    Stranded: "wallets that may never sign, as every honest disk has lost a block that they provably signed",
     SourceDestroyed: "honest receives whose source no disk holds, in wallets that went on paying",
     SourceWithheld: "receives whose source was withheld to the end",
     SourceInvented: "receives whose source was invented, and never died",
@@ -156,10 +155,34 @@ kinds! {
     Accepted: "provisional payments that a page advised accepting",
     NotAccepted: "applied payments that it did not",
     Outlived: "saved payments settled after the payer's disk lost them",
+    ForkOnOldDisk: "allowed: forks on an old or damaged disk, while all who held the forgotten block were out of reach",
+    ForkOnEmptyDisk: "allowed: forks on a wiped disk, of a block that the ledger lacked and whose holders were out of reach",
+    ForkJustInReach: "allowed: forks in the seconds after a holder of the forgotten block came into reach",
+    ForkOfLostBlock: "allowed: forks of a block that no other honest disk held",
+    ForkFromCrashedFlush: "allowed: forks by a block that a crash kept from leaving, and that a disk brought back",
+    SavedLost: "allowed: saved payments that lost to such a fork",
+    KeyOnTwoBranches: "allowed: idempotency keys that signed on both branches of such a fork",
+    SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
+    BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
+    Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
+    SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
+    SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
+    GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
+    GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 2] = [Event::Overruled, Event::Stranded];
+const RARE: [Event; 9] = [
+    Event::Overruled,
+    Event::Stranded,
+    Event::ForkOnOldDisk,
+    Event::ForkOnEmptyDisk,
+    Event::ForkJustInReach,
+    Event::ForkFromCrashedFlush,
+    Event::SavedLost,
+    Event::SharedBlock,
+    Event::GoneWithLyingWitness,
+];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -6,10 +6,10 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network, NodeCertificate, PublicKey, StoredProof};
 use kestrel_node::{Action, Device};
 use kestrel_store::{Log, MemoryDisk};
-use kestrel_sync::Peer;
-use kestrel_wallet::{Identity, Order};
+use kestrel_sync::{Peer, Timer};
+use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{LightHistory, Observed};
+use crate::check::{LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -31,6 +31,7 @@ pub struct Host {
     pub durable: BTreeSet<Hash>,
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
+    pub memory: Memory,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
     /// Those that a fault has destroyed.
@@ -70,6 +71,8 @@ pub struct Process {
     pub observed: Observed,
     started_at: Duration,
     is_flush_due: bool,
+    /// Its clock is yet to leap over the time for which its wallet listens after the first answer.
+    is_hasty: bool,
 }
 
 impl Host {
@@ -85,6 +88,7 @@ impl Host {
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
+            memory: Memory::default(),
             witnessed: BTreeSet::new(),
             lost_witnessed: BTreeSet::new(),
             page: LightHistory::default(),
@@ -159,7 +163,8 @@ impl World {
             device.certify(self.certificate(host));
         }
         // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
-        let leap = if self.random.percent(80) { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
+        let is_hasty = self.random.percent(80);
+        let leap = if is_hasty { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
         let blocks = device.light_wallet().map_or_else(|| device.lattice().len() as usize, |it| it.held().blocks());
         trace!(self, "{} starts with {blocks} blocks", self.hosts[host].name);
         self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
@@ -176,6 +181,7 @@ impl World {
             observed,
             started_at: self.now,
             is_flush_due: false,
+            is_hasty,
         });
         self.leap(host, leap);
         if self.is_ledger(host) {
@@ -256,7 +262,7 @@ impl World {
         self.check_device(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
-        self.hosts[host].process().observed.asked.clear();
+        self.note_flushed(host);
         if host < self.plan.wallets && self.random.percent(self.plan.page_views) {
             self.check_page(host)?;
         }
@@ -292,9 +298,21 @@ impl World {
         }
     }
 
+    /// A wallet that holds all that its owner has signed has nothing to learn by listening. Any other gets its whole time.
+    fn skip_listening(&mut self, host: usize) {
+        let process = self.hosts[host].process();
+        let is_listening = process.is_hasty && process.device.readiness() == Some(Readiness::Listening);
+        if is_listening && self.forgotten_own_blocks(host).is_empty() {
+            self.hosts[host].process().is_hasty = false;
+            self.leap(host, Timer::HeadReplies.period());
+            self.restart_offer_waits(host);
+        }
+    }
+
     /// The device is flushed only when it has asked to be, so that a forgotten wake-up shows as a stall.
     fn tick(&mut self, host: usize) -> Checked {
         self.on(host, TICK, move |world| world.tick(host));
+        self.skip_listening(host);
         let now = self.hosts[host].clock(self.now);
         if self.hosts[host].process().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
     }

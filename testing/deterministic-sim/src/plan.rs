@@ -46,6 +46,8 @@ pub struct Plan {
     pub page_views: u64,
     /// See [`crate::topology`].
     pub movements: u64,
+    /// How many wallets come back among strangers, on an empty or old disk.
+    pub returns: u64,
     pub key_rotations: u64,
     pub has_long_branch: bool,
     pub cheats_guess_salts: bool,
@@ -121,6 +123,7 @@ impl Plan {
             has_flood: random.below(200) == 0,
             page_views: random.sometimes(1..=30),
             movements: random.sometimes(1..=2 * wallets as u64),
+            returns: random.sometimes(1..=2),
             key_rotations: if random.percent(10) { random.within(1..=2) } else { 0 },
             has_long_branch: cheats > 0 && !is_large && random.below(70) == 0,
             cheats_guess_salts: random.percent(50),
@@ -138,6 +141,10 @@ impl Plan {
             let snapshot_blocks = segment_blocks * random.within(1..=3) as u32;
             let recent_blocks = 10 * random.within(0..=2) as u32;
             plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
+        }
+        if plan.returns > 0 {
+            // A wallet that has forgotten blocks listens for a long time, and should get to sign before all is healed.
+            plan.fault_phase += Duration::from_secs(15);
         }
         if plan.has_long_branch {
             // In slices of a few blocks, it would take the checks minutes.

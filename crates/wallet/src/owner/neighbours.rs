@@ -5,17 +5,12 @@ use kestrel_proof::{Base, Verified};
 use kestrel_sync::{Clock, Peer};
 
 use super::Owner;
-use crate::{KeepRequest, LogEntry, Readiness, Unsaved, View};
+use crate::{KeepRequest, LogEntry, Unsaved, View};
 
 impl Owner {
-    /// A link has come up. The neighbour is to be sent [`crate::Message::HeadRequest`].
-    pub fn link_up(&mut self, peer: Peer, address: Address) {
-        self.comparison.link_up(peer, address);
-        self.witnesses.link_up(peer, address);
-    }
-
-    /// A circuit to a full node has come up. That is no neighbour, but it can be a witness.
-    pub fn circuit_up(&mut self, peer: Peer, address: Address) {
+    /// A link or a circuit has come up. Its other end is to be sent [`crate::Message::HeadRequest`].
+    pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
+        self.comparison.link_up(clock.now(), peer);
         self.witnesses.link_up(peer, address);
     }
 
@@ -30,21 +25,17 @@ impl Owner {
         self.witnesses.note_light(peer);
     }
 
-    /// Whether she may sign without a risk of forking that she could have known of.
-    pub fn readiness(&self, view: &dyn View) -> Readiness {
-        self.comparison.readiness(view, self.head(view))
-    }
-
     /// Takes a neighbour's word for her highest block there. Returns that block if she should fetch it.
     pub fn hear_head_reply(
         &mut self,
+        clock: &Clock,
         view: &dyn View,
         peer: Peer,
         is_caught_up: bool,
         head: Option<BlockId>,
     ) -> Option<BlockId> {
         let head = head.filter(|head| head.account == self.address);
-        if !self.comparison.hear(peer, is_caught_up, head) {
+        if !self.comparison.hear(clock.now(), peer, is_caught_up, head) {
             return None;
         }
         if head.is_some_and(|head| !view.holds(&head)) {
