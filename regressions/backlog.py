@@ -40,6 +40,10 @@ def wiped_wallet_forks_behind_a_gateway_with_a_backlog(binary, is_control):
             for node, seconds in ((ledger, 8), (gateway, 0), (relay, 45), (wallet, 0)):
                 node.start()
                 time.sleep(seconds)
+            if is_control:
+                time.sleep(20)
+                assert not wallet.status()["may_sign"], "with no uplink she must wait until she overrules"
+                wallet.overrule()
             paid = rig.wait_for(lambda: wallet.call("payments", {"to": addresses[RELAY], "amount": 5}, "key"), 600, "payment")
             number = int(paid["id"].split(".")[1])
             time.sleep(3)

@@ -151,6 +151,12 @@ class Phone(rig.Node):
         rig.wait_for(lambda: (self.status() or {}).get("may_sign"), 90, "readiness")
         return self
 
+    def stop_waiting(self):
+        """The owner of an empty disk, with no ledger in reach, must be waiting for the ledger. She overrules that."""
+        assert self.status()["waits_for"] == "ledger"
+        self.overrule()
+        return self
+
     def file(self, pattern):
         return next(self.data.glob(pattern))
 
@@ -291,7 +297,7 @@ def old_full_node_signs_during_its_own_catch_up(binary, trigger):
         first = phone.start(gateway).pay(mesh.stranger, 2, "before")
         phone.lose_disk()
         shutil.copytree(mesh.forged / "all", phone.data)
-        relay = mesh.node(4).start(mesh.link(gateway), light=True).await_ready()
+        relay = mesh.node(4).start(mesh.link(gateway), light=True).stop_waiting().await_ready()
         status = phone.start(mesh.link(relay)).await_ready().status()
         second = phone.pay(mesh.stranger, 3, "new")
         return fork(gateway, first, second, f" (circuits={status['circuits']}, merge={status['merge']})")
@@ -337,7 +343,7 @@ def wait_for_neighbours_runs_out_while_alone(binary, trigger):
         first = phone.start(knowing).pay(mesh.stranger, 2, "before")
         phone.lose_disk()
         links = [mesh.link(ignorant, up=False, delay_s=0.02), mesh.link(knowing, up=False, delay_s=0.5)]
-        phone.start(*links)
+        phone.start(*links).stop_waiting()
         time.sleep(13 if trigger else 0)
         for link in links:
             link.up = True
@@ -633,7 +639,7 @@ def wallet_log_of_other_network_stops_signing(binary, trigger):
         for file in phone.data.glob("*.log"):
             if not (trigger and file.name.startswith("wallet-")):
                 file.unlink()
-        phone.start(agency.start(), may_stop=True)
+        phone.start(agency.start(), may_stop=True).overrule()  # No ledger is running.
         time.sleep(30)
         if (status := phone.status()) and not status["may_sign"]:
             return f"it starts with no warning, and after 30 s has caught_up={status['caught_up']}, may_sign=False"
@@ -662,7 +668,7 @@ def kill_while_closing_segment_forgets_caught_up(binary, trigger):
 def light_phone_gives_no_voucher_back(binary, trigger):
     """A key is restored from its phrase beside a phone that has a gateway in reach. Trigger: that phone is light."""
     with Mesh(binary) as mesh:
-        neighbour = mesh.node(4).start(mesh.node(1, "all").start(), light=trigger).await_ready()
+        neighbour = mesh.node(4).start(mesh.node(1, "all").start(), light=trigger).stop_waiting().await_ready()
         run = lambda *words, **more: subprocess.run([binary, "key", *words], capture_output=True, text=True, **more)
         phrase = run("phrase", "--key", mesh.forged / "keys/3.key").stdout
         flags = ["--network", mesh.forged / "network.json", "--peer", f"{rig.HOST}:{neighbour.port}", "--wait", "20"]

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
+use kestrel_light::Destination;
 use kestrel_proof::{Evidence, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
@@ -16,6 +17,8 @@ use crate::{Device, Offence};
 pub(crate) struct HeadExchange {
     /// Whether the neighbour's last answer said that it has caught up.
     pub is_caught_up: bool,
+    /// The best node to which the neighbour has ever claimed a route on this link.
+    pub best_route: Option<Destination>,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
     question: Option<u32>,
     /// The bytes of the answers so far. Once they would fill a message, a further question gets no evidence.

@@ -16,6 +16,11 @@ impl Owner {
         self.comparison.has_passed()
     }
 
+    /// Whether a peer that has caught up has answered since the start, and her store has caught up too.
+    pub fn has_met_peer(&self) -> bool {
+        self.comparison.has_met_peer()
+    }
+
     /// Whether she has signed a block since the start.
     pub fn has_signed(&self) -> bool {
         self.comparison.has_signed()

@@ -7,7 +7,7 @@ import { explain, money, t, when } from "../common/text.js";
 import { heading, person, to } from "./parts.js";
 import { oneAtATime, state } from "./state.js";
 
-export function overrule(_, { watch }) {
+export function overrule(_, { watch, left }) {
   const [last, complaint] = [h("section.stack.last-payment"), h("div.stack", { role: "alert" })];
   const onclick = () => {
     // A second tap would end a second wait, of which she has not been told.
@@ -20,10 +20,10 @@ export function overrule(_, { watch }) {
   const button = h("button", { hidden: true, onclick }, t("overrule-confirm"));
   // More of her history may arrive while she reads.
   watch(oneAtATime(async () => {
-    const page = await call("history?limit=1&direction=out").catch((error) => (error.code === "not-ready" ? { payments: [] } : null));
-    if (page) show(last, describe(page.payments[0]));
-    button.hidden = !page || !state.wallet.can_overrule;
-  }));
+    const page = await call("history?limit=1&direction=out").catch((error) => (error.code === "not-ready" ? { payments: [] } : Promise.reject(error)));
+    show(last, describe(page.payments[0]));
+    button.hidden = !state.wallet.can_overrule;
+  }, left));
   return [
     heading(t("overrule-title")),
     last,
