@@ -16,6 +16,17 @@ impl<D: Disk> Device<D> {
         Some(self.owner()?.readiness(&*self.role.view()))
     }
 
+    /// Whether it may say what its owner has, and that a payment is unknown. Until her first comparison after a start, its
+    /// disk may be an old one. The ledger has no owner.
+    pub fn has_compared(&self) -> bool {
+        self.owner().is_none_or(|owner| owner.has_compared())
+    }
+
+    /// Whether it may say what others have, and that a payment is not final. That is as good as its peers' word in any case.
+    pub fn has_met_peer(&self) -> bool {
+        self.owner().is_none_or(|owner| owner.has_met_peer())
+    }
+
     /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.
     pub fn can_overrule(&self) -> bool {
         self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))

@@ -185,7 +185,8 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
 }
 
 fn confirm(api: &Api, to: &str, amount: Amount) -> Result<()> {
-    let rejected = api.get(&format!("history?direction=out&stage=rejected&with={to}"))?;
+    let ask = || api.get(&format!("history?direction=out&stage=rejected&with={to}"));
+    let rejected = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, ask)?;
     if words::list(&rejected["payments"]).any(|payment| payment["can_flip"] == true) {
         eprintln!("Warning: a rejected payment to this payee can still flip. If it does, you will have paid twice.");
     }

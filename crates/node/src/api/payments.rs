@@ -125,11 +125,16 @@ pub async fn find_order(
     (status = 200, description = "It is held here", body = Payment),
     (status = 404, description = "It is not held here"),
     (status = 422, description = "That is no block id"),
+    (status = 503, description = "It is not final here, and this node has not caught up since it started"),
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = handle.with(move |device| device.payment(&id).map(|_| describe(device, &id)));
-    payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
+    let payment = handle.with(move |device| match device.payment(&id) {
+        Some(judgement) if judgement.is_final || device.has_met_peer() => Ok(describe(device, &id)),
+        None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
+        _ => Err(Problem::not_caught_up()),
+    });
+    payment.await?.map(Json)
 }
 
 /// Waits a short while for a payment to be saved. Take `saved` from [`Handle::saved`] before it is signed.

@@ -36,6 +36,11 @@ impl Problem {
         Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None }
     }
 
+    /// In place of an answer that would be wrong if the device's disk were old or empty.
+    pub fn not_caught_up() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
+    }
+
     /// Names the cause, so that a page can say it in another language.
     pub fn code(self, code: &'static str) -> Self {
         Self { code: Some(code), ..self }

@@ -219,20 +219,28 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     (status = 200, description = "As far as this node knows", body = Account),
     (status = 404, description = "No such account is known here"),
     (status = 422, description = "That is no address"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up since it started"),
 ))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
     let address: Address = address.parse()?;
-    let account = handle.with(move |device| match device.light_wallet() {
-        Some(light) => own_account(&light.view(), address == device.identity().address()),
-        None => any_account(device.lattice(), &address),
+    let account = handle.with(move |device| {
+        let is_owners = address == device.identity().address();
+        let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
+        let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
+        if !may_answer {
+            return Err(Problem::not_caught_up());
+        }
+        match device.light_wallet() {
+            Some(light) => own_account(&light.view(), is_owners),
+            None => any_account(device.lattice(), &address),
+        }
     });
     account.await?.map(Json)
 }
 
 fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
     if !view.is_balance_known() {
-        return Err(not_caught_up());
+        return Err(Problem::not_caught_up());
     }
     if !is_owners {
         return Err(Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
@@ -243,7 +251,7 @@ fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
 
 fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Account, Problem> {
     if !lattice.store().is_caught_up() {
-        return Err(not_caught_up());
+        return Err(Problem::not_caught_up());
     }
     let account = lattice.enrolled(address);
     let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
@@ -253,8 +261,4 @@ fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<A
         forked: lattice.is_forked(account),
         cheat: lattice.is_cheat(account),
     })
-}
-
-fn not_caught_up() -> Problem {
-    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another")
 }

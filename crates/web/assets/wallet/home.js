@@ -38,7 +38,8 @@ export function home(_, { watch, left }) {
   ];
 }
 
-function balanceOf({ money: has, limit }) {
+function balanceOf({ money: has, last_known_balance: last, limit }) {
+  if (!has && last !== null) return [h("h1", {}, t("balance-last-known")), h("p.total.soft", {}, money(last))];
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
   return [

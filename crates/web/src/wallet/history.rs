@@ -47,6 +47,7 @@ pub struct Page {
 #[utoipa::path(get, path = "/v1/history", operation_id = "history", params(Filter), responses(
     (status = 200, description = "One page", body = Page),
     (status = 422, description = "A filter names nothing"),
+    (status = 503, description = "The page would be empty, and the wallet has not caught up since it started"),
 ))]
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
@@ -62,12 +63,15 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
         };
         let wanted = view.history().before(end).filter(wanted).take(limit + 1);
         let mut payments: Vec<Payment> = wanted.map(|(number, _)| view.payment(number)).collect();
+        if payments.is_empty() && !view.has_compared() {
+            return Err(Problem::not_caught_up());
+        }
         let has_more = payments.len() > limit;
         payments.truncate(limit);
         let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
-        Page { payments, next }
+        Ok(Page { payments, next })
     });
-    page.await.map(Json)
+    page.await?.map(Json)
 }
 
 /// One of the owner's payments, with advice on it
@@ -75,11 +79,16 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
     (status = 200, description = "As of now", body = Payment),
     (status = 404, description = "It is not held here, or is not the owner's"),
     (status = 422, description = "That is no block id"),
+    (status = 503, description = "It is not held here, and the wallet has not caught up since it started"),
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = wallet.look(move |view| view.page.number_of(&id).map(|number| view.payment(number)));
-    payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
+    let payment = wallet.look(move |view| match view.page.number_of(&id) {
+        Some(number) => Ok(view.payment(number)),
+        None if view.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment")),
+        None => Err(Problem::not_caught_up()),
+    });
+    payment.await?.map(Json)
 }
 
 /// Claim a payment that the wallet has left unclaimed until it is final

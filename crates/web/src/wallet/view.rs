@@ -24,8 +24,10 @@ pub struct Summary {
     agency: String,
     /// Set on a light wallet.
     pub light: Option<Light>,
-    /// Missing until this device has caught up, since it would be wrong.
+    /// Missing after each start until this device has caught up, since it could be wrong.
     money: Option<Money>,
+    /// Until then, the balance that its disk shows, if it shows one. It may be out of date.
+    last_known_balance: Option<u64>,
     /// How much provisional money the owner will hold, in cents.
     limit: u64,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
@@ -139,6 +141,11 @@ impl<'a> View<'a> {
         self.page.history()
     }
 
+    /// See [`Device::has_compared`].
+    pub fn has_compared(&self) -> bool {
+        self.device.has_compared()
+    }
+
     pub fn summary(&self) -> Summary {
         let (device, account) = (self.device, self.page.summary());
         let destination = device.route().map(|route| route.destination);
@@ -146,11 +153,13 @@ impl<'a> View<'a> {
             full_node_in_reach: destination.is_some(),
             certified_node_in_reach: destination.is_some_and(|it| it.is_trusted()),
         };
+        let (money, last_known) = if self.has_compared() { (account.money, None) } else { (None, account.money) };
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
             light: if device.light_wallet().is_some() { Some(light) } else { None },
-            money: account.money.map(|money| Money {
+            last_known_balance: last_known.map(|money| money.balance),
+            money: money.map(|money| Money {
                 balance: money.balance,
                 safe: money.balance - money.provisional,
                 provisional: money.provisional,

@@ -2,6 +2,7 @@
 
 wallet-title = محفظة كيستريل
 balance = رصيدك
+balance-last-known = آخر مبلغ معروف. قد لا يكون محدَّثًا
 unclaimed = مبلغ { $amount } في طريقه إليك.
 pay = ادفع
 request = استلم

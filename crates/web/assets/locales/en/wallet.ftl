@@ -2,6 +2,7 @@
 
 wallet-title = Kestrel wallet
 balance = Your money
+balance-last-known = Last known amount. It may be out of date
 unclaimed = { $amount } more is on its way in.
 pay = Pay
 request = Get paid
