@@ -93,6 +93,7 @@ kinds! {
     Retry: "retries answered with the same block",
     KeyReused: "keys refused for another payment",
     NotReady: "payments refused before catching up",
+    Checking: "payments put off while a new link or route answered",
     RefusedFull: "payments refused for a full disk",
     MaybePaid: "retries refused after a lost disk, as perhaps paid already",
     RefusedWaiting: "payments refused behind a waiting send",
@@ -161,6 +162,7 @@ kinds! {
     SavedLost: "allowed: saved payments that lost to such a fork",
     KeyOnTwoBranches: "allowed: idempotency keys that signed on both branches of such a fork",
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
+    BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
@@ -169,7 +171,15 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 2] = [Event::Overruled, Event::Stranded];
+const RARE: [Event; 7] = [
+    Event::Overruled,
+    Event::Stranded,
+    Event::ForkOnEmptyDisk,
+    Event::ForkJustInReach,
+    Event::ForkFromCrashedFlush,
+    Event::SharedBlock,
+    Event::GoneWithLyingWitness,
+];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]
