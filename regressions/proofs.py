@@ -73,6 +73,15 @@ def start(*nodes):
             rig.wait_for(lambda: (node.status() or {}).get("may_sign"), PATIENCE_S, "readiness to sign")
 
 
+def start_cut_off(*nodes):
+    """For wallets that are set up from bare keys with no ledger in reach, whose owners overrule the wait for it."""
+    for node in nodes:
+        node.start()
+        rig.wait_for(node.overrule, PATIENCE_S, "overrule")
+    for node in nodes:
+        rig.wait_for(lambda: (node.status() or {}).get("may_sign"), PATIENCE_S, "readiness to sign")
+
+
 def post(node, to, cents, key):
     """The status and the body of the answer to an order."""
     token = (node.data / "api-token").read_text().strip()
@@ -188,7 +197,7 @@ def two_customers(binary, is_trigger):
         radio.up = True
         stall = it.phone(WALLET, "--light", "--peer", radio.address)
         payers = [it.beside(stall, number, "--light") for number in (PAYER, OTHER)]
-        start(it.gateway, stall, *payers)
+        start_cut_off(it.gateway, stall, *payers)
         time.sleep(2)
 
         def buy(index):
@@ -235,7 +244,7 @@ def only_32_final_payments_are_found_while_cut_off(binary, is_trigger):
     count = 100 if is_trigger else 32
     with town(binary, [f"1,all,{PAYER},{WALLET},100,0"] * count) as it:
         wallet = it.beside(it.gateway, WALLET, "--light")
-        start(it.gateway, wallet)
+        start_cut_off(it.gateway, wallet)
         if happens(lambda: account(wallet).get("balance") == GRANT + 100 * count, 150):
             return None
         money = wallet.call("wallet")["money"]
