@@ -113,7 +113,10 @@ def ledger_goes_back(binary, go_back, is_late_gateway, is_control):
         ledger.kill()
         lagging_up.up, knowing_up.up = False, True
         finish = go_back(mesh, is_control)
+        lagging_up.up = True
         ledger.start()
+        assert within(60, lambda: (ledger.status() or {}).get("settlement") == "signing"), "the ledger never heard its gateways"
+        lagging_up.up = False
         first = mesh.pay(knowing, STALL, 700, "first", 90)
         assert first and within(90, lambda: final(knowing, first)), "the first payment never became final"
 
@@ -143,7 +146,7 @@ def snapshot(mesh, runs_restore):
         for file, content in files.items():
             file.write_bytes(content)
         if runs_restore:
-            mesh.run("restore", "--data", data)
+            mesh.run("restore", "--data", data, "--no-new-gateways")
 
     return put_back
 
@@ -154,7 +157,11 @@ def backup(mesh, names_the_gateway):
 
     def restore():
         shutil.rmtree(data)
-        mesh.run("restore", folder, "--data", data, *(["--gateway", mesh.addresses[1]] if names_the_gateway else []))
+        if not names_the_gateway:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                return mesh.run("restore", folder, "--data", data)
+            # It has asked whether any gateway is newer than the backup.
+        mesh.run("restore", folder, "--data", data, "--gateway", mesh.addresses[1])
 
     return restore
 

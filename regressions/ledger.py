@@ -171,13 +171,13 @@ def three_valleys(world):
     world.forge(grants + [(f"s{n}", n, n + 3, 10) for n in (1, 2, 3)], [0, 1, 2, 3])
 
 
-def signs_a_number_again(world, ledger, away, seconds=15):
-    """Gateway 2 brings news while gateway `away`, which knows the lost checkpoints, is cut off. Then that one is back."""
+def signs_a_number_again(world, ledger, away, seconds=40):
+    """Gateway 2 brings news while the gateways `away`, which know the lost checkpoints, are cut off. Then those are back."""
     lagging = world.gateway(2, "net/s2")
     holds_within(seconds, lambda: (lagging.status() or {}).get("provisional") == 0)
-    knowing = world.gateway(away, f"net/s{away}")
+    knowing = [world.gateway(key, f"net/s{key}") for key in away]
     alarm = lambda: (ledger.status() or {}).get("equivocation")
-    is_over = lambda: alarm() or (view := rig.agreed([ledger, lagging, knowing])) and view["provisional"] == 0
+    is_over = lambda: alarm() or (view := rig.agreed([ledger, lagging, *knowing])) and view["provisional"] == 0
     rig.wait_for(is_over, PATIENCE, "alarm or settlement")
     return alarm() and f"the ledger signed number {alarm()} twice: equivocation"
 
@@ -365,12 +365,12 @@ def a_refused_restore_leaves_an_empty_ledger_that_signs(world, trigger):
     if ledger.process.poll() is not None:
         world.run("restore", "saved", "--data", "net/ledger", "--gateway", world.address[1])
         ledger = world.ledger()
-    return signs_a_number_again(world, ledger, away=1)
+    return signs_a_number_again(world, ledger, away=[1])
 
 
 def put_back_with(world, put_back, is_running):
     three_valleys(world)
-    flags = ["--mirror", world.root / "mirror", "--wait-for-gateways", 5]
+    flags = ["--mirror", world.root / "mirror"]
     ledger = world.ledger(*flags)
     world.upload(ledger, 1, "s1")
     if not is_running:
@@ -384,7 +384,7 @@ def put_back_with(world, put_back, is_running):
     knowing.stop(), third.stop(), ledger.stop()
     for folder, copy in [("net/ledger", "old-ledger"), ("mirror", "old-mirror")]:
         subprocess.run([*put_back, f"{copy}/.", folder], cwd=world.root, check=True)
-    return signs_a_number_again(world, world.ledger(*flags), away=1)
+    return signs_a_number_again(world, world.ledger(*flags), away=[1, 3])
 
 
 @case
@@ -406,14 +406,14 @@ def a_dump_loaded_in_one_transaction_passes_for_a_crash(world, trigger):
     three_valleys(world)
     first, second = world.postgres(), world.postgres()
     world.run("create-ledger", "--network", "net/network.json", "--database", first)
-    flags = ["--unreplicated", "--wait-for-gateways", 5, "--database"]
+    flags = ["--unreplicated", "--database"]
     ledger = world.ledger(*flags, first, data="first")
     world.upload(ledger, 1, "s1")
     subprocess.run(["pg_dump", "-Fc", "-f", world.root / "dump", first], check=True)
     world.settled(ledger, knowing := world.gateway(1, "net/s1"), third := world.gateway(3, "net/s3"))
     knowing.stop(), third.stop(), ledger.stop()
     subprocess.run(["pg_restore", *(["--single-transaction"] if trigger else []), "-d", second, world.root / "dump"], check=True)
-    return signs_a_number_again(world, world.ledger(*flags, second, data="second"), away=1)
+    return signs_a_number_again(world, world.ledger(*flags, second, data="second"), away=[1, 3])
 
 
 @case
@@ -447,7 +447,7 @@ def a_backup_brings_back_a_gateway_that_was_given_up(world, trigger):
     time.sleep(3)
     world.run("backup", "saved", "--data", "net/ledger")
     ledger.kill()
-    world.run("restore", "saved", "--data", "restored")
+    world.run("restore", "saved", "--data", "restored", "--no-new-gateways")
     ledger = world.ledger(data="restored")
     is_signing = holds_within(30, lambda: ledger.status()["settlement"] == "signing")
     return not is_signing and "the restored ledger waits without a limit for the gateway that it had been told to forget"
@@ -468,7 +468,7 @@ def restore_keeps_a_corrupt_database(world, trigger):
     file = bytearray(path.read_bytes())
     file[file.index(entry[-64:])] ^= 1
     path.write_bytes(file)
-    said = world.run("restore", "saved", "--data", "net/ledger").stdout.splitlines()[0]
+    said = world.run("restore", "saved", "--data", "net/ledger", "--no-new-gateways").stdout.splitlines()[0]
     copied = world.run("backup", "fresh", "--data", "net/ledger", must=False)
     return copied.returncode and f"restore said `{said}`, and a backup then `{copied.stderr.splitlines()[-1]}`"
 
@@ -484,7 +484,7 @@ def overrule_is_refused_once_the_drowned_gateway_has_shown_a_checkpoint(world, t
     world.upload(ledger, 1, "s1")
     ledger.kill()
     world.run("restore", "saved", "--data", "restored", "--gateway", world.address[1])
-    ledger, _ = world.ledger(data="restored"), world.gateway(2, "net/s2")
+    ledger, survivor = world.ledger(data="restored"), world.gateway(2, "net/s2")
     if trigger:
         uplink = rig.Link(ledger, rate=5000, delay_s=0.3)
         uplink.up, drowning = True, world.gateway(1, "net/s1", via=uplink.address)
@@ -492,7 +492,18 @@ def overrule_is_refused_once_the_drowned_gateway_has_shown_a_checkpoint(world, t
         drowning.kill()
     time.sleep(20)
     said = world.run("settlement", "overrule", "--data", "restored", must=False)
-    return said.returncode and ledger.status()["settlement"] != "signing" and said.stderr.strip()
+    if not said.returncode or ledger.status()["settlement"] == "signing":
+        return None
+    # To sign that number again would be an equivocation. The refusal must name the way on, and that must work.
+    if "replace-ledger --even-if-incomplete" not in said.stderr:
+        return said.stderr.strip()
+    ledger.stop()
+    world.run("replace-ledger", "new", "--network", "net/network.json", "--key", "net/keys/0.key", "--side", "restored", "--even-if-incomplete")
+    shutil.copy(world.root / "new/ledger.key", world.net / "keys/new.key")
+    ledger = world.ledger(data="new/ledger", key="new")
+    before = world.settled(ledger, survivor)
+    rig.wait_for(lambda: survivor.call("payments", {"to": world.address[1], "amount": 1}, "key"), PATIENCE, "payment")
+    return world.settled(ledger, survivor) == before and "nothing settles under the new key"
 
 
 @case
@@ -580,8 +591,9 @@ def a_new_key_drops_what_only_postgresql_has(world, trigger):
     [send] = (row for row in rows_of(world.run("dump", "--data", "net/a").stdout) if row["account"] == world.address[1] and row["kind"] == "send")
     assert (send["verdict"], send["final"]) == ("applied", "1")
     replace = ["replace-ledger", "new", "--network", "net/network.json", "--key", "net/keys/0.key", "--side", data]
-    if world.run(*replace, must=False).returncode:
-        return None
+    if (refusal := world.run(*replace, must=False)).returncode:
+        assert trigger and "--side-database" in refusal.stderr, refusal.stderr
+        world.run(*replace, "--side-database", url)
     shutil.copy(world.root / "new/ledger.key", world.net / "keys/new.key")
     ledger = world.ledger(data="new/ledger", key="new")
     world.upload(ledger, 3, "b")

@@ -339,7 +339,7 @@ def restored_ledger_signs_root_twice(binary, trigger):
         mesh.cut("G-L")
         ledger.kill()
         shutil.rmtree(ledger.data)
-        subprocess.run([binary, "restore", mesh.folder / "backup", "--data", ledger.data], capture_output=True, check=True)
+        subprocess.run([binary, "restore", mesh.folder / "backup", "--data", ledger.data, "--no-new-gateways"], capture_output=True, check=True)
         second = gateway.pay(a, 7)
         ledger.start()
         mesh.heal()

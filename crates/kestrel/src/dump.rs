@@ -49,7 +49,7 @@ pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
-    while kestrel_ledger::catch_up(&mut *database, &mut whole, Settings::ALONE.most)? {}
+    while kestrel_ledger::catch_up(&mut *database, &mut whole, Settings::DEFAULT.most)? {}
     print(&whole)
 }
 

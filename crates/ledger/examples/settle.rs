@@ -24,7 +24,7 @@ struct Args {
     #[arg(long, default_value_t = 6)]
     rounds: usize,
     /// The blocks in each checkpoint.
-    #[arg(long, default_value_t = Settings::REDUNDANT.most)]
+    #[arg(long, default_value_t = Settings::DEFAULT.most)]
     most: usize,
     /// Where to put the SQLite files for the length of the run.
     #[arg(long, default_value = ".")]
@@ -94,9 +94,9 @@ fn main() -> Result<()> {
         Box::new(Postgres::open(url, Replication::Waived)?)
     } else {
         kestrel_ledger::create(&dir, &fixture.network)?;
-        kestrel_ledger::open(&dir, args.mirror.then_some(&mirror), &fixture.network)?.0
+        kestrel_ledger::open(&dir, args.mirror.then_some(&mirror), &fixture.network)?
     };
-    let settings = Settings { interval: Duration::ZERO, most: args.most, ..Settings::REDUNDANT };
+    let settings = Settings { interval: Duration::ZERO, most: args.most, listen: Duration::ZERO, ..Settings::DEFAULT };
     let mut settlement = Settlement::new(fixture.ledger.clone(), settings, Duration::ZERO);
     let mut valley = Valley::new(&fixture, args.accounts);
 

@@ -1,5 +1,8 @@
 //! The calls by which the agency watches its ledger, and tells it to stop waiting. They need the ledger's API token.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,9 +14,12 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::Note;
 use crate::driver::Shared;
 
 const MOST_LISTED: usize = 1000;
+/// How long an order waits to be written to the database.
+const SAVE_WITHIN: Duration = Duration::from_secs(20);
 
 pub(crate) fn site(handle: Handle, settlement: Shared) -> Site {
     let calls = OpenApiRouter::new().routes(routes!(overview)).routes(routes!(overrule)).routes(routes!(force));
@@ -26,10 +32,12 @@ struct Overview {
     state: &'static str,
     /// The gateways that it must hear before it signs.
     awaited_gateways: Vec<String>,
-    /// Whether its database is known to have gone back in time, so that it waits for them without a limit.
+    /// Those of them that have answered, each with the number of a checkpoint or state root that the ledger lacks.
+    later_numbers: BTreeMap<String, u64>,
+    /// Whether its database is known to have gone back in time, so that no waiver applies.
     restored: bool,
-    /// How long a send may wait before it is anchored all the same.
-    deadline_seconds: u64,
+    /// How long a send may wait before it is anchored all the same. Null unless the operator has set a deadline.
+    deadline_seconds: Option<u64>,
     /// The thousand sends that have waited longest.
     waiting_sends: Vec<WaitingSend>,
 }
@@ -58,11 +66,13 @@ async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
     let overview = handle.with(move |_| {
         let settlement = shared.lock();
         let waiting = settlement.waiting_sends().take(MOST_LISTED);
+        let awaited = settlement.awaited_gateways();
         Overview {
             state: settlement.state().name(),
-            awaited_gateways: settlement.awaited_gateways().iter().map(ToString::to_string).collect(),
+            awaited_gateways: awaited.iter().map(ToString::to_string).collect(),
+            later_numbers: awaited.iter().filter_map(|it| Some((it.to_string(), settlement.claim_of(it)?))).collect(),
             restored: settlement.is_restored(),
-            deadline_seconds: settlement.settings().deadline.as_secs(),
+            deadline_seconds: settlement.settings().deadline.map(|deadline| deadline.as_secs()),
             waiting_sends: waiting
                 .map(|(id, waited)| WaitingSend { id: id.to_string(), waited_seconds: waited.as_secs() })
                 .collect(),
@@ -75,26 +85,56 @@ async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
 #[utoipa::path(post, path = "/v1/settlement/overrule", responses(
     (status = 200, description = "It signs from now on", body = Overruled),
     (status = 409, description = "It is not listening for gateways"),
+    (status = 503, description = "The database has not recorded the order yet"),
 ))]
 async fn overrule(State((handle, shared)): State<(Handle, Shared)>) -> Result<Json<Overruled>, Problem> {
-    let forgotten = handle.with(move |_| shared.lock().overrule()).await?.map_err(|state| {
-        Problem::new(StatusCode::CONFLICT, format!("the ledger is not listening for gateways: it is {}", state.name()))
+    let settlement = shared.clone();
+    let forgotten = handle.with(move |_| settlement.lock().overrule()).await?.map_err(|state| {
+        let why = match state {
+            crate::State::Behind => {
+                "the ledger has been shown a checkpoint that its database lacks, and must not sign that \
+                number again; if no gateway can bring its blocks, go on under a new key with \
+                `kestrel replace-ledger --even-if-incomplete`"
+                    .into()
+            }
+            _ => format!("the ledger is not listening for gateways: it is {}", state.name()),
+        };
+        Problem::new(StatusCode::CONFLICT, why)
     })?;
+    saved(&handle, &shared, forgotten.iter().copied().map(Note::Gateway).chain([Note::Restored]).collect()).await?;
     Ok(Json(Overruled { forgotten_gateways: forgotten.iter().map(ToString::to_string).collect() }))
 }
 
-/// Anchor a waiting send before its deadline
+/// Anchor a waiting send now
 #[utoipa::path(post, path = "/v1/settlement/forced-sends", responses(
     (status = 202, description = "It will be anchored, and judged by its payer's settled money", body = Forced),
     (status = 409, description = "The ledger holds no such send that waits"),
+    (status = 503, description = "The database has not recorded the order yet"),
 ))]
 async fn force(
     State((handle, shared)): State<(Handle, Shared)>,
     Json(forced): Json<Forced>,
 ) -> Result<(StatusCode, Json<Forced>), Problem> {
     let id: BlockId = forced.id.parse()?;
-    if !handle.with(move |device| shared.lock().force(device.lattice(), id)).await? {
+    let settlement = shared.clone();
+    if !handle.with(move |device| settlement.lock().force(device.lattice(), id)).await? {
         return Err(Problem::new(StatusCode::CONFLICT, "the ledger holds no such send that waits"));
     }
+    saved(&handle, &shared, vec![Note::Forced(id)]).await?;
     Ok((StatusCode::ACCEPTED, Json(forced)))
+}
+
+/// Waits until the database has these notes, so that an order that was acknowledged outlives a crash.
+async fn saved(handle: &Handle, shared: &Shared, notes: Vec<Note>) -> Result<(), Problem> {
+    let began = Instant::now();
+    while began.elapsed() < SAVE_WITHIN {
+        let (shared, notes) = (shared.clone(), notes.clone());
+        if handle.with(move |_| notes.iter().all(|note| shared.lock().is_saved(*note))).await? {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let why =
+        "the database has not recorded the order yet; if the ledger restarts before it does, give the order again";
+    Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why))
 }

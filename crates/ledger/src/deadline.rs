@@ -1,7 +1,7 @@
 //! How long each send has waited for money that may never come, and which of them must be anchored all the same.
 //!
-//! Time is counted only while the ledger runs, and is kept in the database. So a restart does not reset the wait, and
-//! neither an outage nor a wrong calendar can cut it short.
+//! Time is counted only while the ledger could take that money, and is kept in the database. So a restart does not reset
+//! the wait, and neither an outage, a pause, a full disk nor a wrong calendar can cut it short.
 //!
 //! What is kept is the length of each wait, and not a time on some clock. Several ledger processes may share a
 //! database, and each can only write a length that has really passed.
@@ -17,9 +17,13 @@ use crate::database::{Note, NoteCache};
 
 /// A wait is saved after this share of the deadline that applies to it, which is the most that a crash can add to it.
 const SAVES_A_DEADLINE: u32 = 1000;
+/// A wait with no deadline is only shown to the operator, and is saved this often.
+const SAVE_WITHOUT_DEADLINE: Duration = Duration::from_secs(20 * 60);
+/// A look adds at most so many of the gaps between looks. In the rest of a longer time, the ledger did not run.
+const MOST_GAPS: u32 = 3;
 
 pub(crate) struct Deadline {
-    limit: Duration,
+    limit: Option<Duration>,
     cheat_limit: Duration,
     looked_at: Option<Duration>,
     /// The sends that waited at the last look, each with how long it had.
@@ -32,11 +36,24 @@ impl Deadline {
     }
 
     /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`.
-    pub fn look<S: BlockStore>(&mut self, lattice: &Lattice<S>, cache: &mut NoteCache, now: Duration, gap: Duration) {
+    ///
+    /// The time since the last look is added to each wait only if `time_counts`.
+    pub fn look<S: BlockStore>(
+        &mut self,
+        lattice: &Lattice<S>,
+        cache: &mut NoteCache,
+        now: Duration,
+        gap: Duration,
+        time_counts: bool,
+    ) {
         if self.looked_at.is_some_and(|at| now < at + gap) {
             return;
         }
-        let elapsed = now - self.looked_at.replace(now).unwrap_or(now);
+        let elapsed = match self.looked_at {
+            Some(at) if time_counts => (now - at).min(gap * MOST_GAPS),
+            _ => Duration::ZERO,
+        };
+        self.looked_at = Some(now);
         // A send that is not held keeps its note: the block log may have been lost, and gateways will bring it again.
         let is_over = |note: &Note| match note {
             Note::Waiting(id) | Note::Forced(id) => lattice.find(id).is_some_and(|at| lattice.status(at).is_final),
@@ -50,7 +67,8 @@ impl Deadline {
             let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
-            if waited > saved + self.own_limit(lattice, send) / SAVES_A_DEADLINE {
+            let step = self.own_limit(lattice, send).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
+            if waited > saved + step {
                 cache.set(Note::Waiting(id), waited.as_millis() as u64);
             }
             self.waits.insert(id, waited);
@@ -63,7 +81,7 @@ impl Deadline {
     /// honest payers before him have had.
     pub fn forcing<S: BlockStore>(&self, lattice: &Lattice<S>, cache: &NoteCache, send: Ref) -> Forcing {
         let id = lattice.id(send);
-        let has_waited = |limit| self.waits.get(&id).is_some_and(|waited| *waited >= limit);
+        let has_waited = |limit: Option<Duration>| limit.is_some_and(|limit| self.waits.get(&id) >= Some(&limit));
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
         let is_ordered = cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some();
         if has_waited(self.limit) {
@@ -75,8 +93,12 @@ impl Deadline {
         }
     }
 
-    fn own_limit<S: BlockStore>(&self, lattice: &Lattice<S>, send: Ref) -> Duration {
-        if lattice.is_cheat(lattice.fields(send).account) { self.limit.min(self.cheat_limit) } else { self.limit }
+    fn own_limit<S: BlockStore>(&self, lattice: &Lattice<S>, send: Ref) -> Option<Duration> {
+        if lattice.is_cheat(lattice.fields(send).account) {
+            Some(self.cheat_limit.min(self.limit.unwrap_or(Duration::MAX)))
+        } else {
+            self.limit
+        }
     }
 
     /// The sends that wait, oldest first, each with how long it has.

@@ -3,19 +3,25 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use kestrel_lattice::Address;
 use kestrel_node::api::Site;
 use kestrel_node::{Handle, Node, Options, Stopped};
 
-use crate::{Database, Settings, Settlement, State};
+use crate::{Database, Settings, Settlement, State, check_log};
+
+/// A ledger that waits for a gateway says so again after this long.
+const REMIND_EVERY: Duration = Duration::from_secs(600);
 
 /// Serves until SIGTERM, Ctrl-C or a failure of the disk. The key that `options` names is the ledger's.
 pub fn run(
     options: &Options,
-    database: Box<dyn Database + Send>,
+    mut database: Box<dyn Database + Send>,
     settings: Settings,
     site: impl FnOnce(Handle) -> Site,
 ) -> Result<(), kestrel_node::Error> {
-    let node = Node::start(options)?;
+    let node = Node::start_if(options, |device| {
+        check_log(&mut *database, device.lattice()).map_err(|error| error.to_string())
+    })?;
     let start = |settings| Settlement::new(options.identity.key.clone(), settings, Duration::ZERO);
     let settlement = Shared(Arc::new(Mutex::new(start(Settings { listen: Duration::MAX, ..settings }))));
     let site = site(node.handle()).merge(crate::api::site(node.handle(), settlement.clone()));
@@ -50,15 +56,17 @@ struct Driver {
 
 impl Driver {
     fn settle(mut self) -> Result<(), Stopped> {
-        let mut logged = State::Restoring;
+        let (mut logged, mut logged_at) = ((State::Restoring, Vec::new()), Instant::now());
         loop {
             self.step()?;
             let settlement = self.settlement.lock();
-            let (state, due) = (settlement.state(), settlement.due());
+            let (news, due) = ((settlement.state(), settlement.awaited_gateways()), settlement.due());
             drop(settlement);
             // With a second process at work, there is a little to restore every second.
-            if state != State::Restoring && state != std::mem::replace(&mut logged, state) {
-                log(state);
+            let is_reminder_due = news.0 == State::Listening && logged_at.elapsed() >= REMIND_EVERY;
+            if news.0 != State::Restoring && (news != logged || is_reminder_due) {
+                log(news.0, &news.1);
+                (logged, logged_at) = (news, Instant::now());
             }
             std::thread::sleep(due.saturating_sub(self.started.elapsed()));
         }
@@ -69,7 +77,8 @@ impl Driver {
         let (now, shared) = (self.started.elapsed(), self.settlement.clone());
         let request = self.handle.blocking_with(move |device| {
             let mut settlement = shared.lock();
-            settlement.hear(device.peer_checkpoints());
+            settlement.hear(device.linked_gateways());
+            settlement.set_storage_full(device.is_storage_full());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.report());
             request
@@ -90,8 +99,13 @@ impl Driver {
     }
 }
 
-fn log(state: State) {
+fn log(state: State, awaited: &[Address]) {
     match state {
+        State::Listening if !awaited.is_empty() => tracing::warn!(
+            "signing nothing until these gateways have been heard: {}. If one is gone for good, \
+             `kestrel settlement overrule` gives it up",
+            awaited.iter().map(Address::to_string).collect::<Vec<_>>().join(", ")
+        ),
         State::Equivocation(number) => {
             tracing::error!(number, "ALARM: two checkpoints have one number; signing no more")
         }

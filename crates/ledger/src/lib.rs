@@ -24,12 +24,12 @@ mod settlement;
 
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up, create,
-    open, open_or_replace, restore,
+    gateways, open, restore, restore_folder, restore_postgres,
 };
 pub use driver::run;
 pub use entry::Entry;
 pub use handover::{Change, HandoverPlan, record_checkpoints};
 pub use kestrel_node::SettlementState as State;
-pub use request::{Request, Response, catch_up};
+pub use request::{Request, Response, catch_up, check_log};
 pub use settings::Settings;
 pub use settlement::Settlement;

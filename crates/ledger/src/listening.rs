@@ -1,7 +1,7 @@
-//! A ledger that may have forgotten checkpoints listens to its gateways before it signs another.
+//! A ledger may have forgotten checkpoints, so it hears all its gateways before it signs another.
 //!
-//! A disk snapshot that is put back looks exactly like a crash, so every start listens. But the gateway that does not
-//! answer may have drowned, or be a cheat. So only a database that is known to have gone back waits without a limit.
+//! A disk snapshot that is put back looks exactly like a crash, so every start listens. A gateway that does not answer
+//! may have drowned, or may hold the only copy of a checkpoint. Only the operator can tell, so the wait has no limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::database::{Note, NoteCache, gateways};
 
 pub(crate) struct Listening {
     since: Duration,
-    /// The last checkpoint that each gateway has said it has, since then.
+    /// The highest number that each gateway has said it holds, since then.
     claims: BTreeMap<Address, u64>,
 }
 
@@ -22,22 +22,29 @@ impl Listening {
         Self { since: now, claims: BTreeMap::new() }
     }
 
-    pub fn hear(&mut self, claims: &BTreeMap<Address, u64>) {
-        self.claims.extend(claims);
+    pub fn hear(&mut self, gateway: Address, highest: u64) {
+        let claim = self.claims.entry(gateway).or_default();
+        *claim = highest.max(*claim);
     }
 
-    /// The gateways that have said nothing yet, or that claim a later checkpoint than the database's `tip`.
+    pub fn claim(&self, gateway: &Address) -> Option<u64> {
+        self.claims.get(gateway).copied()
+    }
+
+    /// The gateways that have said nothing yet, or that hold a later number than the database's `tip`.
     pub fn awaited(&self, cache: &NoteCache, tip: u64) -> impl Iterator<Item = Address> {
-        gateways(&cache.notes).filter(move |gateway| self.claims.get(gateway).is_none_or(|claim| *claim > tip))
+        gateways(&cache.notes).filter(move |gateway| self.claim(gateway).is_none_or(|claim| claim > tip))
+    }
+
+    /// Whether every gateway in reach has had time to link, even one that the database does not list.
+    pub fn has_paused(&self, settings: &Settings, now: Duration) -> bool {
+        now - self.since >= settings.listen
     }
 
     pub fn is_over(&self, cache: &NoteCache, settings: &Settings, tip: u64, now: Duration) -> bool {
-        let (elapsed, has_heard_all) = (now - self.since, self.awaited(cache, tip).next().is_none());
-        if cache.has(Note::Restored) {
-            // The pause is for gateways that first linked after the backup was made.
-            has_heard_all && elapsed >= settings.listen.max(Settings::ALONE.listen)
-        } else {
-            elapsed >= settings.listen && (has_heard_all || elapsed >= settings.wait_for_gateways)
-        }
+        let has_heard_all = self.awaited(cache, tip).next().is_none();
+        let is_waived =
+            !cache.has(Note::Restored) && settings.wait_for_gateways.is_some_and(|limit| now - self.since >= limit);
+        (has_heard_all || is_waived) && self.has_paused(settings, now)
     }
 }

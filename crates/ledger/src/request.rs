@@ -9,6 +9,8 @@ pub struct Request {
     /// These are written first, so that a gateway is on record before the next checkpoint can reach it.
     pub(crate) notes: NoteChanges,
     pub(crate) task: Task,
+    /// Whether to read the notes afterwards.
+    pub(crate) reads_notes: bool,
 }
 
 pub(crate) enum Task {
@@ -19,23 +21,36 @@ pub(crate) enum Task {
         counted: u64,
         read_through: u64,
         most: usize,
-        with_notes: bool,
     },
 }
 
 /// What came of a request. Every checkpoint in it is safe in the database.
-pub struct Response(pub(crate) Result<(NoteChanges, Done), DatabaseError>);
+pub struct Response(pub(crate) Result<Outcome, DatabaseError>);
+
+pub(crate) struct Outcome {
+    pub written: NoteChanges,
+    pub done: Done,
+    pub notes: Option<Notes>,
+}
 
 pub(crate) enum Done {
     Committed(Box<Entry>),
-    Read(Tip, Vec<Entry>, Option<Notes>),
+    Read(Tip, Vec<Entry>),
 }
 
 impl Request {
     /// Does the work, and waits until it is durable.
     pub fn run(self, database: &mut dyn Database) -> Response {
-        let written = if self.notes.is_empty() { Ok(()) } else { database.write_notes(&self.notes) };
-        Response(written.and_then(|()| self.task.run(database)).map(|done| (self.notes, done)))
+        Response(self.try_run(database))
+    }
+
+    fn try_run(self, database: &mut dyn Database) -> Result<Outcome, DatabaseError> {
+        if !self.notes.is_empty() {
+            database.write_notes(&self.notes)?;
+        }
+        let done = self.task.run(database)?;
+        let notes = if self.reads_notes { Some(database.notes()?) } else { None };
+        Ok(Outcome { written: self.notes, done, notes })
     }
 }
 
@@ -43,9 +58,9 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Self::Read { counted, read_through, most, with_notes } => {
+            Self::Read { counted, read_through, most } => {
                 let (tip, entries) = read(database, counted, read_through, most)?;
-                Ok(Done::Read(tip, entries, with_notes.then(|| database.notes()).transpose()?))
+                Ok(Done::Read(tip, entries))
             }
         }
     }
@@ -88,6 +103,25 @@ pub fn catch_up<S: BlockStore>(
         insert_entries(lattice, &read(database, before, before, most)?.1);
     }
     Ok(lattice.last_checkpoint().0 > before)
+}
+
+/// Fails if the ledger's block log has another checkpoint than its database. Call it before any link comes up.
+///
+/// One of the two then dates from before a restore, and has a checkpoint that may never have left that disk. To start
+/// would show it to the gateways, and turn it into an equivocation. One that the log has recorded is public already.
+pub fn check_log<S: BlockStore>(database: &mut dyn Database, lattice: &Lattice<S>) -> Result<(), DatabaseError> {
+    if database.network().ledger() != lattice.network().ledger() || lattice.equivocation().is_some() {
+        return Ok(());
+    }
+    let last = database.tip()?.number;
+    let counted = lattice.last_checkpoint().0.min(last);
+    let pending = lattice.pending_checkpoints().map(|(number, _)| number);
+    for number in pending.chain([counted]).filter(|number| (1..=last).contains(number)) {
+        if database.entry(number)?.tip(lattice.network()).is_contradicted_by(lattice) {
+            return Err(DatabaseError::ContradictsLog(number));
+        }
+    }
+    Ok(())
 }
 
 /// Gives a lattice entries that are safe in the database, stopping at any that it contradicts. Returns those given.

@@ -1,21 +1,24 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_node::SettlementReport;
-use std::collections::BTreeMap;
+use kestrel_node::{GatewayAnswer, SettlementReport};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, SecretKey};
 use kestrel_node::SettlementState as State;
 
-use crate::database::{Note, NoteCache};
+use crate::database::{Note, NoteCache, awaited_version, gateway_list, is_given_up};
 use crate::deadline::Deadline;
 use crate::entry::Content;
 use crate::evidence::Evidence;
 use crate::gather::{Kept, gather, is_proved};
 use crate::listening::Listening;
-use crate::request::{Done, Task, insert_entries};
+use crate::request::{Done, Outcome, Task, insert_entries};
 use crate::{DatabaseError, Request, Response, Settings, Tip};
+
+/// A higher version of a gateway's note is not taken from another gateway, so that a liar cannot use the versions up.
+const MOST_HEARD_VERSION: u32 = 1 << 30;
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
@@ -35,9 +38,16 @@ pub struct Settlement {
     away: Option<Away>,
     notes: NoteCache,
     has_read_notes: bool,
-    /// The gateways that are linked, and the last checkpoint that each says it has.
-    linked: BTreeMap<Address, u64>,
+    /// A gateway has linked since the notes were read, and another process may have given it up meanwhile.
+    must_read_notes: bool,
+    /// The gateways that are linked, and what each has answered.
+    linked: Vec<(Address, Option<GatewayAnswer>)>,
     listening: Option<Listening>,
+    /// See [`SettlementReport::is_caught_up`].
+    is_caught_up: bool,
+    is_storage_full: bool,
+    /// The last commit failed. A database that answers reads may still refuse every write.
+    has_commit_failed: bool,
     deadline: Deadline,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: Kept,
@@ -50,6 +60,7 @@ pub struct Settlement {
 struct Away {
     keeps: Kept,
     has_backlog: bool,
+    is_commit: bool,
 }
 
 impl Settlement {
@@ -58,7 +69,7 @@ impl Settlement {
         Self {
             key,
             settings,
-            state: State::Listening,
+            state: State::Restoring,
             due: now,
             tip: None,
             contradicted: None,
@@ -67,7 +78,11 @@ impl Settlement {
             away: None,
             notes: NoteCache::default(),
             has_read_notes: false,
-            linked: BTreeMap::new(),
+            must_read_notes: true,
+            linked: Vec::new(),
+            is_caught_up: false,
+            is_storage_full: false,
+            has_commit_failed: false,
             listening: Some(Listening::new(now)),
             deadline: Deadline::new(&settings),
             kept: Kept::new(),
@@ -78,7 +93,10 @@ impl Settlement {
 
     /// Whether it is signing, and if not, why.
     pub fn state(&self) -> State {
-        self.state
+        match self.state {
+            State::Signing | State::Restoring if self.has_commit_failed => State::Unavailable,
+            state => state,
+        }
     }
 
     /// When [`Settlement::prepare`] next has something to do.
@@ -94,8 +112,11 @@ impl Settlement {
     /// What the node's status and metrics say of it.
     pub fn report(&self) -> SettlementReport {
         SettlementReport {
-            state: self.state,
+            state: self.state(),
             awaited_gateways: self.awaited_gateways(),
+            is_listening: self.listening.is_some(),
+            gateways: gateway_list(&self.notes.notes),
+            is_caught_up: self.is_caught_up,
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
         }
@@ -107,7 +128,17 @@ impl Settlement {
         self.listening.iter().flat_map(|listening| listening.awaited(&self.notes, tip)).collect()
     }
 
-    /// Whether the database is known to have gone back in time, so that it waits for those without a limit.
+    /// The highest number that a gateway has said it holds, since the ledger began to listen.
+    pub fn claim_of(&self, gateway: &Address) -> Option<u64> {
+        self.listening.as_ref()?.claim(gateway)
+    }
+
+    /// Whether the database has the last change to this note. Until then a crash would undo an order.
+    pub fn is_saved(&self, note: Note) -> bool {
+        !self.notes.unsaved.contains_key(&note)
+    }
+
+    /// Whether the database is known to have gone back in time, so that no waiver applies.
     pub fn is_restored(&self) -> bool {
         self.notes.has(Note::Restored)
     }
@@ -117,22 +148,29 @@ impl Settlement {
         self.deadline.waiting()
     }
 
-    /// Takes each neighbour's word on its last checkpoint. Call it before [`Settlement::prepare`].
-    pub fn hear(&mut self, neighbours: impl IntoIterator<Item = (Address, u64)>) {
-        let mut claims: Vec<_> = neighbours.into_iter().collect();
-        // Of a gateway's several links, the one with the highest claim comes last and stays.
-        claims.sort_unstable();
-        self.linked = BTreeMap::new();
-        self.linked.extend(claims);
+    /// Takes the gateways that are linked, and their answers. Call it before [`Settlement::prepare`].
+    pub fn hear(&mut self, gateways: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) {
+        let before: BTreeSet<Address> = self.linked.iter().map(|(gateway, _)| *gateway).collect();
+        self.linked = gateways.into_iter().collect();
+        self.must_read_notes |= self.linked.iter().any(|(gateway, _)| !before.contains(gateway));
     }
 
-    /// Stops listening, at the operator's word, and forgets the gateways that were not heard. Returns those.
+    /// Says whether the device's disk is full. It then takes no blocks, so that time counts towards no deadline.
+    pub fn set_storage_full(&mut self, is_full: bool) {
+        self.is_storage_full = is_full;
+    }
+
+    /// Stops listening, at the operator's word, and gives up the gateways that it still waited for. Returns those.
     pub fn overrule(&mut self) -> Result<Vec<Address>, State> {
-        if self.state != State::Listening || !self.has_read_notes {
-            return Err(self.state);
+        // With a second process at work, a listening ledger has a little to restore every second.
+        let is_listening = self.listening.is_some() && matches!(self.state, State::Listening | State::Restoring);
+        if !is_listening || !self.has_read_notes || self.tip.is_none() {
+            return Err(self.state());
         }
         let awaited = self.awaited_gateways();
-        awaited.iter().for_each(|gateway| self.notes.remove(Note::Gateway(*gateway)));
+        for gateway in &awaited {
+            self.notes.set(Note::Gateway(*gateway), awaited_version(&self.notes.notes, *gateway) + 1);
+        }
         self.stop_listening();
         Ok(awaited)
     }
@@ -167,9 +205,11 @@ impl Settlement {
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
         self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
-        if self.state == State::Signing {
+        let has_paused = self.listening.as_ref().is_none_or(|listening| listening.has_paused(&self.settings, now));
+        self.is_caught_up = has_paused && matches!(self.state, State::Listening | State::Signing);
+        if self.state == State::Signing && self.listening.is_some() {
             self.stop_listening();
-        } else if self.state == State::Behind && !self.is_restored() {
+        } else if self.state == State::Behind && (self.listening.is_none() || !self.is_restored()) {
             // The gateway that has proved this may itself lag behind another.
             self.notes.set(Note::Restored, 0);
             self.listening = Some(Listening::new(now));
@@ -196,7 +236,10 @@ impl Settlement {
             return Ok(());
         }
         let (known, read_through) = (self.tip.take(), self.evidence.read_through());
-        let hurry = match response.0.inspect(|(written, _)| self.notes.saved(written)).map(|(_, done)| done) {
+        if away.is_commit {
+            self.has_commit_failed = response.0.as_ref().is_err_and(|error| *error != DatabaseError::Overtaken);
+        }
+        let hurry = match response.0.map(|outcome| self.take_notes(outcome)) {
             Ok(Done::Committed(entry)) => {
                 let tip = *self.tip.insert(entry.tip(lattice.network()));
                 // If a rival turned up during the commit, ours stays in the database and nobody ever sees two.
@@ -208,11 +251,7 @@ impl Settlement {
                 self.kept.extend(away.keeps);
                 away.has_backlog
             }
-            Ok(Done::Read(tip, entries, notes)) => {
-                if let Some(notes) = notes {
-                    self.notes.notes.extend(notes);
-                    self.has_read_notes = true;
-                }
+            Ok(Done::Read(tip, entries)) => {
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
                 }
@@ -238,12 +277,32 @@ impl Settlement {
         Ok(())
     }
 
+    fn take_notes(&mut self, Outcome { written, done, notes }: Outcome) -> Done {
+        self.notes.saved(&written);
+        if let Some(stored) = notes {
+            self.notes.refresh(stored);
+            (self.has_read_notes, self.must_read_notes) = (true, false);
+        }
+        done
+    }
+
     fn observe<S: BlockStore>(&mut self, lattice: &Lattice<S>, now: Duration, is_admitting: bool) {
-        self.linked.keys().for_each(|gateway| self.notes.set(Note::Gateway(*gateway), 0));
-        self.listening.iter_mut().for_each(|listening| listening.hear(&self.linked));
+        for (gateway, answer) in &self.linked {
+            self.notes.set(Note::Gateway(*gateway), awaited_version(&self.notes.notes, *gateway));
+            let (Some(listening), Some(answer)) = (&mut self.listening, answer) else { continue };
+            listening.hear(*gateway, answer.highest);
+            // A gateway's word can add to those that are waited for, and only the operator's can take one away.
+            for (other, version) in &answer.list {
+                if !is_given_up(*version) && *version <= MOST_HEARD_VERSION {
+                    self.notes.raise(Note::Gateway(*other), (*version).into());
+                }
+            }
+        }
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {
-            self.deadline.look(lattice, &mut self.notes, now, self.settings.interval);
+            // While it listens, the gateway that it waits for may be the one that has the money.
+            let time_counts = self.listening.is_none() && !self.is_storage_full;
+            self.deadline.look(lattice, &mut self.notes, now, self.settings.interval, time_counts);
         }
     }
 
@@ -284,12 +343,13 @@ impl Settlement {
             counted: self.counted_at_read,
             read_through: self.evidence.read_through(),
             most: self.settings.most,
-            with_notes: !self.has_read_notes,
         })
     }
 
     fn request(&self, task: Task) -> Request {
-        Request { notes: self.notes.unsaved.clone(), task }
+        // While it listens, the operator may overrule at another process.
+        let reads_notes = self.must_read_notes || self.listening.is_some();
+        Request { notes: self.notes.unsaved.clone(), task, reads_notes }
     }
 
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
@@ -300,6 +360,7 @@ impl Settlement {
             lattice.propose_forcing(self.settings.most, |send| self.deadline.forcing(lattice, &self.notes, send))
         };
         if proposal.postings.is_empty() {
+            self.has_commit_failed = false;
             return None;
         }
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
@@ -343,7 +404,7 @@ impl Settlement {
         if content.checkpoint.number >= lattice.last_checkpoint().0 {
             content.evidence_from = self.evidence.first_needed(lattice);
         }
-        self.away = Some(Away { keeps, has_backlog });
+        self.away = Some(Away { keeps, has_backlog, is_commit: true });
         Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
 }

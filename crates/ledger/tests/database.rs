@@ -115,7 +115,7 @@ fn one_old_empty_or_corrupt_copy_is_refilled_from_the_other() {
         let (root, mut economy) = (tempfile::tempdir().unwrap(), Economy::new(2));
         let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
         let network = economy.fixture.network.clone();
-        let reopen = || open(&dir, Some(&mirror), &network).unwrap().0;
+        let reopen = || open(&dir, Some(&mirror), &network).unwrap();
         create(&dir, &network).unwrap();
         settle(&mut economy, &mut *reopen());
         let file = root.path().join(victim).join("ledger.sqlite");
@@ -143,14 +143,14 @@ fn copies_that_disagree_are_refused() {
 }
 
 #[test]
-fn a_mirror_takes_nothing_that_the_main_copy_refused() {
+fn the_main_copy_takes_nothing_that_the_mirror_refused() {
     let network = Fixture::new(1).network;
-    let [mut main, mut other, mirror] = [(); 3].map(|()| Sqlite::create(Path::new(":memory:"), &network).unwrap());
-    settle(&mut Economy::new(1), &mut main);
+    let [main, mut other, mut mirror] = [(); 3].map(|()| Sqlite::create(Path::new(":memory:"), &network).unwrap());
+    settle(&mut Economy::new(1), &mut mirror);
     settle(&mut Economy::new(2), &mut other);
     let mut database = Mirrored { main, mirror };
     assert_eq!(database.append(&other.entry(1).unwrap()), Err(DatabaseError::Overtaken));
-    assert_eq!(database.mirror.tip(), Ok(Tip::default()));
+    assert_eq!(database.main.tip(), Ok(Tip::default()));
 }
 
 #[test]
@@ -170,7 +170,8 @@ fn a_database_in_another_format_is_refused_and_left_as_it_was() {
                 Some(DatabaseError::Format(dir.display().to_string(), format))
             );
         }
-        assert!(open_or_replace(&dir, &network).is_err());
+        assert!(back_up(&mut in_memory(&network), &dir).is_err());
+        assert!(restore_folder(&dir, &mut in_memory(&network), Some(&[Fixture::new(1).address(1)])).is_err());
         assert_eq!((fs::read(dir.join(file)).unwrap(), dir.read_dir().unwrap().count()), (before, 1));
     }
     let Some(schema) = Schema::new() else { return };
@@ -191,23 +192,33 @@ fn a_backup_is_restored_into_any_kind_of_database() {
     assert_eq!(back_up(&mut *source.0, saved.path()), source.0.tip());
     for place in Place::all(&network) {
         let (mut database, mut backup) = (place.connect(), Sqlite::in_folder(saved.path()).unwrap());
-        assert_eq!(restore(&mut *database, Some(&mut backup), &[]), Ok(vec![gateway]));
+        assert_eq!(restore(&mut *database, Some(&mut backup), Some(&[])), Ok(vec![gateway]));
         assert!(database.notes().unwrap().contains_key(&Note::Restored));
         audit(&mut *database, &process.lattice);
     }
 }
 
 #[test]
-fn postgres_notices_that_its_rows_were_loaded_from_a_dump() {
-    let (Some(schema), fixture) = (Schema::new(), Fixture::new(1)) else { return };
-    Postgres::create(&schema.url, &fixture.network).unwrap();
-    let mut database = Postgres::open(&schema.url, Replication::Waived).unwrap();
-    database.write_notes(&[(Note::Gateway(fixture.address(1)), Some(0))].into()).unwrap();
-    let reload = "WITH dump AS (DELETE FROM written_in RETURNING *) INSERT INTO written_in SELECT * FROM dump";
-    for (sql, is_restored) in [("VACUUM (FULL, FREEZE) written_in", false), (reload, true), ("SELECT", false)] {
-        sql_on(&schema.url, sql).unwrap();
-        database.check_for_copy().unwrap();
-        assert_eq!(database.notes().unwrap().contains_key(&Note::Restored), is_restored, "{sql}");
-        database.write_notes(&[(Note::Restored, None)].into()).unwrap();
+fn a_restore_that_is_refused_has_written_nothing() {
+    let mut economy = Economy::new(1);
+    let (network, gateway) = (economy.fixture.network.clone(), economy.fixture.address(1));
+    let (root, mut backup) = (tempfile::tempdir().unwrap(), in_memory(&network));
+    let dir = root.path().join("restored");
+    assert_eq!(restore_folder(&dir, &mut backup, Some(&[])), Err(DatabaseError::NoGateways));
+    backup.write_notes(&[(Note::Gateway(gateway), Some(0))].into()).unwrap();
+    let unconfirmed = Err(DatabaseError::UnconfirmedGateways(vec![gateway]));
+    assert_eq!(restore_folder(&dir, &mut backup, None), unconfirmed);
+    assert!(!dir.exists());
+    if let Some(schema) = Schema::new() {
+        assert_eq!(restore_postgres(&schema.url, &mut backup, None), unconfirmed);
+        assert!(matches!(Postgres::open(&schema.url, Replication::Waived), Err(DatabaseError::Missing(_))));
+        assert_eq!(restore_postgres(&schema.url, &mut backup, Some(&[])), Ok(vec![gateway]));
+    }
+    for place in Place::all(&network) {
+        let mut database = place.connect();
+        assert_eq!(restore(&mut *database, Some(&mut backup), None), unconfirmed);
+        settle(&mut economy, &mut *database);
+        assert!(matches!(restore(&mut *database, Some(&mut backup), Some(&[])), Err(DatabaseError::Newer(..))));
+        assert!(!database.notes().unwrap().contains_key(&Note::Restored));
     }
 }

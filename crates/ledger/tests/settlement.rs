@@ -3,7 +3,6 @@
 mod rig;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
@@ -49,10 +48,6 @@ impl Database for Doubtful<'_> {
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
         self.database.write_notes(changes)
     }
-}
-
-fn in_memory(network: &Network) -> Sqlite {
-    Sqlite::create(Path::new(":memory:"), network).expect("there is memory")
 }
 
 /// Two processes share the database. Each may crash between any two steps, lose its log, or not hear of its commit.
@@ -163,7 +158,7 @@ impl Forgotten {
         for number in 1..=shared {
             database.append(&whole.entry(number).expect("it has the entry")).expect("it is the next");
         }
-        restore(&mut database, None, &[economy.fixture.address(0)]).expect("a gateway is named");
+        restore(&mut database, None, Some(&[economy.fixture.address(0)])).expect("a gateway is named");
         Self { economy, database, shared, old_disk }
     }
 
@@ -171,7 +166,7 @@ impl Forgotten {
     fn run(&mut self, disk: MemoryStore) -> Process {
         let fixture = &self.economy.fixture;
         let mut process = Process { lattice: Lattice::new(fixture.network.clone(), disk), ..Process::new(fixture) };
-        process.settlement.hear([(fixture.address(0), self.shared)]);
+        process.settlement.hear([holding(fixture.address(0), self.shared)]);
         process.finish(&mut self.database);
         process
     }
@@ -184,6 +179,8 @@ fn a_ledger_adopts_checkpoints_that_only_its_old_disk_has() {
         assert_eq!(case.run(MemoryStore::default()).settlement.state(), State::Signing);
         assert_eq!(case.database.tip().unwrap().number, case.shared);
 
+        let old_log = Lattice::new(case.economy.fixture.network.clone(), case.old_disk.clone());
+        assert_eq!(check_log(&mut case.database, &old_log), Ok(()));
         let mut process = case.run(case.old_disk.clone());
         assert_eq!(case.database.tip().unwrap().number, case.shared + lost_checkpoints);
         for old in (0..case.old_disk.checkpoints()).map(|index| case.old_disk.checkpoint(index)) {
@@ -199,7 +196,7 @@ fn a_ledger_adopts_checkpoints_that_only_its_old_disk_has() {
 
 /// The database may by then be behind the old disk, level with it, or ahead of it.
 #[test]
-fn a_ledger_that_has_signed_its_old_disks_number_again_reports_the_equivocation_and_stops() {
+fn an_old_log_whose_number_has_been_signed_again_is_refused_before_anybody_sees_it() {
     for (lost_checkpoints, signed_again) in [(1, 1), (3, 1), (3, 2), (3, 3), (1, 2), (1, 8), (3, 8)] {
         let mut case = Forgotten::new(0, lost_checkpoints);
         let (fixture, mut process) = (case.economy.fixture.clone(), case.run(MemoryStore::default()));
@@ -216,14 +213,18 @@ fn a_ledger_that_has_signed_its_old_disks_number_again_reports_the_equivocation_
         let tip = case.database.tip().unwrap();
         assert_eq!(tip.number, case.shared + signed_again);
 
-        let mut process = case.run(case.old_disk.clone());
+        let refusal = check_log(&mut case.database, &Lattice::new(fixture.network.clone(), case.old_disk.clone()));
+        let twice = case.shared + 1..=case.shared + lost_checkpoints;
+        let is_refused = matches!(refusal, Err(DatabaseError::ContradictsLog(number)) if twice.contains(&number));
+        assert!(is_refused, "{refusal:?}, with {lost_checkpoints} lost and {signed_again} signed again");
+        assert_eq!(case.database.tip(), Ok(tip));
+
+        // With that log set aside, settlement goes on under the same key.
+        let mut process = case.run(MemoryStore::default());
         case.economy.grow(10);
         case.economy.show(&mut process.lattice);
         process.finish(&mut case.database);
-        let (state, twice) = (process.settlement.state(), case.shared + 1..=case.shared + lost_checkpoints);
-        let is_reported = matches!(state, State::Equivocation(number) if twice.contains(&number));
-        assert!(is_reported, "{state:?}, with {lost_checkpoints} lost and {signed_again} signed again");
-        assert_eq!(case.database.tip(), Ok(tip));
+        assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
     }
 }
 
@@ -231,9 +232,9 @@ fn a_ledger_that_has_signed_its_old_disks_number_again_reports_the_equivocation_
 fn a_ledger_listens_before_it_first_signs() {
     let economy = Economy::new(0);
     let (mut process, mut database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
-    process.settlement = Settlement::new(economy.fixture.ledger.clone(), Settings::ALONE, Duration::ZERO);
+    process.settlement = Settlement::new(economy.fixture.ledger.clone(), Settings::DEFAULT, Duration::ZERO);
     economy.show(&mut process.lattice);
-    while process.now < Settings::ALONE.listen {
+    while process.now < Settings::DEFAULT.listen {
         assert_eq!(database.tip(), Ok(Tip::default()));
         process.step(&mut database).unwrap();
     }
@@ -269,15 +270,6 @@ fn nothing_is_signed_during_an_equivocation() {
     economy.show(&mut process.lattice);
     process.finish(&mut database);
     assert_eq!((process.settlement.state(), database.tip()), (State::Equivocation(1), tip));
-}
-
-/// Adds a signed block to a ledger's lattice.
-fn add(process: &mut Process, fixture: &Fixture, account: u64, after: BlockId, body: Body) -> BlockId {
-    let block = Block::after(&after, body);
-    let id = fixture.network.id(&block);
-    process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(account).sign_block(&id))));
-    process.lattice.update();
-    id
 }
 
 /// The cheat pays, the money goes round and round, and the cheat then wins the old fork by claiming the last of it.
@@ -530,4 +522,35 @@ fn an_entry_has_no_block_that_only_a_later_checkpoint_proves() {
     let lattice = &restored.lattice;
     assert!(lattice.find(&loser).is_some());
     assert!(lattice.refs(0..lattice.len()).all(|at| lattice.is_provable(at)));
+}
+
+#[test]
+fn a_ledger_whose_commits_fail_is_unavailable_until_one_succeeds() {
+    let economy = Economy::new(0);
+    let (mut process, mut database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
+    economy.show(&mut process.lattice);
+    while process.step(&mut Doubtful { database: &mut database, lands: false }).is_ok() {}
+    for _ in 0..10 {
+        let Some(request) = process.prepare() else { continue };
+        assert_eq!(process.settlement.state(), State::Unavailable);
+        let response = request.run(&mut Doubtful { database: &mut database, lands: false });
+        _ = process.settlement.release(&mut process.lattice, response);
+    }
+    process.finish(&mut database);
+    assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
+}
+
+/// A backup reads only the main copy. A checkpoint that only one copy has may be lost, and its number signed again.
+#[test]
+fn the_main_copy_has_no_checkpoint_that_the_mirror_lacks() {
+    let economy = Economy::new(0);
+    let [mut main, mut mirror] = [(); 2].map(|()| in_memory(&economy.fixture.network));
+    let mut process = Process::new(&economy.fixture);
+    economy.show(&mut process.lattice);
+    let mut database = Mirrored {
+        main: Doubtful { database: &mut main, lands: true },
+        mirror: Doubtful { database: &mut mirror, lands: false },
+    };
+    while process.step(&mut database).is_ok() {}
+    assert_eq!(main.tip(), mirror.tip());
 }

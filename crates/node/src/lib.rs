@@ -8,5 +8,8 @@ pub mod files;
 mod shell;
 pub mod unused_key;
 
-pub use kestrel_device::{Action, Device, Lane, Message, ROOTS_FILE, SettlementReport, SettlementState, Uplink};
+pub use kestrel_device::{
+    Action, Device, GATEWAYS_FILE, GatewayAnswer, GatewayList, Lane, Message, ROOTS_FILE, SettlementReport,
+    SettlementState, Uplink,
+};
 pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

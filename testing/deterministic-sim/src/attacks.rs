@@ -145,7 +145,8 @@ impl World {
         let cents = self.winning_head(cheat).1.saturating_add(1).min(Amount::MOST);
         let purchase = self.sign(&claim, send(self.hosts[stall].address, cents, 0));
         self.show(purchase, self.plan.wallets, Duration::ZERO);
-        let delay = (self.plan.settings.deadline * 3 / 4).min(self.plan.fault_phase - self.now);
+        let delay =
+            self.plan.settings.deadline.map_or(Duration::MAX, |it| it * 3 / 4).min(self.plan.fault_phase - self.now);
         self.show(source, self.plan.wallets, delay);
     }
 

@@ -54,9 +54,13 @@ kinds! {
     LateCommit: "commits that landed after their ledger died",
     DatabaseFailed: "failures of the database",
     OldDatabase: "old or empty copies of the database",
-    Restored: "old backups restored, with only the gateways knowing better",
+    Restored: "snapshots put back unannounced, with only the gateways knowing better",
+    RemindedOfGateway: "snapshots that did not list the gateway that knew better, though another gateway did",
+    NamedGateway: "snapshots after which the operator named a gateway, as none that they listed had heard of it",
+    SparedLastCopy: "faults left out, as no gateway or ledger would have kept the last checkpoint",
+    RefusedLog: "old block logs that a ledger refused, as they had a checkpoint from before a restore",
     Adopting: "ledgers shown a checkpoint that the database had lost",
-    Overruled: "restored ledgers told not to wait for a hostile gateway",
+    Overruled: "ledgers told not to wait for a hostile gateway",
     Raced: "commits overtaken by the other ledger",
     CheatFork: "forks by cheats",
     DeepFork: "forks five or more blocks deep",
@@ -113,7 +117,8 @@ kinds! {
     LateCredit: "postings with a late credit",
     ForcedCheat: "sends of proven cheats forced",
     ForcedAccomplice: "sends of accomplices forced by the deadline",
-    ForcedHonest: "honest sends forced by the deadline",
+    ForcedHonest: "honest sends forced by a deadline that the operator had set",
+    ForcedByAgency: "sends forced on the agency's word, as no honest disk had their money",
     ForcedUpstream: "sends forced early, for an overdue send downstream",
     Forfeit: "postings that forfeit the late money of somebody who has not cheated",
     CheatForfeit: "postings that forfeit a cheat's late money",
@@ -158,7 +163,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 2] = [Event::Overruled, Event::Stranded];
+const RARE: [Event; 3] = [Event::RefusedLog, Event::Overruled, Event::Stranded];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]

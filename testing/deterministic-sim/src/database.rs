@@ -16,6 +16,10 @@ pub struct Replica {
     sqlite: Sqlite,
     /// The tip after each entry.
     pub tips: Vec<Tip>,
+    /// The notes as they were when each entry was added.
+    notes_then: Vec<Notes>,
+    /// The tips of the entries that it has lost.
+    pub lost: Vec<Tip>,
     /// The entries that the current request has added.
     pub appended: Vec<Entry>,
     /// The next call fails. If true, an append takes effect all the same.
@@ -44,10 +48,11 @@ impl Replicas {
         }
     }
 
+    /// The copy that is written first comes first.
     pub fn all(&mut self) -> Vec<&mut Replica> {
         match self {
             Self::Alone(replica) => vec![replica],
-            Self::Mirrored(mirrored) => vec![&mut mirrored.main, &mut mirrored.mirror],
+            Self::Mirrored(mirrored) => vec![&mut mirrored.mirror, &mut mirrored.main],
         }
     }
 }
@@ -58,6 +63,8 @@ impl Replica {
         Self {
             sqlite,
             tips: Vec::new(),
+            notes_then: Vec::new(),
+            lost: Vec::new(),
             appended: Vec::new(),
             failure: None,
             swaps: 0,
@@ -66,13 +73,17 @@ impl Replica {
         }
     }
 
-    /// Becomes what it was when it had so many entries.
+    /// Becomes what it was when it had just got so many entries, its list of gateways included.
     pub fn roll_back(&mut self, entries: u64) {
         let mut old = Self::new(self.network());
         for number in 1..=entries.max(self.first_entries) {
             self.sqlite.entry(number).and_then(|entry| old.append(&entry)).expect("it took them once");
         }
-        *self = Self { swaps: self.swaps + 1, first_entries: self.first_entries, ..old };
+        old.notes_then = self.notes_then[..old.tips.len()].to_vec();
+        let notes = old.notes_then.last().into_iter().flatten().map(|(note, value)| (*note, Some(*value))).collect();
+        old.write_notes(&notes).expect("it took them once");
+        let lost = [&self.lost, &self.tips[old.tips.len()..]].concat();
+        *self = Self { swaps: self.swaps + 1, first_entries: self.first_entries, lost, ..old };
     }
 
     fn fail_if_due(&mut self) -> Result<(), DatabaseError> {
@@ -99,6 +110,7 @@ impl Database for Replica {
         if self.failure != Some(false) {
             self.sqlite.append(entry).inspect_err(|error| self.refusal = Some(error.clone()))?;
             self.tips.push(entry.tip(self.network()));
+            self.notes_then.push(self.sqlite.notes()?);
             self.appended.push(entry.clone());
         }
         self.fail_if_due()

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network, NodeCertificate, PublicKey, StoredProof};
+use kestrel_ledger::{DatabaseError, check_log};
 use kestrel_node::{Action, Device};
 use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::Peer;
@@ -146,6 +147,14 @@ impl World {
         }
         let mut device =
             opened.map_err(|error| Violation(format!("{} cannot start: {error}", self.hosts[host].name)))?;
+        if self.is_ledger(host)
+            && let Err(DatabaseError::ContradictsLog(number)) = check_log(self.replicas.database(), device.lattice())
+        {
+            trace!(self, "{} REFUSES a log with another checkpoint {number}", self.hosts[host].name);
+            self.coverage.note(Event::RefusedLog);
+            self.forgets(host, |world| world.hosts[host].disk = MemoryDisk::default());
+            return self.start(host);
+        }
         self.coverage.note_if(is_cut_short, Event::Resumed);
         if let Some(lattice) = device.lattice_if_full() {
             let unproved = self.oracle.unproved(lattice, self.hosts[host].has_rotted);
@@ -197,7 +206,8 @@ impl World {
     pub fn leap(&mut self, host: usize, by: Duration) {
         self.hosts[host].process().leap += by;
         if self.is_ledger(host) {
-            self.oracle.ledger_leaps += by;
+            // A ledger cannot tell a pause of a few intervals from its own work. The rest must not count.
+            self.oracle.ledger_leaps += by.min(3 * self.plan.settings.interval);
         }
     }
 

@@ -86,9 +86,13 @@ impl Plan {
             settings: Settings {
                 interval: random.millis(300..=4000),
                 most: random.skewed(2..=500) as usize,
-                deadline: if random.percent(50) { random.millis(500..=20_000) } else { Settings::REDUNDANT.deadline },
+                deadline: if random.percent(50) {
+                    Some(random.millis(500..=20_000))
+                } else {
+                    Settings::DEFAULT.deadline
+                },
                 cheat_deadline: Duration::from_secs(3),
-                ..Settings::REDUNDANT
+                ..Settings::DEFAULT
             },
             config: Config {
                 inline_bytes: if random.percent(50) {
@@ -142,7 +146,7 @@ impl Plan {
         if plan.has_long_branch {
             // In slices of a few blocks, it would take the checks minutes.
             plan.config = Config::DEFAULT;
-            plan.settings.most = Settings::REDUNDANT.most;
+            plan.settings.most = Settings::DEFAULT.most;
         }
         if plan.wallets > plan.gateways && !plan.has_long_branch && random.percent(if is_large { 90 } else { 50 }) {
             plan.draw_light_wallets(random);

@@ -23,7 +23,7 @@ impl World {
         let failed = |error| Violation(format!("the ledger's key cannot be replaced: {error}"));
 
         let mut old = self.empty_lattice(MemoryDisk::default());
-        while catch_up(self.replicas.database(), &mut old, Settings::ALONE.most).map_err(failed)? {}
+        while catch_up(self.replicas.database(), &mut old, Settings::DEFAULT.most).map_err(failed)? {}
         let disk = MemoryDisk::default();
         let mut new = self.empty_lattice(disk.clone());
         for at in old.refs(0..old.len()) {
@@ -58,7 +58,6 @@ impl World {
             self.forgets(host, |world| world.hosts[host].disk = disk.copy());
             let host = &mut self.hosts[host];
             (host.key, host.address, host.identity) = (identity.key.public(), identity.address(), identity.clone());
-            host.backups.clear();
         }
         // Left to chance, a wallet would seldom come back with a disk from before the new key, and on slow links.
         for _ in 0..self.random.within(0..=3) {

@@ -35,8 +35,8 @@ pub struct World {
     /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
     pub replicas: Replicas,
-    /// The gateway whose checkpoints the last restore of a backup relied on.
-    pub last_copy: Option<usize>,
+    /// The gateways by which the ledger can find out that its last snapshot was an old one.
+    pub last_copies: Vec<usize>,
     pub overheard: Overheard,
     /// The reports that a lying full node has made up, each after the address of its asker.
     pub false_reports: Vec<(Address, Report)>,
@@ -73,7 +73,7 @@ impl World {
             replicas: Replicas::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
             is_healed: false,
-            last_copy: None,
+            last_copies: Vec::new(),
             overheard: Overheard::default(),
             false_reports: Vec::new(),
             oracle: Oracle::default(),

@@ -164,9 +164,10 @@ impl Mesh {
     /// Takes every copy of the ledger's database back in time, so that only its gateways know what it has signed.
     pub(crate) async fn take_ledger_back(&self, fault: &Fault) -> Result<()> {
         let (ledger, backup) = (Plan::LEDGER, self.folder.join(format!("backup-{}", fault.at)));
-        let run = |verb| machine::output(self.command_on(verb, ledger).arg(&backup)).map(drop);
+        let run =
+            |verb, flags: &[&str]| machine::output(self.command_on(verb, ledger).arg(&backup).args(flags)).map(drop);
         let copies = block_in_place(|| match fault.action {
-            Action::RestoreBackup => run("backup").map(|()| [None, None]),
+            Action::RestoreBackup => run("backup", &[]).map(|()| [None, None]),
             _ => Ok([Some(self.back_up(ledger, Disk::Main)?), Some(self.back_up(ledger, Disk::Mirror)?)]),
         })?;
         sleep(fault.lasts).await;
@@ -175,7 +176,7 @@ impl Mesh {
             self.replace_disk(ledger, Disk::Main, copies[0].as_deref())?;
             self.replace_disk(ledger, Disk::Mirror, copies[1].as_deref())?;
             if fault.action == Action::RestoreBackup {
-                run("restore")?;
+                run("restore", &["--no-new-gateways"])?;
             }
             self.restart(ledger)
         })

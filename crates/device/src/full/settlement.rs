@@ -6,7 +6,7 @@ use kestrel_lattice::Address;
 use kestrel_store::Disk;
 
 use super::Full;
-use crate::Device;
+use crate::{Device, GatewayList};
 
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,6 +49,12 @@ pub struct SettlementReport {
     pub state: SettlementState,
     /// The gateways that it has yet to hear before it signs.
     pub awaited_gateways: Vec<Address>,
+    /// Whether it wants to hear from its gateways.
+    pub is_listening: bool,
+    /// Its list of them.
+    pub gateways: GatewayList,
+    /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
+    pub is_caught_up: bool,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
@@ -57,7 +63,15 @@ pub struct SettlementReport {
 
 impl From<SettlementState> for SettlementReport {
     fn from(state: SettlementState) -> Self {
-        Self { state, awaited_gateways: Vec::new(), waiting_sends: 0, longest_wait: Duration::ZERO }
+        Self {
+            state,
+            awaited_gateways: Vec::new(),
+            is_listening: state == SettlementState::Listening,
+            gateways: GatewayList::new(),
+            is_caught_up: state == SettlementState::Signing,
+            waiting_sends: 0,
+            longest_wait: Duration::ZERO,
+        }
     }
 }
 
@@ -69,39 +83,36 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { report: SettlementState::Listening.into(), has_read_database: false }
+        Self { report: SettlementState::Restoring.into(), has_read_database: false }
     }
 }
 
 impl<D: Disk> Device<D> {
     /// On a ledger, what its settlement is doing.
     pub fn settlement(&self) -> Option<&SettlementReport> {
-        Some(&self.full()?.ledger.as_ref()?.report)
+        self.full()?.settlement()
     }
 
-    /// Changes that. A ledger that signs has all that was ever settled, and so is caught up.
+    /// Changes that. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence
+    /// would stop every owner who must compare her chain with the ledger's.
     pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
         self.sleep.has_news = true;
         let full = self.full_mut().expect("only the ledger settles");
         let ledger = full.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();
-        let state = ledger.report.state;
-        ledger.has_read_database |= matches!(state, SettlementState::Signing | SettlementState::Equivocation(_));
-        if state == SettlementState::Signing {
+        let SettlementReport { state, is_caught_up, .. } = ledger.report;
+        ledger.has_read_database |= is_caught_up || matches!(state, SettlementState::Equivocation(_));
+        if is_caught_up {
             full.lattice.store_mut().set_caught_up(true);
         }
-    }
-
-    /// Each neighbour that has said how many checkpoints it has, and that number. A restarted ledger waits for these.
-    ///
-    /// The far end of a circuit is no neighbour. It has no uplink of its own, and its next circuit may well end at a gateway.
-    pub fn peer_checkpoints(&self) -> impl Iterator<Item = (Address, u64)> {
-        let neighbours = self.cx.neighbours.iter().filter(|(peer, _)| !peer.is_circuit());
-        neighbours.filter_map(|(peer, it)| Some((it.address, self.full()?.gossip.tip(*peer)?)))
     }
 }
 
 impl<D: Disk> Full<D> {
+    pub(crate) fn settlement(&self) -> Option<&SettlementReport> {
+        Some(&self.ledger.as_ref()?.report)
+    }
+
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn can_claim_caught_up(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)

@@ -114,6 +114,6 @@ fn a_full_node_that_reaches_the_ledger_over_a_circuit_is_not_taken_for_a_gateway
     mesh.chain(&[gateway, LEDGER, wallet, phone]);
     let send = mesh.pay(gateway, wallet, 1);
     mesh.within(60, |mesh| mesh.is_final(phone, &send));
-    let heard = Vec::from_iter(mesh[LEDGER].peer_checkpoints().map(|(address, _)| address));
-    assert_eq!(heard, [mesh.address(gateway)]);
+    let heard = Vec::from_iter(mesh[LEDGER].linked_gateways().map(|(address, _)| address));
+    assert_eq!(heard, [mesh.address(gateway), mesh.address(wallet)]);
 }

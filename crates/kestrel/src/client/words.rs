@@ -115,7 +115,9 @@ pub(super) fn status(status: &Value) -> String {
     let awaited = list(&status["awaited_gateways"]).map(|gateway| ("waits for", text(gateway).into()));
     let sends = status["waiting_sends"].as_u64().filter(|sends| *sends > 0);
     let sends = sends.map(|sends| ("waiting", format!("{sends} sends: `kestrel settlement show` lists them")));
-    let lines = lines.into_iter().chain(awaited).chain(sends);
+    let advice = list(&status["awaited_gateways"]).next();
+    let advice = advice.map(|_| ("", "if one is gone for good: `kestrel settlement overrule`".into()));
+    let lines = lines.into_iter().chain(awaited).chain(advice).chain(sends);
     lines.map(|(name, value)| format!("{name:<12}{value}")).collect::<Vec<_>>().join("\n")
 }
 

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use kestrel_lattice::Address;
-use kestrel_ledger::{Database, DatabaseError, Postgres, Sqlite};
+use kestrel_ledger::Sqlite;
 use kestrel_store::Folder;
 
 use super::{Place, read};
@@ -26,6 +26,9 @@ pub struct Restore {
     /// Wait for this gateway too, since it first linked after the backup was made; may be repeated
     #[arg(long, value_name = "ADDRESS")]
     gateway: Vec<Address>,
+    /// Confirm that no gateway has first linked since then. Either this or --gateway is required
+    #[arg(long, env = "KESTREL_NO_NEW_GATEWAYS")]
+    no_new_gateways: bool,
 }
 
 pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
@@ -37,22 +40,20 @@ pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
     Ok(())
 }
 
-pub fn restore(Restore { from, place, gateway }: &Restore) -> Result<()> {
+pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> Result<()> {
     let mut backup = from.as_deref().map(Sqlite::in_folder).transpose()?;
     let lock = |dir: &PathBuf| Folder::create(dir).with_context(|| dir.display().to_string());
     let _lock = place.data.as_ref().map(lock).transpose()?;
-    let mut database = match (&backup, &place.data, &place.database) {
-        (Some(backup), Some(dir), None) => Box::new(kestrel_ledger::open_or_replace(dir, backup.network())?),
-        (Some(backup), None, Some(url)) => match Postgres::create(url, backup.network()) {
-            Ok(()) | Err(DatabaseError::Exists(_)) => read(None, Some(url))?,
-            Err(error) => return Err(error.into()),
-        },
-        _ => read(place.data.as_deref(), place.database.as_deref())?,
+    let newer = if gateway.is_empty() && !no_new_gateways { None } else { Some(&gateway[..]) };
+    let gateways = match (&mut backup, &place.data, &place.database) {
+        (Some(backup), _, Some(url)) => kestrel_ledger::restore_postgres(url, backup, newer)?,
+        (Some(backup), Some(dir), None) => kestrel_ledger::restore_folder(dir, backup, newer)?,
+        _ => kestrel_ledger::restore(&mut *read(place.data.as_deref(), place.database.as_deref())?, None, newer)?,
     };
-    let is_ours = backup.as_ref().is_none_or(|backup| backup.network().ledger() == database.network().ledger());
-    ensure!(is_ours, "that database belongs to another ledger than the backup");
-    let gateways = kestrel_ledger::restore(&mut *database, backup.as_mut(), gateway)?;
-    println!("The database has all checkpoints up to number {}.", database.tip()?.number);
+    println!(
+        "The database has all checkpoints up to number {}.",
+        read(place.data.as_deref(), place.database.as_deref())?.tip()?.number
+    );
     println!("Once started, the ledger signs nothing until it has heard these gateways:");
     gateways.iter().for_each(|gateway| println!("  {gateway}"));
     Ok(())

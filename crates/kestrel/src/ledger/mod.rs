@@ -33,28 +33,65 @@ pub struct Args {
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
-    /// After a start, wait this long at most for the gateways to say which checkpoints they have. A ledger whose
-    /// database has been restored waits without a limit
-    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.wait_for_gateways.as_secs() as u32)]
-    wait_for_gateways: u32,
-    /// Anchor a send whose money has not come after this long. The default is 14 days
-    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.deadline.as_secs() as u32)]
-    deadline: u32,
-    /// The same for a send of a proven cheat
-    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.cheat_deadline.as_secs() as u32)]
+    /// After a start, sign after this long even if a gateway has not said what it holds. If the disk has gone back in
+    /// time, that may be an equivocation. By default, and after a restore, the ledger waits until it is overruled
+    #[arg(long, value_name = "SECONDS")]
+    wait_for_gateways: Option<u32>,
+    /// Anchor a send whose money has not come after this long, which rejects it for good even if it is honest. By
+    /// default only `kestrel settlement force` does that
+    #[arg(long, value_name = "SECONDS")]
+    deadline: Option<u32>,
+    /// Anchor the send of a proven cheat after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::DEFAULT.cheat_deadline.as_secs() as u32)]
     cheat_deadline: u32,
 }
 
-/// Where the database is.
-#[derive(clap::Args)]
-#[group(required = true)]
+/// Where the database is. A place on the command line wins over any in the configuration file.
 pub struct Place {
+    data: Option<PathBuf>,
+    database: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct PlaceFlags {
     /// The ledger's data folder, for a database in SQLite
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// The URL of a database in PostgreSQL
     #[arg(long, value_name = "URL")]
     database: Option<String>,
+}
+
+impl clap::Args for Place {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        PlaceFlags::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        PlaceFlags::augment_args_for_update(command)
+    }
+}
+
+impl clap::FromArgMatches for Place {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        let PlaceFlags { data, database } = PlaceFlags::from_arg_matches(matches)?;
+        let is_typed = |flag| matches.value_source(flag) == Some(clap::parser::ValueSource::CommandLine);
+        if is_typed("data") {
+            Ok(Self { data, database: if is_typed("database") { database } else { None } })
+        } else if database.is_some() {
+            Ok(Self { data: None, database })
+        } else if data.is_some() {
+            Ok(Self { data, database })
+        } else {
+            let kind = clap::error::ErrorKind::MissingRequiredArgument;
+            Err(clap::Error::raw(kind, "say where the database is, with --data DIR or --database URL"))
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        *self = Self::from_arg_matches(matches)?;
+        Ok(())
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -65,7 +102,7 @@ pub fn run(args: Args) -> Result<()> {
     if config.data.exists() {
         Folder::lock(&config.data).with_context(|| config.data.display().to_string())?;
     }
-    let (database, settings) = match database {
+    let database = match database {
         None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
             let has_own = !matches!(Sqlite::in_folder(&config.data), Err(DatabaseError::Missing(_)));
@@ -80,9 +117,13 @@ pub fn run(args: Args) -> Result<()> {
     // Only the database knows whether it belongs to the network's first ledger key or a later one.
     config.network = database.network().clone();
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
-    let [wait_for_gateways, deadline, cheat_deadline] =
-        [wait_for_gateways, deadline, cheat_deadline].map(|seconds| Duration::from_secs(seconds.into()));
-    let settings = Settings { wait_for_gateways, deadline, cheat_deadline, ..settings };
+    let seconds = |seconds: u32| Duration::from_secs(seconds.into());
+    let settings = Settings {
+        wait_for_gateways: wait_for_gateways.map(seconds),
+        deadline: deadline.map(seconds),
+        cheat_deadline: seconds(cheat_deadline),
+        ..Settings::DEFAULT
+    };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))
@@ -90,13 +131,9 @@ pub fn run(args: Args) -> Result<()> {
     Ok(kestrel_ledger::run(&config, database, settings, console)?)
 }
 
-fn open_database(
-    url: &str,
-    replication: Replication,
-    network: &Network,
-) -> Result<(Box<dyn Database + Send>, Settings)> {
+fn open_database(url: &str, replication: Replication, network: &Network) -> Result<Box<dyn Database + Send>> {
     let deadline = Instant::now() + FAILOVER_WITHIN;
-    let mut database = loop {
+    let database = loop {
         match Postgres::open(url, replication) {
             Err(error @ DatabaseError::Failed(_)) if Instant::now() < deadline => {
                 tracing::warn!("{error}; trying again")
@@ -106,14 +143,12 @@ fn open_database(
         std::thread::sleep(Duration::from_secs(1));
     };
     ensure!(database.network() == network, DatabaseError::Foreign("that database".into()));
-    database.check_for_copy()?;
-    if replication == Replication::Required {
-        return Ok((Box::new(database), Settings::REDUNDANT));
+    if replication == Replication::Waived {
+        tracing::warn!(
+            "commits need no standby (--unreplicated): if the database goes back in time, only a gateway can tell"
+        );
     }
-    tracing::warn!(
-        "commits need no standby (--unreplicated): if the database goes back in time, only a gateway can tell"
-    );
-    Ok((Box::new(database), Settings::ALONE))
+    Ok(Box::new(database))
 }
 
 pub fn create(network: &Path, place: &Place) -> Result<()> {

@@ -1,12 +1,13 @@
 //! `kestrel replace-ledger`: the agency names a new ledger key, and makes that key's ledger.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_lattice::{Lattice, Network, SecretKey};
-use kestrel_ledger::{Change, DatabaseError, HandoverPlan, Postgres, Settings};
+use kestrel_lattice::{Address, Lattice, Network, SecretKey};
+use kestrel_ledger::{Change, Database, DatabaseError, HandoverPlan, Postgres, Settings};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::Identity;
@@ -26,6 +27,9 @@ pub struct Args {
     /// The data folder of a stopped gateway or ledger. Give one for each side; where they conflict, the earlier wins
     #[arg(long, value_name = "DIR", required = true)]
     side: Vec<PathBuf>,
+    /// The PostgreSQL database of the old ledger. It is read together with each side that is a ledger's folder
+    #[arg(long, value_name = "URL")]
+    side_database: Option<String>,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
@@ -37,18 +41,19 @@ pub struct Args {
     /// Keep the new ledger in this empty PostgreSQL database instead of in the folder
     #[arg(long, value_name = "URL")]
     database: Option<String>,
-    /// Go on even if a checkpoint is known whose blocks no side has. What only it made final may then be lost
+    /// Go on even if a checkpoint is known whose blocks no side has, or a ledger's database is gone. What only that
+    /// made final may then be lost
     #[arg(long)]
     even_if_incomplete: bool,
 }
 
-pub fn run(Args { dir, side, network, agency, lock, database, even_if_incomplete }: &Args) -> Result<()> {
+pub fn run(args: &Args) -> Result<()> {
+    let Args { dir, network, agency, lock, database, even_if_incomplete, .. } = args;
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
-    let read = |data: &PathBuf| read_side(data, &network).with_context(|| data.display().to_string());
-    let (sides, _locks): (Vec<_>, Vec<_>) = busy("reading the sides", || side.iter().map(read).collect())?;
+    let Sides { lattices: sides, gateways, _locks } = busy("reading the sides", || Sides::read(args, &network))?;
 
     let data = dir.join("ledger");
     let mut new_folder = Folder::create(&data)?;
@@ -81,23 +86,114 @@ pub fn run(Args { dir, side, network, agency, lock, database, even_if_incomplete
     println!("Made a new ledger in {}. It goes on from checkpoint {common}, and has {last} so far.", dir.display());
     println!("  ledger.key     signs checkpoints from now on; its node runs in ledger/");
     println!("  conflicts.csv  lists the {} payments that were final on one side and now change", changes.len());
+    if !gateways.is_empty() {
+        println!(
+            "The old ledger knew these gateways. If one has a later checkpoint than the sides, start again with it:"
+        );
+        gateways.iter().for_each(|gateway| println!("  {gateway}"));
+    }
     println!("No node knows of it yet. Stop the old ledger, and start this one where the gateways dial.");
     Ok(())
 }
 
-/// A ledger's log may lag behind its database, which is then read too. Nothing is written.
-fn read_side(data: &Path, network: &Network) -> Result<(Stored, Folder)> {
-    let mut folder = Folder::lock(data)?;
-    let (theirs, log) = Log::inspect(&mut folder)?;
-    ensure!(theirs == *network, "it belongs to another network");
-    let mut lattice = Lattice::new(theirs, log);
-    ensure!(!lattice.is_switching(), "it is still changing over to an earlier new key: let it finish, or give another");
-    match super::read(Some(data), None) {
-        Ok(mut database) => while kestrel_ledger::catch_up(&mut *database, &mut lattice, Settings::ALONE.most)? {},
-        Err(DatabaseError::Missing(_)) => {}
-        Err(error) => return Err(error.into()),
+/// What the old key has signed, as far as the operator has collected it. Nothing is written to any side.
+#[derive(Default)]
+struct Sides {
+    lattices: Vec<Stored>,
+    /// The gateways that their databases list.
+    gateways: BTreeSet<Address>,
+    _locks: Vec<Folder>,
+}
+
+impl Sides {
+    fn read(args: &Args, network: &Network) -> Result<Self> {
+        let mut sides = Self::default();
+        let mut postgres = args.side_database.as_deref().map(|url| super::read(None, Some(url))).transpose()?;
+        for data in &args.side {
+            sides.read_folder(args, data, network, &mut postgres).with_context(|| data.display().to_string())?;
+        }
+        // No side may have been a ledger's folder.
+        if let Some(database) = &mut postgres {
+            sides.add_database(args, &mut **database, network)?;
+        }
+        Ok(sides)
     }
-    Ok((lattice, folder))
+
+    /// A ledger's log may lag behind its database, or be gone, so the database is read too.
+    fn read_folder(
+        &mut self,
+        args: &Args,
+        data: &Path,
+        network: &Network,
+        postgres: &mut Option<Box<dyn Database>>,
+    ) -> Result<()> {
+        let mut folder = Folder::lock(data)?;
+        let mut own = match super::read(Some(data), None) {
+            Ok(database) => Some(database),
+            Err(DatabaseError::Missing(_)) => None,
+            Err(error) => return Err(error.into()),
+        };
+        let mut database = own.as_mut();
+        if database.is_none() && is_of_a_ledger(&mut folder)? {
+            ensure!(
+                postgres.is_some() || args.even_if_incomplete,
+                "a ledger has run in this folder, and its database, which may have later checkpoints, is not there: \
+                 name it with --side-database URL, or if it is lost, give --even-if-incomplete"
+            );
+            database = postgres.as_mut();
+        }
+        match Log::inspect(&mut folder) {
+            Ok((theirs, log)) => {
+                ensure!(theirs == *network, "it belongs to another network");
+                let mut lattice = Lattice::new(theirs, log);
+                ensure!(
+                    !lattice.is_switching(),
+                    "it is still changing over to an earlier new key: let it finish, or give another"
+                );
+                if let Some(database) = &mut database {
+                    catch_up(&mut ***database, &mut lattice, network)?;
+                }
+                self.lattices.push(lattice);
+            }
+            Err(kestrel_store::Error::NoLog) if database.is_some() => {}
+            Err(error) => return Err(error.into()),
+        }
+        self._locks.push(folder);
+        database.map_or(Ok(()), |database| self.add_database(args, &mut **database, network))
+    }
+
+    /// Makes a database a side of its own, unless one has its last checkpoint. The log beside it may contradict it.
+    fn add_database(&mut self, args: &Args, database: &mut dyn Database, network: &Network) -> Result<()> {
+        self.gateways.extend(kestrel_ledger::gateways(&database.notes()?));
+        let tip = database.tip()?;
+        let has_tip = |side: &Stored| {
+            side.last_checkpoint().0 >= tip.number && (tip.number == 0 || side.holds_checkpoint(tip.number, &tip.hash))
+        };
+        if self.lattices.iter().any(has_tip) {
+            return Ok(());
+        }
+        // This log is never committed, so its file is not needed once it is open.
+        let scratch = args.dir.join("scratch");
+        let log = Log::open(&mut Folder::create(&scratch)?, network)?;
+        fs::remove_dir_all(scratch)?;
+        let mut lattice = Lattice::new(database.network().clone(), log);
+        catch_up(database, &mut lattice, network)?;
+        ensure!(has_tip(&lattice), "the database's checkpoint {} does not count", tip.number);
+        self.lattices.push(lattice);
+        Ok(())
+    }
+}
+
+fn catch_up(database: &mut dyn Database, lattice: &mut Stored, network: &Network) -> Result<()> {
+    ensure!(database.network() == network, "the database belongs to another network");
+    while kestrel_ledger::catch_up(database, lattice, Settings::DEFAULT.most)? {}
+    Ok(())
+}
+
+/// Every node writes a token when it starts, and all but the ledger keep a wallet log.
+fn is_of_a_ledger(folder: &mut Folder) -> Result<bool> {
+    let names = folder.names()?;
+    Ok(names.iter().any(|name| name == "api-token") && !names.iter().any(|name| name.starts_with("wallet-")))
 }
 
 /// An anchored block needs no proof, since its checkpoint is kept or repeated.

@@ -61,9 +61,20 @@ fn show(overview: &Value) {
     let time = |seconds: &Value| HumanDuration(Duration::from_secs(seconds.as_u64().unwrap_or_default()));
     let restored = if overview["restored"] == true { ", on a database that has gone back in time" } else { "" };
     println!("The ledger is {}{restored}.", text(&overview["state"]));
-    list(&overview["awaited_gateways"]).for_each(|gateway| println!("It waits for gateway {}.", text(gateway)));
+    for gateway in list(&overview["awaited_gateways"]).map(text) {
+        match overview["later_numbers"][gateway].as_u64() {
+            Some(number) => {
+                println!("It waits for gateway {gateway}, which says that number {number} has been signed.")
+            }
+            None => println!("It waits for gateway {gateway}."),
+        }
+    }
+    if list(&overview["awaited_gateways"]).next().is_some() {
+        println!("If these hold nothing that the ledger lacks, `kestrel settlement overrule` gives them up.");
+    }
+    let deadline = &overview["deadline_seconds"];
+    let of_deadline = if deadline.is_null() { String::new() } else { format!(" of {}", time(deadline)) };
     for send in list(&overview["waiting_sends"]) {
-        let (waited, deadline) = (time(&send["waited_seconds"]), time(&overview["deadline_seconds"]));
-        println!("Send {} has waited {waited} of {deadline}.", text(&send["id"]));
+        println!("Send {} has waited {}{of_deadline}.", text(&send["id"]), time(&send["waited_seconds"]));
     }
 }

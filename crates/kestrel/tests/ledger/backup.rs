@@ -11,15 +11,16 @@ use serde_json::{Value, json};
 use crate::rig::{BINARY, Node};
 use crate::{PATIENCE, Valley, settled};
 
-/// After an ordinary crash, this ledger would give up on a gateway within seconds.
-const FLAGS: &str = "--mirror mirror --wait-for-gateways 5";
+const FLAGS: &str = "--mirror mirror";
+/// After an ordinary crash, this ledger gives up on a gateway within seconds.
+const WAIVED: &str = "--mirror mirror --wait-for-gateways 5";
 
 /// Settles with gateways 1 and 2, makes a backup, and settles more with 1 and 3. Returns the two last checkpoints.
 fn go_on_after(valley: &Valley, back_up: impl FnOnce(Node)) -> [Value; 2] {
     let ledger = valley.ledger(FLAGS);
     let old = settled(&[&ledger, &valley.gateway(1), &valley.gateway(2)]);
     back_up(ledger);
-    let newer = settled(&[&valley.ledger(FLAGS), &valley.gateway(1), &valley.gateway(3)]);
+    let newer = settled(&[&valley.ledger(WAIVED), &valley.gateway(1), &valley.gateway(3)]);
     assert_ne!(old, newer);
     [old, newer]
 }
@@ -81,25 +82,27 @@ fn a_backup_of_a_running_ledger_is_restored_after_the_loss_of_both_disks() {
     let before = valley.output("postings --data net/ledger").unwrap();
     assert!(valley.output("restore saved --data net/ledger").unwrap_err().contains("already has"));
     ["net/ledger", "mirror"].into_iter().for_each(|folder| fs::remove_dir_all(valley.path(folder)).unwrap());
-    assert!(valley.output("restore saved --data net/ledger").unwrap().contains(&valley.address(1)));
+    assert!(valley.output("restore saved --data net/ledger").unwrap_err().contains("--no-new-gateways"));
+    assert!(valley.output("postings --data net/ledger").unwrap_err().contains("there is no ledger"));
+    assert!(valley.output("restore saved --data net/ledger --no-new-gateways").unwrap().contains(&valley.address(1)));
     recovers(&valley, checkpoints);
     let after = valley.output("postings --data net/ledger").unwrap();
     assert!(before.lines().all(|posting| after.lines().any(|kept| kept == posting)));
 }
 
 #[test]
-fn a_drowned_gateway_delays_a_crashed_ledger_and_stops_a_restored_one_until_the_operator_overrules() {
+fn with_a_waiver_a_drowned_gateway_delays_a_crashed_ledger_and_stops_a_restored_one_until_the_operator_overrules() {
     let valley = Valley::forge();
     let survivor = valley.gateway(1);
     settled(&[&valley.ledger(FLAGS), &survivor, &valley.gateway(2)]);
-    let (started, ledger) = (Instant::now(), valley.ledger(FLAGS));
+    let (started, ledger) = (Instant::now(), valley.ledger(WAIVED));
     settled(&[&ledger, &survivor, &valley.gateway(3)]);
     assert!(started.elapsed() >= Duration::from_secs(5), "a disk snapshot looks like a crash, so it must wait");
     assert!(valley.output("settlement overrule --data net/ledger").unwrap_err().contains("it is signing"));
     drop(ledger);
 
-    valley.output("restore --data net/ledger").unwrap();
-    let (ledger, others) = (valley.ledger(FLAGS), [3, 4].map(|side| valley.gateway(side)));
+    valley.output("restore --data net/ledger --no-new-gateways").unwrap();
+    let (ledger, others) = (valley.ledger(WAIVED), [3, 4].map(|side| valley.gateway(side)));
     PATIENCE.until(|| ledger.status().is_some_and(|it| it["awaited_gateways"] == json!([valley.address(2)])));
     std::thread::sleep(Duration::from_secs(8));
     let shown = valley.output("settlement show --data net/ledger").unwrap();
@@ -108,12 +111,12 @@ fn a_drowned_gateway_delays_a_crashed_ledger_and_stops_a_restored_one_until_the_
     settled(&[&ledger, &survivor, &others[0], &others[1]]);
     drop(ledger);
 
-    let ledger = valley.ledger("--mirror mirror --wait-for-gateways 100000");
+    let ledger = valley.ledger(FLAGS);
     settled(&[&ledger, &survivor, &others[0], &others[1], &valley.gateway(5)]);
 }
 
 #[test]
-fn a_cheat_that_claims_later_checkpoints_only_delays_a_restarted_ledger() {
+fn a_cheat_that_claims_later_checkpoints_stops_a_restarted_ledger_only_until_the_operator_overrules() {
     let cluster = Cluster::new(BINARY.as_ref());
     let (ledger, cheat) = (cluster.start(0, &[]), Cheat::new(&cluster, 1));
     let claim = kestrel_node::Message::Gossip(kestrel_sync::gossip::Message::Tip { number: u64::MAX, hash: [0; 4] });
@@ -123,6 +126,81 @@ fn a_cheat_that_claims_later_checkpoints_only_delays_a_restarted_ledger() {
     drop(ledger);
 
     let ledger = cluster.start(0, &[]);
-    eventually("it remembers the cheat", || ledger.status()["awaited_gateways"] == awaited);
+    eventually("it remembers the cheat", || {
+        ledger.status()["awaited_gateways"] == awaited && ledger.status()["settlement"] == "listening"
+    });
+    cluster.command(&["settlement", "overrule", "--data", "ledger"]);
     cheat.say(&ledger, &[claim], || ledger.status()["settlement"] == "signing");
+}
+
+/// Gateway 1 was linked when gateway 2 first came. Only gateway 2 has the later checkpoints, and it is cut off.
+#[test]
+fn a_snapshot_from_before_a_gateway_first_linked_waits_for_it() {
+    let valley = Valley::forge();
+    let (ledger, first) = (valley.ledger(""), valley.gateway(1));
+    settled(&[&ledger, &first]);
+    drop(ledger);
+    valley.copy("net/ledger", "old");
+    let (ledger, second) = (valley.ledger(""), valley.gateway(2));
+    let both = settled(&[&ledger, &first, &second]);
+    drop(first);
+    let last =
+        settled(&[&ledger, &second, &valley.start(&format!("node --peer {}:9002", valley.host), "3", "net/s3", 9003)]);
+    assert_ne!(both, last);
+    drop((ledger, second));
+
+    valley.copy("old", "net/ledger");
+    let (ledger, first, with_news) = (valley.ledger(""), valley.gateway(1), valley.gateway(4));
+    let status = || PATIENCE.wait_for(|| ledger.status());
+    PATIENCE.until(|| status()["peers"] == 2 && status()["checkpoint"].as_u64() >= both.as_u64());
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(status()["checkpoint"], both, "it has signed a number again");
+    assert_eq!(status()["awaited_gateways"], json!([valley.address(2)]));
+    assert!(valley.ledger_log().lines().any(|line| line.contains(&valley.address(2)) && line.contains("overrule")));
+    assert!(settled(&[&ledger, &first, &with_news, &valley.gateway(2)]).as_u64() > last.as_u64());
+}
+
+#[test]
+fn an_overrule_that_was_acknowledged_outlives_a_crash() {
+    let valley = Valley::forge();
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    let ledger = valley.ledger("");
+    PATIENCE.until(|| {
+        ledger.call("POST /v1/settlement/overrule", "{}").is_some_and(|it| it["forgotten_gateways"].is_array())
+    });
+    drop(ledger);
+    let ledger = valley.ledger("");
+    let status = PATIENCE.wait_for(|| ledger.status().filter(|it| it["settlement"] != "restoring"));
+    assert_eq!(status["awaited_gateways"], json!([]));
+}
+
+/// The kiosk has drowned, so the ledger listens for ever. A phone with an empty disk must still catch up from it.
+#[test]
+fn a_ledger_that_waits_for_a_gateway_still_lets_the_others_catch_up() {
+    let valley = Valley::forge();
+    settled(&[&valley.ledger(""), &valley.gateway(1), &valley.gateway(2)]);
+    fs::remove_dir_all(valley.path("net/s2")).unwrap();
+    let (ledger, wiped) = (valley.ledger(""), valley.gateway(2));
+    PATIENCE.until(|| wiped.call("GET /v1/wallet", "").is_some_and(|wallet| wallet["may_sign"] == true));
+    assert_eq!(ledger.status().unwrap()["awaited_gateways"], json!([valley.address(1)]));
+}
+
+/// Gateway 1 got the first checkpoints and has drowned. The ledger was restored, and has signed those numbers again.
+#[test]
+fn a_block_log_from_before_a_restore_is_refused_and_raises_no_alarm() {
+    let valley = Valley::forge();
+    valley.copy("net/ledger", "empty");
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    fs::copy(valley.path("net/ledger/blocks.log"), valley.path("old.log")).unwrap();
+    valley.copy("empty", "net/ledger");
+    let gateway = valley.gateway(2);
+    settled(&[&valley.ledger(""), &gateway]);
+
+    fs::copy(valley.path("old.log"), valley.path("net/ledger/blocks.log")).unwrap();
+    let refused = valley.ledger("");
+    PATIENCE.until(|| valley.ledger_log().contains("from before a restore") || refused.status().is_some());
+    assert!(valley.ledger_log().contains("from before a restore"));
+    drop(refused);
+    fs::remove_file(valley.path("net/ledger/blocks.log")).unwrap();
+    settled(&[&valley.ledger(""), &gateway, &valley.gateway(3)]);
 }

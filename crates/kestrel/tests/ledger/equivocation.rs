@@ -1,4 +1,4 @@
-//! A ledger with no mirror is put back to an old disk while its only gateway is away, and signs a number again.
+//! A ledger is put back to a disk from before its only gateway linked, or is overruled, and signs a number again.
 //! The alarm spreads, and the agency ends it by naming a new key.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -176,4 +176,19 @@ fn pay(phone: &Node, to: &str) -> String {
 fn outcomes(dump: &str) -> BTreeMap<String, String> {
     let rows = dump.lines().skip(1).map(|row| row.split(',').collect::<Vec<_>>());
     rows.map(|row| (row[0].into(), row[9..12].join(","))).collect()
+}
+
+/// The mirror has a database and no block log. The ledger's own folder has a log, and has lost its database.
+#[test]
+fn a_new_key_keeps_the_checkpoints_that_only_a_database_has() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1");
+    settled(&[&valley.ledger("--mirror mirror"), &valley.gateway(1)]);
+    let postings = valley.output("postings --data mirror").unwrap();
+    fs::remove_file(valley.path("net/ledger/ledger.sqlite")).unwrap();
+    let replace = "replace-ledger new --network net/network.json --key net/keys/0.key";
+    assert!(valley.output(&format!("{replace} --side net/ledger")).unwrap_err().contains("--side-database"));
+    let said = valley.output(&format!("{replace} --side net/all --side mirror")).unwrap();
+    assert!(said.contains(&valley.address(1)), "it lists the gateways that may be a side: {said}");
+    let kept = valley.output("postings --data new/ledger").unwrap();
+    assert!(postings.lines().all(|posting| kept.lines().any(|line| line == posting)), "{postings}\n{kept}");
 }

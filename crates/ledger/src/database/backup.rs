@@ -1,64 +1,139 @@
-//! Backing up a database, restoring one, and noticing that one has been restored by other means.
+//! Backing up a database, and restoring one. A restore that is refused has written nothing.
 
 use std::path::Path;
 
 use kestrel_lattice::Address;
 
-use super::folder::open_or_replace;
-use super::notes::{gateways, rewrite};
-use super::{Database, DatabaseError, Note, NoteChanges, Sqlite, Tip};
+use super::folder::{open_copy, replace_copy, require_key};
+use super::notes::{awaited_version, gateways, merge, rewrite};
+use super::{Database, DatabaseError, Note, Notes, Postgres, Replication, Sqlite, Tip};
 
 /// Copies a database, which a ledger may be using, into a folder. A backup that is already there is brought up to date.
 ///
 /// Entries never change, so the copy is consistent without a lock. Each one's signature is checked on the way.
 pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseError> {
-    let mut backup = open_or_replace(dir, database.network())?;
-    copy(database, &mut backup)
-}
-
-/// Gives a database what a backup has beyond it, and makes the ledger wait for all its gateways at its next start.
-/// Returns those gateways: the ones that either knows, and `more`.
-///
-/// With no backup, the database has been put back by other means, such as a disk snapshot.
-pub fn restore(
-    database: &mut dyn Database,
-    mut backup: Option<&mut Sqlite>,
-    more: &[Address],
-) -> Result<Vec<Address>, DatabaseError> {
-    let mut notes = database.notes()?;
-    if let Some(backup) = &mut backup {
-        notes.extend(gateways(&backup.notes()?).map(|gateway| (Note::Gateway(gateway), 0)));
-    }
-    notes.extend(more.iter().map(|gateway| (Note::Gateway(*gateway), 0)).chain([(Note::Restored, 0)]));
-    if gateways(&notes).next().is_none() {
-        return Err(DatabaseError::NoGateways);
-    }
-    // First, so that a restore that is cut short leaves a ledger that waits too.
-    database.write_notes(&rewrite(&notes))?;
-    backup.map(|backup| copy(backup, database)).transpose()?;
-    Ok(gateways(&notes).collect())
-}
-
-fn copy(from: &mut dyn Database, to: &mut dyn Database) -> Result<Tip, DatabaseError> {
-    let (start, end) = (to.tip()?, from.tip()?);
-    if start.number > end.number {
-        return Err(DatabaseError::Newer(start.number, end.number));
-    } else if start.number > 0 && from.entry(start.number)?.tip(from.network()) != start {
-        return Err(DatabaseError::Diverged(start.number));
-    }
+    let mut backup = match open_copy(dir, database.network()) {
+        Ok(backup) => backup,
+        Err(error) => replace_copy(dir, error, database.network(), &Notes::new())?,
+    };
+    require_key(&backup, database.network(), dir)?;
+    let (start, end) = span(database, &mut backup)?;
     // Read after the tip, they name every gateway that had been given any of these checkpoints.
-    to.write_notes(&rewrite(&from.notes()?))?;
-    to.append_all(&mut (start.number + 1..=end.number).map(|number| from.entry(number)))?;
+    let mut notes = database.notes()?;
+    merge(&mut notes, backup.notes()?);
+    backup.write_notes(&rewrite(&notes))?;
+    copy(database, &mut backup, start, end)?;
     Ok(end)
 }
 
-/// Notes that the database is a copy of the one that the ledger last wrote, and so may be an old one.
+/// Gives a database what a backup has beyond it, and makes the ledger wait for all its gateways at its next start, even
+/// with a waiver. With no backup, the database has been put back by other means, such as a disk snapshot.
 ///
-/// A database that no gateway has met is left alone: it is a new one, moved to the machine that will run it.
-pub(super) fn note_copy(database: &mut dyn Database) -> Result<(), DatabaseError> {
-    if gateways(&database.notes()?).next().is_none() {
-        return Ok(());
+/// `newer` is the operator's word on the gateways that neither knows, and without it the restore is refused. Returns
+/// all the gateways.
+pub fn restore(
+    database: &mut dyn Database,
+    backup: Option<&mut Sqlite>,
+    newer: Option<&[Address]>,
+) -> Result<Vec<Address>, DatabaseError> {
+    let mut known = database.notes()?;
+    let Some(backup) = backup else {
+        let notes = restored_notes(known, newer)?;
+        database.write_notes(&rewrite(&notes))?;
+        return Ok(gateways(&notes).collect());
+    };
+    if backup.network().ledger() != database.network().ledger() {
+        return Err(DatabaseError::OtherKey("that place".into()));
     }
-    tracing::warn!("the database is a copy of the one that the ledger last wrote, so it may lack checkpoints");
-    database.write_notes(&NoteChanges::from([(Note::Restored, Some(0))]))
+    let (start, end) = span(backup, database)?;
+    merge(&mut known, backup.notes()?);
+    let notes = restored_notes(known, newer)?;
+    backup.verify()?;
+    // First, so that a restore that is cut short leaves a ledger that waits too.
+    database.write_notes(&rewrite(&notes))?;
+    copy(backup, database, start, end)?;
+    Ok(gateways(&notes).collect())
+}
+
+/// The same for the database in a folder, which is made anew if it is missing or corrupt.
+pub fn restore_folder(
+    dir: &Path,
+    backup: &mut Sqlite,
+    newer: Option<&[Address]>,
+) -> Result<Vec<Address>, DatabaseError> {
+    let opened = open_copy(dir, backup.network()).and_then(|mut database| database.verify().map(|()| database));
+    let error = match opened {
+        Ok(mut database) => return restore(&mut database, Some(backup), newer),
+        Err(error @ (DatabaseError::Missing(_) | DatabaseError::Corrupt(_))) => error,
+        Err(error) => return Err(error),
+    };
+    let mut known = backup.notes()?;
+    // A corrupt database may still list gateways that are newer than the backup.
+    merge(&mut known, Sqlite::in_folder(dir).and_then(|mut corrupt| corrupt.notes()).unwrap_or_default());
+    restore_anew(backup, restored_notes(known, newer)?, |backup, notes| {
+        replace_copy(dir, error, backup.network(), notes)
+    })
+}
+
+/// The same for a database in PostgreSQL, which is made if it is missing.
+pub fn restore_postgres(
+    url: &str,
+    backup: &mut Sqlite,
+    newer: Option<&[Address]>,
+) -> Result<Vec<Address>, DatabaseError> {
+    match Postgres::open(url, Replication::Waived) {
+        Ok(mut database) => return restore(&mut database, Some(backup), newer),
+        Err(DatabaseError::Missing(_)) => {}
+        Err(error) => return Err(error),
+    }
+    let notes = restored_notes(backup.notes()?, newer)?;
+    restore_anew(backup, notes, |backup, notes| {
+        Postgres::create_with(url, backup.network(), notes)?;
+        Postgres::open(url, Replication::Waived)
+    })
+}
+
+/// `create` writes the notes in the transaction that makes the database, so that no crash leaves an empty ledger that
+/// waits for nobody.
+fn restore_anew<D: Database>(
+    backup: &mut Sqlite,
+    notes: Notes,
+    create: impl FnOnce(&Sqlite, &Notes) -> Result<D, DatabaseError>,
+) -> Result<Vec<Address>, DatabaseError> {
+    backup.verify()?;
+    let end = backup.tip()?;
+    let mut database = create(backup, &notes)?;
+    copy(backup, &mut database, Tip::default(), end)?;
+    Ok(gateways(&notes).collect())
+}
+
+fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, DatabaseError> {
+    for gateway in newer.unwrap_or_default() {
+        notes.insert(Note::Gateway(*gateway), awaited_version(&notes, *gateway));
+    }
+    let known: Vec<Address> = gateways(&notes).collect();
+    if known.is_empty() {
+        return Err(DatabaseError::NoGateways);
+    }
+    if newer.is_none() {
+        return Err(DatabaseError::UnconfirmedGateways(known));
+    }
+    notes.insert(Note::Restored, 0);
+    Ok(notes)
+}
+
+/// The tips of `to` and of `from`, if `from` continues `to`.
+fn span(from: &mut dyn Database, to: &mut dyn Database) -> Result<(Tip, Tip), DatabaseError> {
+    let (start, end) = (to.tip()?, from.tip()?);
+    if start.number > end.number {
+        return Err(DatabaseError::Newer(start.number, end.number));
+    }
+    if start.number > 0 && from.entry(start.number)?.tip(from.network()) != start {
+        return Err(DatabaseError::Diverged(start.number));
+    }
+    Ok((start, end))
+}
+
+fn copy(from: &mut dyn Database, to: &mut dyn Database, start: Tip, end: Tip) -> Result<(), DatabaseError> {
+    to.append_all(&mut (start.number + 1..=end.number).map(|number| from.entry(number)))
 }

@@ -2,12 +2,13 @@
 
 use kestrel_lattice::{Network, Posting};
 
+use super::notes::merge;
 use super::{Database, DatabaseError, NoteChanges, Notes, Tip};
 use crate::Entry;
 
 /// A database whose entries are safe only once both copies have them.
 pub struct Mirrored<B> {
-    /// The copy that is written first.
+    /// The copy that is read. It is written second, so a backup of it has only checkpoints that are safe.
     pub main: B,
     /// The other.
     pub mirror: B,
@@ -44,22 +45,23 @@ impl<B: Database> Database for Mirrored<B> {
         })
     }
 
-    /// One after the other, so that the main copy alone decides between two entries with one number.
+    /// One after the other, so that the mirror alone decides between two entries with one number.
     fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
-        self.main.append(entry)?;
-        self.mirror.append(entry).map_err(|error| DatabaseError::Failed(format!("in the mirror, {error}")))
+        self.mirror.append(entry).map_err(|error| match error {
+            DatabaseError::Overtaken => error,
+            _ => DatabaseError::Failed(format!("in the mirror, {error}")),
+        })?;
+        self.main.append(entry).map_err(|error| DatabaseError::Failed(format!("in the main copy, {error}")))
     }
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.main.postings(skip, most)
     }
 
-    /// What either copy has. Of two times the later is taken, which can only lengthen a wait.
+    /// What either copy has.
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
         let mut notes = self.main.notes()?;
-        for (note, value) in self.mirror.notes()? {
-            notes.entry(note).and_modify(|known| *known = value.max(*known)).or_insert(value);
-        }
+        merge(&mut notes, self.mirror.notes()?);
         Ok(notes)
     }
 

@@ -8,12 +8,12 @@ mod postgres;
 mod primary;
 mod sqlite;
 
-pub use backup::{back_up, restore};
-pub use folder::{create, open, open_or_replace};
-use kestrel_lattice::{BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
+pub use backup::{back_up, restore, restore_folder, restore_postgres};
+pub use folder::{create, open};
+use kestrel_lattice::{Address, BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
 pub use mirrored::Mirrored;
-pub use notes::{Note, NoteChanges, Notes};
-pub(crate) use notes::{NoteCache, gateways};
+pub use notes::{Note, NoteChanges, Notes, gateways};
+pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
 pub use postgres::{Postgres, Replication};
 pub use sqlite::Sqlite;
 
@@ -117,6 +117,19 @@ pub enum DatabaseError {
     /// A restored ledger would have nobody to wait for.
     #[error("no gateway is known that could say how far the ledger had got; name each with --gateway ADDRESS")]
     NoGateways,
+    /// A restored ledger would not know whether its list of gateways is whole.
+    #[error(
+        "a gateway that first linked after this copy was made may hold later checkpoints, and the copy lists only {}; \
+         name each newer one with --gateway ADDRESS, or say that there is none with --no-new-gateways",
+        .0.iter().map(Address::to_string).collect::<Vec<_>>().join(", ")
+    )]
+    UnconfirmedGateways(Vec<Address>),
+    /// The database and the block log beside it are from either side of a restore.
+    #[error(
+        "the database and the block log hold different checkpoints numbered {0}, so one of them is from before a \
+         restore; keep the one that the gateways agree with (docs/ledger.md, \"An old disk after a restore\")"
+    )]
+    ContradictsLog(u64),
     /// The entry does not follow the tip, as when a second process wrote first. Nothing was added.
     #[error("the database is not at the checkpoint before this one")]
     Overtaken,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, BlockId};
+use kestrel_node::GatewayList;
 
 use super::DatabaseError;
 
@@ -11,7 +12,7 @@ use super::DatabaseError;
 pub enum Note {
     /// The database has gone back in time, and the ledger has not heard all its gateways since.
     Restored,
-    /// This key has linked to the ledger, so it may hold checkpoints.
+    /// This key has linked to the ledger, so it may hold checkpoints. The value is its version in the [`GatewayList`].
     Gateway(Address),
     /// This send has been waiting for at least so many milliseconds.
     Waiting(BlockId),
@@ -48,9 +49,35 @@ impl Note {
     }
 }
 
-/// The gateways among some notes.
-pub fn gateways(notes: &Notes) -> impl Iterator<Item = Address> {
-    notes.keys().filter_map(|note| if let Note::Gateway(address) = note { Some(*address) } else { None })
+/// Every gateway among some notes, whether or not it has been given up.
+pub fn gateway_list(notes: &Notes) -> GatewayList {
+    let all = notes.range(Note::Gateway(Address::default())..);
+    all.map_while(
+        |(note, value)| if let Note::Gateway(address) = note { Some((*address, *value as u32)) } else { None },
+    )
+    .collect()
+}
+
+/// The gateways that a start waits for.
+pub fn gateways(notes: &Notes) -> impl Iterator<Item = Address> + use<> {
+    gateway_list(notes).into_iter().filter(|(_, version)| !is_given_up(*version)).map(|(address, _)| address)
+}
+
+pub fn is_given_up(version: u32) -> bool {
+    version % 2 == 1
+}
+
+/// The version of a gateway's note that makes a start wait for it: the present one, or else the next.
+pub fn awaited_version(notes: &Notes, gateway: Address) -> u64 {
+    notes.get(&Note::Gateway(gateway)).map_or(0, |version| version.next_multiple_of(2))
+}
+
+/// Adds what `other` has. Of two values the higher is the later.
+pub(super) fn merge(notes: &mut Notes, other: Notes) {
+    for (note, value) in other {
+        let known = notes.entry(note).or_default();
+        *known = value.max(*known);
+    }
 }
 
 /// The changes that write all of these notes.
@@ -79,6 +106,27 @@ impl NoteCache {
     pub fn remove(&mut self, note: Note) {
         if self.notes.remove(&note).is_some() {
             self.unsaved.insert(note, None);
+        }
+    }
+
+    /// Takes in what the database has. Another process may have changed that, or it may have gone back in time.
+    pub fn refresh(&mut self, stored: Notes) {
+        let known = std::mem::replace(&mut self.notes, stored);
+        for (note, change) in std::mem::take(&mut self.unsaved) {
+            match change {
+                Some(value) => self.raise(note, value),
+                None => self.remove(note),
+            }
+        }
+        for (gateway, version) in gateway_list(&known) {
+            self.raise(Note::Gateway(gateway), version.into());
+        }
+    }
+
+    /// Sets a note, unless it has a higher value already.
+    pub fn raise(&mut self, note: Note, value: u64) {
+        if self.notes.get(&note).is_none_or(|known| *known < value) {
+            self.set(note, value);
         }
     }
 

@@ -6,7 +6,7 @@ use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
-use super::backup::note_copy;
+use super::notes::rewrite;
 use super::primary::{Primary, Servers};
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
@@ -43,6 +43,11 @@ struct Session {
 impl Postgres {
     /// Makes a new, empty ledger in a database. Do this once in a network's life.
     pub fn create(url: &str, network: &Network) -> Result<(), DatabaseError> {
+        Self::create_with(url, network, &Notes::new())
+    }
+
+    /// The same, with notes that it is never without.
+    pub(super) fn create_with(url: &str, network: &Network, notes: &Notes) -> Result<(), DatabaseError> {
         Session::new(url)?.run(ANSWER_WITHIN, async |primary| {
             primary.client.batch_execute(concat!("BEGIN;", include_str!("postgres.sql"))).await?;
             let (agency, ledger) = (&network.agency().0[..], &network.ledger_for(0).0[..]);
@@ -53,6 +58,7 @@ impl Postgres {
                     &[&(FORMAT as i32), &agency, &ledger, &encode_handover(network)],
                 )
                 .await?;
+            write_notes(primary, &rewrite(notes)).await?;
             primary.commit(false).await
         })
     }
@@ -73,21 +79,6 @@ impl Postgres {
             decode_network(bytes(&row, 0)?, bytes(&row, 1)?, row.try_get(2)?)
         })?;
         Ok(Self { session, network, replication, safe: Tip::default() })
-    }
-
-    /// Notices that the database has been loaded from a dump. Call it before running a ledger on it.
-    pub fn check_for_copy(&mut self) -> Result<(), DatabaseError> {
-        let is_copy: bool = self.session.run(ANSWER_WITHIN, async |primary| {
-            Ok(primary.client.query_one("SELECT id <> xmin::text FROM written_in", &[]).await?.try_get(0)?)
-        })?;
-        if !is_copy {
-            return Ok(());
-        }
-        note_copy(self)?;
-        self.session.run(ANSWER_WITHIN, async |primary| {
-            primary.client.batch_execute("BEGIN; UPDATE written_in SET id = pg_current_xact_id()::xid::text").await?;
-            primary.commit(self.replication == Replication::Required).await
-        })
     }
 }
 
@@ -184,19 +175,23 @@ impl Database for Postgres {
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
-        let (kinds, subjects): (Vec<&str>, Vec<String>) = changes.keys().map(Note::encode).unzip();
-        let values: Vec<Option<i64>> = changes.values().map(|value| value.map(|value| value as i64)).collect();
         self.session.run(ANSWER_WITHIN + PER_BLOCK * changes.len() as u32, async |primary| {
-            let client = &primary.client;
-            client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
-            let delete = "DELETE FROM notes WHERE (kind, subject) IN (SELECT * FROM unnest($1::text[], $2::text[]))";
-            client.execute(delete, &[&kinds, &subjects]).await?;
-            let insert = "INSERT INTO notes SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[])
-                AS note (kind, subject, value) WHERE value IS NOT NULL";
-            client.execute(insert, &[&kinds, &subjects, &values]).await?;
+            primary.client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
+            write_notes(primary, changes).await?;
             primary.commit(self.replication == Replication::Required).await
         })
     }
+}
+
+async fn write_notes(primary: &Primary, changes: &NoteChanges) -> Result<(), DatabaseError> {
+    let (kinds, subjects): (Vec<&str>, Vec<String>) = changes.keys().map(Note::encode).unzip();
+    let values: Vec<Option<i64>> = changes.values().map(|value| value.map(|value| value as i64)).collect();
+    let delete = "DELETE FROM notes WHERE (kind, subject) IN (SELECT * FROM unnest($1::text[], $2::text[]))";
+    primary.client.execute(delete, &[&kinds, &subjects]).await?;
+    let insert = "INSERT INTO notes SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[])
+        AS note (kind, subject, value) WHERE value IS NOT NULL";
+    primary.client.execute(insert, &[&kinds, &subjects, &values]).await?;
+    Ok(())
 }
 
 impl Session {

@@ -3,10 +3,6 @@
 -- One row. Writers take turns by locking it.
 CREATE TABLE network (format integer NOT NULL, agency bytea NOT NULL, ledger bytea NOT NULL, handover bytea NOT NULL);
 
--- One row, with the id of the transaction that wrote it. Loading a dump writes it again under another id.
-CREATE TABLE written_in (id text NOT NULL);
-INSERT INTO written_in VALUES (pg_current_xact_id()::xid::text);
-
 -- The gateways, and how long sends have waited: see notes.rs.
 CREATE TABLE notes (kind text, subject text, value bigint NOT NULL, PRIMARY KEY (kind, subject));
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
+use super::notes::rewrite;
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
 
@@ -23,6 +24,11 @@ pub struct Sqlite {
 impl Sqlite {
     /// Makes an empty database in a file that holds none. The path `:memory:` keeps it off the disk.
     pub fn create(file: &Path, network: &Network) -> Result<Self, DatabaseError> {
+        Self::create_with(file, network, &Notes::new())
+    }
+
+    /// The same, with notes that it is never without.
+    pub(super) fn create_with(file: &Path, network: &Network, notes: &Notes) -> Result<Self, DatabaseError> {
         let mut connection = Connection::open(file)?;
         connection.execute_batch(SETTINGS)?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
@@ -33,6 +39,7 @@ impl Sqlite {
         transaction.pragma_update(None, "user_version", FORMAT)?;
         let row = params![network.agency().0, network.ledger_for(0).0, encode_handover(network)];
         transaction.execute("INSERT INTO network (agency, ledger, handover) VALUES (?, ?, ?)", row)?;
+        write_notes(&transaction, &rewrite(notes))?;
         transaction.commit()?;
         Ok(Self { connection, network: network.clone() })
     }
@@ -62,12 +69,14 @@ impl Sqlite {
         Ok(Self { connection, network })
     }
 
-    pub(super) fn written_in(&self) -> Result<String, DatabaseError> {
-        Ok(self.connection.query_row("SELECT written_in FROM network", [], |row| row.get(0))?)
-    }
-
-    pub(super) fn set_written_in(&mut self, identity: &str) -> Result<(), DatabaseError> {
-        Ok(self.connection.execute("UPDATE network SET written_in = ?", [identity]).map(drop)?)
+    /// Reads every page and every entry.
+    pub(super) fn verify(&mut self) -> Result<(), DatabaseError> {
+        let verdict: String = self.connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        if verdict != "ok" {
+            return Err(DatabaseError::Corrupt(verdict));
+        }
+        self.notes()?;
+        (1..=self.tip()?.number).try_for_each(|number| self.entry(number).map(drop))
     }
 }
 
@@ -156,21 +165,22 @@ impl Database for Sqlite {
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        for (note, value) in changes {
-            let (kind, subject) = note.encode();
-            match value {
-                Some(value) => transaction.prepare_cached("REPLACE INTO notes VALUES (?, ?, ?)")?.execute(params![
-                    kind,
-                    subject,
-                    *value as i64
-                ])?,
-                None => transaction
-                    .prepare_cached("DELETE FROM notes WHERE kind = ? AND subject = ?")?
-                    .execute([kind, &subject])?,
-            };
-        }
+        write_notes(&transaction, changes)?;
         Ok(transaction.commit()?)
     }
+}
+
+fn write_notes(transaction: &Connection, changes: &NoteChanges) -> Result<(), DatabaseError> {
+    let mut write = transaction.prepare_cached("REPLACE INTO notes VALUES (?, ?, ?)")?;
+    let mut delete = transaction.prepare_cached("DELETE FROM notes WHERE kind = ? AND subject = ?")?;
+    for (note, value) in changes {
+        let (kind, subject) = note.encode();
+        match value {
+            Some(value) => write.execute(params![kind, subject, *value as i64])?,
+            None => delete.execute([kind, &subject])?,
+        };
+    }
+    Ok(())
 }
 
 fn tip(connection: &Connection) -> Result<Tip, DatabaseError> {

@@ -4,8 +4,7 @@
 CREATE TABLE network (
     agency     BLOB NOT NULL,
     ledger     BLOB NOT NULL, -- the first key, which names the network
-    handover   BLOB NOT NULL, -- to this database's key, if that is a later one
-    written_in TEXT NOT NULL DEFAULT '' -- the identity of the folder in which a ledger last ran on this file
+    handover   BLOB NOT NULL -- to this database's key, if that is a later one
 ) STRICT;
 
 -- The gateways, and how long sends have waited: see notes.rs.

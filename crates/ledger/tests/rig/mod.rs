@@ -2,18 +2,20 @@
 #![allow(dead_code, clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::*;
 use kestrel_ledger::*;
+use kestrel_node::GatewayAnswer;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNTS: u64 = 6;
-pub const SETTINGS: Settings = Settings { most: 5, ..Settings::REDUNDANT };
+pub const SETTINGS: Settings = Settings { most: 5, listen: Duration::ZERO, ..Settings::DEFAULT };
 
 /// Each account's key and address, which are slow to derive.
 static KEYS: LazyLock<Vec<(SecretKey, Address)>> = LazyLock::new(|| {
@@ -122,6 +124,24 @@ impl Process {
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
         (0..self.lattice.store().checkpoints()).map(|index| self.lattice.store().checkpoint(index)).collect()
     }
+}
+
+/// A linked gateway that has answered, with no list.
+pub fn holding(gateway: Address, highest: u64) -> (Address, Option<GatewayAnswer>) {
+    (gateway, Some(GatewayAnswer { highest, ..GatewayAnswer::default() }))
+}
+
+pub fn in_memory(network: &Network) -> Sqlite {
+    Sqlite::create(Path::new(":memory:"), network).unwrap()
+}
+
+/// Adds a signed block to a ledger's lattice.
+pub fn add(process: &mut Process, fixture: &Fixture, account: u64, after: BlockId, body: Body) -> BlockId {
+    let block = Block::after(&after, body);
+    let id = fixture.network.id(&block);
+    process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(account).sign_block(&id))));
+    process.lattice.update();
+    id
 }
 
 /// The database posts exactly what `lattice` anchors, and suffices to rebuild it.

@@ -76,6 +76,9 @@ pub enum Error {
     /// That data folder cannot be opened.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
+    /// The check given to [`Node::start_if`] failed.
+    #[error("{0}")]
+    Refused(String),
     /// Links cannot be started.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
@@ -104,6 +107,14 @@ pub struct Node {
 impl Node {
     /// Recovers the device and opens the sockets. Nothing is heard or answered before [`Node::run`].
     pub fn start(config: &Options) -> Result<Self, Error> {
+        Self::start_if(config, |_| Ok(()))
+    }
+
+    /// The same, if the recovered device passes `check`. No link is up by then.
+    pub fn start_if(
+        config: &Options,
+        check: impl FnOnce(&Device<Folder>) -> Result<(), String>,
+    ) -> Result<Self, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _inside = runtime.enter();
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
@@ -117,6 +128,7 @@ impl Node {
         let mut device = Folder::create(&config.data)
             .and_then(|folder| open(folder, &network, identity.clone(), rand::random()))
             .map_err(|error| Error::Store(config.data.clone(), error))?;
+        check(&device).map_err(Error::Refused)?;
         device.set_config(config.sizes);
         if let Some(certificate) = certificate {
             device.certify(certificate);

@@ -1,8 +1,8 @@
 //! The ledger's policy, judged for each checkpoint against what its signer held when it signed.
 //!
 //! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exceptions are the
-//! waiting sends whose deadline has passed, each after all the waiting sends upstream of it, and one send a checkpoint
-//! of a proven cheat whose shorter deadline has. And once the ledger has anchored a
+//! waiting sends whose deadline, if one is set, has passed, each after all the waiting sends upstream of it, and one send a checkpoint
+//! that the agency has named, or of a proven cheat whose shorter deadline has. And once the ledger has anchored a
 //! receive whose source had lost, that source never wins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,7 +116,11 @@ impl World {
             self.coverage.note(Event::ForcedCheat);
             return Ok(());
         }
-        let deadline = settings.deadline;
+        if self.oracle.ordered.contains(id) {
+            self.coverage.note(Event::ForcedByAgency);
+            return Ok(());
+        }
+        let deadline = settings.deadline.unwrap_or(Duration::MAX);
         ensure!(
             self.is_at_or_upstream_of_overdue(view, id),
             "{id:?} is forced after {waited:?}, and the deadline is {deadline:?}"
@@ -136,7 +140,8 @@ impl World {
 
     fn is_at_or_upstream_of_overdue(&self, view: &View, id: &BlockId) -> bool {
         let waiting = view.outcomes.keys().filter(|send| self.is_waiting_send(view, send));
-        let mut overdue = waiting.filter(|send| self.waited(view, send) >= self.plan.settings.deadline);
+        let deadline = self.plan.settings.deadline.unwrap_or(Duration::MAX);
+        let mut overdue = waiting.filter(|send| self.waited(view, send) >= deadline);
         overdue.any(|send| self.waiting_upstream(view, send).contains(id))
     }
 

@@ -27,7 +27,7 @@ impl World {
             } else {
                 trace!(self, "{name} releases checkpoint {number}: {:?}", checkpoint.heads);
                 self.coverage.note(Event::Checkpoint);
-                let is_safe = self.replicas.all().iter().all(|replica| replica.tips.contains(&tip));
+                let is_safe = self.replicas.all().iter().all(|it| it.tips.contains(&tip) || it.lost.contains(&tip));
                 ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the database");
                 self.oracle.release(&checkpoint, &hash)?;
             }

@@ -1,0 +1,190 @@
+//! What the ledger and its gateways tell each other, so that a ledger whose disk has gone back in time finds that out.
+//!
+//! A listening ledger asks each gateway for the highest number that it holds under the ledger's signature. An old disk
+//! also has an old list of gateways, so each gateway keeps a copy of that list, and gives it back with its first answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::Address;
+use kestrel_lattice::bounded::at_most;
+use kestrel_store::{Disk, RecordLog};
+use kestrel_sync::{Peer, Timer};
+use serde::{Deserialize, Serialize};
+
+use crate::Device;
+use crate::role::AnyRole;
+
+/// The file in which a gateway keeps its copy of the ledger's list.
+pub const GATEWAYS_FILE: &str = "gateways.log";
+/// The most gateways in a message or in that file.
+const MOST_GATEWAYS: usize = 4096;
+
+/// Every key that has linked to the ledger, each with a version. The version is even while the ledger waits for that
+/// gateway at a start, and odd once the operator has given it up. Of two versions, the higher is the later.
+pub type GatewayList = BTreeMap<Address, u32>;
+
+/// What the ledger and a gateway say to each other.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GatewayMessage {
+    /// From the ledger: add these entries to your copy of my list.
+    List(#[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")] Vec<(Address, u32)>),
+    /// From a listening ledger: what do you hold?
+    Ask {
+        /// Whether the answer should include the list.
+        with_list: bool,
+    },
+    /// The answer.
+    Held {
+        /// See [`GatewayAnswer::highest`].
+        highest: u64,
+        /// The gateway's copy of the list, if that was asked for.
+        #[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")]
+        list: Vec<(Address, u32)>,
+    },
+}
+
+/// What a gateway has told a listening ledger.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GatewayAnswer {
+    /// The highest number of a checkpoint or state root that it holds, whether or not that counts there.
+    pub highest: u64,
+    /// Its copy of the ledger's list.
+    pub list: GatewayList,
+}
+
+/// The state of that exchange on one link.
+#[derive(Default)]
+pub(crate) struct GatewayLink {
+    /// At the ledger: the entries that it has sent, when it last asked, and the answer.
+    told: GatewayList,
+    asked_at: Option<Duration>,
+    answer: Option<GatewayAnswer>,
+    /// At a gateway: the entries that are still to be saved, and an open question's `with_list`.
+    unsaved: GatewayList,
+    question: Option<bool>,
+}
+
+impl<D: Disk> Device<D> {
+    /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
+    ///
+    /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
+    /// never reach the ledger again.
+    pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
+        let me = self.cx.identity.address();
+        let links = self.cx.neighbours.iter().filter(move |(peer, it)| !peer.is_circuit() && it.address != me);
+        let has_tip = |peer: Peer| self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
+        let nodes = links.filter(move |(peer, it)| it.is_light || it.gateway.answer.is_some() || has_tip(**peer));
+        nodes.map(|(_, neighbour)| (neighbour.address, neighbour.gateway.answer.clone()))
+    }
+
+    pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {
+        let is_listening = self.settlement().is_some_and(|report| report.is_listening);
+        let neighbour = self.cx.neighbour(peer);
+        let (is_from_ledger, link) = (neighbour.key == *self.role.network().ledger(), &mut neighbour.gateway);
+        match message {
+            GatewayMessage::List(entries) if is_from_ledger => merge(&mut link.unsaved, entries),
+            GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
+            GatewayMessage::Held { highest, list } if is_listening => {
+                let answer = link.answer.get_or_insert_default();
+                answer.highest = answer.highest.max(highest);
+                merge(&mut answer.list, list);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn poll_gateways(&mut self) {
+        if self.settlement().is_some() {
+            self.poll_as_ledger();
+        } else {
+            self.poll_as_gateway();
+        }
+    }
+
+    fn poll_as_ledger(&mut self) {
+        let AnyRole::Full(full) = &self.role else { return };
+        let Some(report) = full.settlement() else { return };
+        let mut due = Vec::new();
+        for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
+            let link = &mut neighbour.gateway;
+            if link.told != report.gateways {
+                let is_news = |(address, version): &(Address, u32)| link.told.get(address) != Some(version);
+                let news = report.gateways.clone().into_iter().filter(is_news).take(MOST_GATEWAYS);
+                due.push((peer, GatewayMessage::List(news.collect())));
+                link.told.clone_from(&report.gateways);
+            }
+            if !report.is_listening {
+                (link.asked_at, link.answer) = (None, None);
+            } else if link.asked_at.is_none_or(|at| self.cx.clock.expired(Timer::AskGateways, at)) {
+                due.push((peer, GatewayMessage::Ask { with_list: link.answer.is_none() }));
+                link.asked_at = Some(self.cx.clock.now());
+                self.cx.clock.wake_after(Timer::AskGateways);
+            }
+        }
+        self.cx.send_all(due);
+    }
+
+    fn poll_as_gateway(&mut self) {
+        // The rest of a bundle may have later checkpoints.
+        let may_answer = !self.is_admitting();
+        let mut unsaved = GatewayList::new();
+        let mut questions = Vec::new();
+        for (&peer, neighbour) in &mut self.cx.neighbours {
+            let link = &mut neighbour.gateway;
+            if !self.cx.storage_full {
+                merge(&mut unsaved, std::mem::take(&mut link.unsaved));
+            }
+            if may_answer && let Some(with_list) = link.question.take() {
+                questions.push((peer, with_list));
+            }
+        }
+        if unsaved.is_empty() && questions.is_empty() {
+            return;
+        }
+        let has_use_for_list = !unsaved.is_empty() || questions.iter().any(|(_, with_list)| *with_list);
+        let list = if has_use_for_list { self.update_list(unsaved) } else { GatewayList::new() };
+        for (peer, with_list) in questions {
+            let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
+            self.cx.send(peer, GatewayMessage::Held { highest: self.highest_held(), list });
+        }
+    }
+
+    fn highest_held(&self) -> u64 {
+        let root = self.state_root().map_or(0, |root| root.number);
+        let Some(lattice) = self.lattice_if_full() else { return root };
+        let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
+        root.max(pending).max(lattice.last_checkpoint().0)
+    }
+
+    /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.
+    fn update_list(&mut self, entries: GatewayList) -> GatewayList {
+        let ledger = self.role.network().ledger().address();
+        let (mut log, records) =
+            match RecordLog::open::<(Address, GatewayList)>(&mut self.cx.disk, GATEWAYS_FILE.into()) {
+                Ok(opened) => opened,
+                Err(error) => {
+                    tracing::error!("cannot read the list of the ledger's gateways: {error}");
+                    return entries;
+                }
+            };
+        let saved = records.into_iter().find(|(key, _)| *key == ledger).map(|(_, list)| list).unwrap_or_default();
+        let mut list = saved.clone();
+        merge(&mut list, entries);
+        if list != saved
+            && let Err(error) = log.replace(&mut self.cx.disk, &[(ledger, &list)])
+        {
+            tracing::error!("cannot save the list of the ledger's gateways: {error}");
+        }
+        list
+    }
+}
+
+fn merge(list: &mut GatewayList, entries: impl IntoIterator<Item = (Address, u32)>) {
+    for (address, version) in entries {
+        if list.len() < MOST_GATEWAYS || list.contains_key(&address) {
+            let known = list.entry(address).or_default();
+            *known = version.max(*known);
+        }
+    }
+}

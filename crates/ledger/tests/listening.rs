@@ -1,0 +1,145 @@
+//! When a ledger that has just started may sign. Any start may be on a snapshot that nobody has announced.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::time::Duration;
+
+use kestrel_lattice::Address;
+use kestrel_ledger::*;
+use kestrel_node::{GatewayAnswer, GatewayList};
+use rig::*;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A ledger that has settled with one gateway linked, and has more to settle.
+struct Valley {
+    economy: Economy,
+    database: Sqlite,
+    /// The gateway that it knows, and one that has never linked.
+    old: Address,
+    new: Address,
+}
+
+impl Valley {
+    fn new() -> Self {
+        let economy = Economy::new(0);
+        let (old, new) = (economy.fixture.address(1), economy.fixture.address(2));
+        let mut valley = Self { database: in_memory(&economy.fixture.network), economy, old, new };
+        valley.run([holding(old, 0)]);
+        valley.economy.grow(5);
+        valley
+    }
+
+    /// Starts a process with the shipped settings, and lets it run for a year with these gateways linked.
+    fn run(&mut self, linked: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) -> Process {
+        let mut process = Process::new(&self.economy.fixture);
+        process.settlement = Settlement::new(self.economy.fixture.ledger.clone(), Settings::DEFAULT, Duration::ZERO);
+        self.economy.show(&mut process.lattice);
+        process.settlement.hear(linked);
+        process.finish(&mut self.database);
+        process.now += YEAR;
+        process.finish(&mut self.database);
+        process
+    }
+
+    fn tip(&mut self) -> u64 {
+        self.database.tip().unwrap().number
+    }
+
+    /// The old gateway's answer: it is level with the ledger, and has this list.
+    fn listing(&mut self, list: GatewayList) -> (Address, Option<GatewayAnswer>) {
+        (self.old, Some(GatewayAnswer { highest: self.tip(), list }))
+    }
+}
+
+#[test]
+fn a_start_waits_without_a_limit_and_answers_for_what_it_holds_meanwhile() {
+    let mut valley = Valley::new();
+    let (tip, old) = (valley.tip(), valley.old);
+    for linked in [vec![], vec![(old, None)], vec![holding(old, tip + 1)]] {
+        let report = valley.run(linked).settlement.report();
+        assert_eq!((report.state, report.awaited_gateways, report.is_caught_up), (State::Listening, vec![old], true));
+        assert_eq!(valley.tip(), tip);
+    }
+    // A gateway that has lost its disk has answered too.
+    assert_eq!(valley.run([holding(old, 0)]).lattice.provisional(), 0);
+}
+
+#[test]
+fn a_gateway_names_another_that_the_snapshot_does_not_list() {
+    let mut valley = Valley::new();
+    let (tip, new) = (valley.tip(), valley.new);
+    let answer = valley.listing([(new, 0)].into());
+    assert_eq!(valley.run([answer]).settlement.awaited_gateways(), [new]);
+    assert_eq!(valley.run([holding(valley.old, tip)]).settlement.awaited_gateways(), [new], "it has written that down");
+    assert_eq!(valley.tip(), tip);
+}
+
+#[test]
+fn only_the_operator_gives_a_gateway_up_and_that_lasts_until_it_links_again() {
+    let mut valley = Valley::new();
+    let new = valley.new;
+    let stale = valley.listing([(new, 0)].into());
+    valley.run([stale.clone()]);
+    let lie = valley.listing([(new, 1)].into());
+    let mut process = valley.run([lie]);
+    assert_eq!(process.settlement.overrule(), Ok(vec![new]));
+    assert!(!process.settlement.is_saved(Note::Gateway(new)));
+    process.finish(&mut valley.database);
+    assert!(process.settlement.is_saved(Note::Gateway(new)));
+    assert_eq!(valley.run([stale]).settlement.state(), State::Signing);
+
+    // After this snapshot it linked again.
+    let later = valley.listing([(new, 2)].into());
+    assert_eq!(valley.run([later]).settlement.awaited_gateways(), [new]);
+}
+
+#[test]
+fn an_overrule_reaches_the_second_process_and_the_next_backup() {
+    let (mut valley, saved) = (Valley::new(), tempfile::tempdir().unwrap());
+    back_up(&mut valley.database, saved.path()).unwrap();
+    let (mut first, mut second) = (valley.run([]), valley.run([]));
+    assert_eq!(first.settlement.overrule(), Ok(vec![valley.old]));
+    first.finish(&mut valley.database);
+    second.finish(&mut valley.database);
+    assert_eq!(second.settlement.state(), State::Signing);
+
+    back_up(&mut valley.database, saved.path()).unwrap();
+    let mut backup = Sqlite::in_folder(saved.path()).unwrap();
+    let mut restored = in_memory(&valley.economy.fixture.network);
+    assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[valley.new])), Ok(vec![valley.new]));
+}
+
+#[test]
+fn a_gateway_that_another_process_gave_up_is_listed_again_when_it_links() {
+    let mut valley = Valley::new();
+    let mut first = valley.run([holding(valley.old, 0)]);
+    first.settlement.hear([]);
+    let mut second = valley.run([]);
+    second.settlement.overrule().unwrap();
+    second.finish(&mut valley.database);
+    first.settlement.hear([(valley.old, None)]);
+    first.finish(&mut valley.database);
+    assert_eq!(valley.run([]).settlement.awaited_gateways(), [valley.old]);
+}
+
+/// The ledger and all that it can ask are byte for byte as they would be had the later checkpoint never been signed.
+/// So a rule that waited here would wait after every crash, for a gateway that does not exist.
+#[test]
+#[should_panic(expected = "it has signed a number again")]
+fn a_snapshot_waits_for_a_gateway_that_no_other_has_heard_of() {
+    let (mut valley, snapshot) = (Valley::new(), tempfile::tempdir().unwrap());
+    let tip = valley.tip();
+    let mut process = valley.run([holding(valley.old, tip)]);
+    let tip = back_up(&mut valley.database, snapshot.path()).unwrap().number;
+    process.settlement.hear([(valley.new, None)]);
+    valley.economy.grow(5);
+    valley.economy.show(&mut process.lattice);
+    process.finish(&mut valley.database);
+    assert!(valley.tip() > tip);
+
+    valley.database = Sqlite::in_folder(snapshot.path()).unwrap();
+    valley.run([holding(valley.old, tip)]);
+    assert_eq!(valley.tip(), tip, "it has signed a number again");
+}
