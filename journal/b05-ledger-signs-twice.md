@@ -1,0 +1,40 @@
+# B5: the ledger signed a number twice
+
+**How it showed.** After a disk snapshot, a copy by `rsync` or `pg_restore`, or `kestrel restore`, the ledger signed a checkpoint number
+again. Both halves of a double spend were then final, and settlement stopped until the agency named a new key.
+
+**Causes.**
+1. A start waited only 30 s for its gateways, unless the ledger had noticed that its files were a copy. A snapshot cannot be noticed, and two kinds of copy were not.
+2. A gateway reported only the checkpoint that it counted, and not one that it held uncounted, or a state root.
+3. An old database has an old list of gateways.
+4. `restore` made an empty database before it checked the backup, and the service then started on that.
+5. An old block log could bring back a checkpoint whose number had been used again since a restore.
+6. `backup` could copy a checkpoint that the mirror had not got.
+
+**Fix.** The invariant: the ledger signs number N only after every gateway has said that it holds nothing numbered N or later.
+1. Every start waits without a limit, and the copy detection is deleted. The ledger answers for what it holds meanwhile.
+2. The ledger asks (`device/src/gateways.rs`), and the answer covers uncounted checkpoints and roots. A light wallet that links to the ledger is asked too.
+3. Each gateway keeps a copy of the list, and `restore` refuses until the operator has named the newer gateways or said that there are none.
+   Each entry has a version, so that an old copy of the list, or a backup, cannot bring back a gateway that was given up.
+4. `restore` checks first, and writes its notes in the transaction that creates the database.
+5. A ledger whose log and database differ refuses to start, before any link is up.
+6. The mirror is written first.
+
+Because every start now waits, the overrule had to be reliable (B21). It is answered only once it is in the database, as `force` is. A second
+process reads it from there. A refused `restore` no longer marks a sound database, and a ledger that is `behind` names the way on.
+
+**Not cured** ([ledger.md](../docs/ledger.md#every-start-listens)).
+- A snapshot from before a gateway first linked, if that gateway is cut off and no other has been linked since. The ledger and all that it can ask are
+  then exactly as after a crash. Refusing a new gateway until an old one has recorded it would close this, except for the first gateway. It would
+  also stop settlement whenever a new kiosk replaces a drowned one, so it was not done.
+- The gateways that held the lost checkpoints lose their disks too.
+- A whole old folder, database and log, that returns after a restored ledger has used its numbers again. That would need the ledger to withhold its
+  checkpoints from every link until all gateways agree with them.
+
+**Tests.** `ledger/tests/listening.rs` (the first open case is expected to fail there), `kestrel/tests/ledger/backup.rs`, `kestrel/tests/ledger_faults.rs`, and
+the B5 cases in `regressions/`. The deterministic simulation runs the default settings, and puts snapshots back unannounced with their old lists and old
+block logs. It counts the two open cases that it steps round, and each overrule of a hostile key.
+
+**Cost.** One absent gateway stops settlement after any restart, until it returns or the operator overrules. A mirrored or replicated ledger now also pauses 6 s
+at each start. `kestrel restore` needs `--gateway` or `--no-new-gateways`, and reads both databases whole. There are three new messages, and one new file on a gateway,
+of 33 bytes for each gateway. Old databases open as they are.

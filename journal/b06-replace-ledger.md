@@ -1,0 +1,17 @@
+# B6: `replace-ledger` dropped anchors that only the database had
+
+**How it showed.** With the ledger on PostgreSQL, a payment that was final ended `lost` after a new ledger key, and `conflicts.csv` was empty.
+
+**Cause.** The command read only SQLite, and took a folder without it for a gateway's. The ledger's block log is not synced before a release, so it can lack the
+last checkpoints. A database that contradicted the log beside it was also passed over in silence.
+
+**Fix.** `--side-database URL` names the old database. A folder in which a ledger has run is refused without its database, unless the operator gives
+`--even-if-incomplete`. Such a folder is known by having an API token and no wallet log, so older folders need no marker. A database whose last checkpoint no side
+has becomes a side of its own, which also lets a mirror or a backup be one.
+
+A side that the operator does not bring cannot be read. The command now lists the old ledger's gateways so that they can be checked. A side that is missed all the same
+still needs the second `replace-ledger` that [ledger.md](../docs/ledger.md#after-an-equivocation) describes.
+
+**Tests.** `regressions/ledger.py a_new_key_drops_what_only_postgresql_has`, and `a_new_key_keeps_the_checkpoints_that_only_a_database_has` in `kestrel/tests/ledger/equivocation.rs`.
+
+**Cost.** One more flag for PostgreSQL.
