@@ -256,8 +256,8 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 - A wallet that hears a certified node's word on its own head, and then a new ledger key, forgets that word. A stale certified node could then restore it. This was found by reading.
 - A payment that a light wallet has forgotten and lists again (bug 83) still stays provisional if its payer's leaf is over 2,000 or so blocks further on,
   since those blocks must fit in one page.
-- A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
-  No old ledger disk with a later checkpoint outlasts that restore. `ledger/tests/settlement.rs` tests [that case](../docs/ledger.md#backing-up-and-restoring) directly.
+- A ledger's snapshot is put back only while some gateway has the last checkpoint, and that gateway keeps its disk until the ledger has caught up. If the ledger can
+  learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#every-start-listens), and both are counted.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
   four starts in five skip.

@@ -301,6 +301,7 @@ def ledger_snapshot_makes_double_spend_final(binary, trigger):
     with running(binary, "fc-G1 fc'-G2 G1-G2") as mesh:
         ledger, *gateways = mesh["L G1 G2"]
         ledger.back_up()
+        rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", START_S, "start that has heard both gateways")
         mesh.cut("G1-G2 G2-L")
         spends = [phone.pay(gateway, GRANT) for phone, gateway in zip(mesh["fc fc'"], gateways)]
         gateways[0].see_final(spends[0])

@@ -5,7 +5,8 @@ mod rig;
 use std::fs;
 use std::path::Path;
 
-use kestrel_lattice::fixture::Fixture;
+use kestrel_lattice::fixture::{Fixture, mint, send};
+use kestrel_lattice::{Block, StoredProof};
 use kestrel_ledger::*;
 use rig::*;
 
@@ -220,5 +221,36 @@ fn a_restore_that_is_refused_has_written_nothing() {
         settle(&mut economy, &mut *database);
         assert!(matches!(restore(&mut *database, Some(&mut backup), Some(&[])), Err(DatabaseError::Newer(..))));
         assert!(!database.notes().unwrap().contains_key(&Note::Restored));
+    }
+}
+
+/// PostgreSQL is given, and gives back, anything large in pieces.
+#[test]
+fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
+    let economy = Economy::new(0);
+    let fixture = &economy.fixture;
+    let (mut process, mut source) = (Process::new(fixture), in_memory(&fixture.network));
+    let settings = Settings { most: Settings::DEFAULT.most, ..SETTINGS };
+    process.settlement = Settlement::new(fixture.ledger.clone(), settings, process.now);
+    economy.show(&mut process.lattice);
+    let (mut head, mut notes) = (economy.blocks[ACCOUNTS as usize].0, NoteChanges::new());
+    let payee = fixture.address(1);
+    for turn in 0..16_000 {
+        let block = Block::after(&head, if turn % 2 == 0 { mint(1) } else { send(payee, 1) });
+        head = fixture.network.id(&block);
+        process.lattice.insert(&head, &block, Some(&StoredProof::default()));
+        notes.insert(Note::Waiting(head), Some(turn));
+    }
+    process.lattice.update();
+    process.finish(&mut source);
+    source.write_notes(&notes).unwrap();
+    for place in Place::all(&fixture.network) {
+        let mut database = place.connect();
+        database.append(&source.entry(1).unwrap()).unwrap();
+        database.write_notes(&notes).unwrap();
+        assert!(database.entry(1) == source.entry(1) && database.notes() == source.notes());
+        for (skip, most) in [(0, 50_000), (7, 4000), (7, 4001)] {
+            assert!(database.postings(skip, most) == source.postings(skip, most), "{skip} {most}");
+        }
     }
 }

@@ -163,7 +163,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 3] = [Event::RefusedLog, Event::Overruled, Event::Stranded];
+const RARE: [Event; 2] = [Event::RefusedLog, Event::Stranded];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]

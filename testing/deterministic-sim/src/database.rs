@@ -73,14 +73,20 @@ impl Replica {
         }
     }
 
-    /// Becomes what it was when it had just got so many entries, its list of gateways included.
-    pub fn roll_back(&mut self, entries: u64) {
+    /// Becomes what it was when it had so many entries, its list of gateways included: just after the last of them,
+    /// or if it `is_late`, just before the next.
+    pub fn roll_back(&mut self, entries: u64, is_late: bool) {
         let mut old = Self::new(self.network());
         for number in 1..=entries.max(self.first_entries) {
             self.sqlite.entry(number).and_then(|entry| old.append(&entry)).expect("it took them once");
         }
         old.notes_then = self.notes_then[..old.tips.len()].to_vec();
-        let notes = old.notes_then.last().into_iter().flatten().map(|(note, value)| (*note, Some(*value))).collect();
+        let notes = if is_late {
+            self.notes_then.get(old.tips.len()).cloned().unwrap_or_else(|| self.sqlite.notes().expect("it wrote them"))
+        } else {
+            old.notes_then.last().cloned().unwrap_or_default()
+        };
+        let notes = notes.into_iter().map(|(note, value)| (note, Some(value))).collect();
         old.write_notes(&notes).expect("it took them once");
         let lost = [&self.lost, &self.tips[old.tips.len()..]].concat();
         *self = Self { swaps: self.swaps + 1, first_entries: self.first_entries, lost, ..old };

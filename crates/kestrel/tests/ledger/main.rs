@@ -206,7 +206,12 @@ fn two_ledgers_share_one_database_and_either_may_die() {
     drop(a);
     settled(&[&b, &one, &valley.gateway(3)]);
     drop((b, one, two));
-    settled(&[&ledger("new", 9000), &valley.gateway(4)]);
+    let (new, four) = (ledger("new", 9000), valley.gateway(4));
+    PATIENCE
+        .until(|| new.status().is_some_and(|it| it["awaited_gateways"].as_array().is_some_and(|all| all.len() == 3)));
+    PATIENCE.until(|| valley.output("settlement overrule --data new").is_ok());
+    settled(&[&new, &four]);
+    drop((new, four));
     let postings = valley.output(&format!("postings {database}")).unwrap();
     let dump = valley.output(&format!("dump --data a {database}")).unwrap();
     assert_eq!(postings.lines().count(), dump.lines().count());

@@ -16,6 +16,11 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// An unusually large entry gets longer, or else it could never be committed.
 const PER_BLOCK: Duration = Duration::from_micros(200);
 
+/// Nothing larger is sent or fetched at once, and each piece starts the time-out again. The server ends a transaction
+/// that has waited 5 s for one message, so any entry can be committed over a line of half a megabit a second.
+const PIECE_BYTES: usize = 256 << 10;
+const PIECE_ROWS: usize = 2000;
+
 /// Whether a commit is safe before a standby has it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Replication {
@@ -103,24 +108,25 @@ impl Database for Postgres {
 
     fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
         self.session.run(ANSWER_WITHIN, async |primary| {
-            let select = "SELECT entry FROM checkpoints WHERE number = $1";
-            let row = primary.client.query_one(select, &[&(number as i64)]).await?;
-            Entry::decode(row.try_get(0)?, number, &self.network)
+            let select = "SELECT substring(entry FROM $2 FOR $3) FROM checkpoints WHERE number = $1";
+            let mut bytes = Vec::new();
+            loop {
+                let (start, most) = (bytes.len() as i32 + 1, PIECE_BYTES as i32);
+                let row = primary.client.query_one(select, &[&(number as i64), &start, &most]).await?;
+                let piece: &[u8] = row.try_get(0)?;
+                bytes.extend_from_slice(piece);
+                if piece.len() < PIECE_BYTES {
+                    return Entry::decode(&bytes, number, &self.network);
+                }
+                primary.note_progress();
+            }
         })
     }
 
     fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         let (checkpoint, new) = (entry.checkpoint(), entry.tip(&self.network));
         let postings: Vec<Posting> = entry.postings(&self.network).collect();
-        let accounts: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.account.0[..]).collect();
-        let seqs: Vec<i64> = postings.iter().map(|posting| posting.id.seq.into()).collect();
-        let hashes: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.hash.0[..]).collect();
-        let changes: Vec<i64> = postings.iter().map(|posting| posting.change).collect();
-        let late = || postings.iter().map(|posting| posting.late.as_ref());
-        let payees: Vec<Option<&[u8]>> = late().map(|late| Some(&late?.payee.0[..])).collect();
-        let credits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.cents as i64)).collect();
-        let forfeits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.forfeited as i64)).collect();
-        let (number, encoded) = (checkpoint.number as i64, entry.encode());
+        let encoded = entry.encode();
 
         let within = ANSWER_WITHIN + PER_BLOCK * entry.weight() as u32;
         let is_added = self.session.run(within, async |primary| {
@@ -130,17 +136,11 @@ impl Database for Postgres {
                 client.batch_execute("ROLLBACK").await?;
                 return Ok(false);
             }
-            let insert = "INSERT INTO checkpoints VALUES ($1, $2, $3, $4)";
-            client.execute(insert, &[&number, &&checkpoint.prev.0[..], &&new.hash.0[..], &encoded]).await?;
-            let insert = "INSERT INTO postings
-                SELECT (SELECT coalesce(max(position), 0) FROM postings) + turn, $1,
-                       account, seq, hash, change, late_payee, late, forfeited
-                FROM unnest($2::bytea[], $3::bigint[], $4::bytea[], $5::bigint[], $6::bytea[], $7::bigint[],
-                            $8::bigint[])
-                WITH ORDINALITY AS posting (account, seq, hash, change, late_payee, late, forfeited, turn)";
-            client
-                .execute(insert, &[&number, &accounts, &seqs, &hashes, &changes, &payees, &credits, &forfeits])
-                .await?;
+            insert_checkpoint(primary, new, &checkpoint.prev, &encoded).await?;
+            for piece in postings.chunks(PIECE_ROWS) {
+                insert_postings(primary, checkpoint.number as i64, piece).await?;
+                primary.note_progress();
+            }
             primary.commit(self.replication == Replication::Required).await.map(|()| true)
         })?;
         if !is_added {
@@ -163,14 +163,37 @@ impl Database for Postgres {
         self.session.run(ANSWER_WITHIN, async |primary| {
             let select = "SELECT checkpoint, account, seq, hash, change, late_payee, late, forfeited FROM postings
                 WHERE position > $1 ORDER BY position LIMIT $2";
-            primary.client.query(select, &[&(skip as i64), &i64::from(most)]).await?.iter().map(posting).collect()
+            let mut postings = Vec::new();
+            loop {
+                let (after, limit) = (skip as usize + postings.len(), PIECE_ROWS.min(most as usize - postings.len()));
+                let rows = primary.client.query(select, &[&(after as i64), &(limit as i64)]).await?;
+                for row in &rows {
+                    postings.push(posting(row)?);
+                }
+                if rows.len() < PIECE_ROWS {
+                    return Ok(postings);
+                }
+                primary.note_progress();
+            }
         })
     }
 
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
-        let note = |row: &Row| Ok((Note::decode(row.try_get(0)?, row.try_get(1)?)?, row.try_get::<_, i64>(2)? as u64));
         self.session.run(ANSWER_WITHIN, async |primary| {
-            primary.client.query("SELECT kind, subject, value FROM notes", &[]).await?.iter().map(note).collect()
+            let select = "SELECT kind, subject, value FROM notes WHERE (kind, subject) > ($1, $2)
+                ORDER BY kind, subject LIMIT $3";
+            let (mut notes, mut last) = (Notes::new(), (String::new(), String::new()));
+            loop {
+                let rows = primary.client.query(select, &[&last.0, &last.1, &(PIECE_ROWS as i64)]).await?;
+                for row in &rows {
+                    last = (row.try_get(0)?, row.try_get(1)?);
+                    notes.insert(Note::decode(&last.0, &last.1)?, row.try_get::<_, i64>(2)? as u64);
+                }
+                if rows.len() < PIECE_ROWS {
+                    return Ok(notes);
+                }
+                primary.note_progress();
+            }
         })
     }
 
@@ -183,9 +206,57 @@ impl Database for Postgres {
     }
 }
 
+async fn insert_checkpoint(primary: &Primary, tip: Tip, prev: &Hash, entry: &[u8]) -> Result<(), DatabaseError> {
+    let (client, number, prev, hash) = (&primary.client, tip.number as i64, &prev.0[..], &tip.hash.0[..]);
+    if entry.len() <= PIECE_BYTES {
+        client.execute("INSERT INTO checkpoints VALUES ($1, $2, $3, $4)", &[&number, &prev, &hash, &entry]).await?;
+    } else {
+        client.batch_execute("CREATE TEMPORARY TABLE pieces (position bigint, bytes bytea) ON COMMIT DROP").await?;
+        let stage = client.prepare("INSERT INTO pieces VALUES ($1, $2)").await?;
+        for (position, piece) in (0_i64..).zip(entry.chunks(PIECE_BYTES)) {
+            client.execute(&stage, &[&position, &piece]).await?;
+            primary.note_progress();
+        }
+        let insert = "INSERT INTO checkpoints SELECT $1, $2, $3, string_agg(bytes, '' ORDER BY position) FROM pieces";
+        client.execute(insert, &[&number, &prev, &hash]).await?;
+    }
+    primary.note_progress();
+    Ok(())
+}
+
+async fn insert_postings(primary: &Primary, number: i64, postings: &[Posting]) -> Result<(), DatabaseError> {
+    let accounts: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.account.0[..]).collect();
+    let seqs: Vec<i64> = postings.iter().map(|posting| posting.id.seq.into()).collect();
+    let hashes: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.hash.0[..]).collect();
+    let changes: Vec<i64> = postings.iter().map(|posting| posting.change).collect();
+    let late = || postings.iter().map(|posting| posting.late.as_ref());
+    let payees: Vec<Option<&[u8]>> = late().map(|late| Some(&late?.payee.0[..])).collect();
+    let credits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.cents as i64)).collect();
+    let forfeits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.forfeited as i64)).collect();
+    let insert = "INSERT INTO postings
+        SELECT (SELECT coalesce(max(position), 0) FROM postings) + turn, $1,
+               account, seq, hash, change, late_payee, late, forfeited
+        FROM unnest($2::bytea[], $3::bigint[], $4::bytea[], $5::bigint[], $6::bytea[], $7::bigint[],
+                    $8::bigint[])
+        WITH ORDINALITY AS posting (account, seq, hash, change, late_payee, late, forfeited, turn)";
+    primary
+        .client
+        .execute(insert, &[&number, &accounts, &seqs, &hashes, &changes, &payees, &credits, &forfeits])
+        .await?;
+    Ok(())
+}
+
 async fn write_notes(primary: &Primary, changes: &NoteChanges) -> Result<(), DatabaseError> {
-    let (kinds, subjects): (Vec<&str>, Vec<String>) = changes.keys().map(Note::encode).unzip();
-    let values: Vec<Option<i64>> = changes.values().map(|value| value.map(|value| value as i64)).collect();
+    for piece in Vec::from_iter(changes).chunks(PIECE_ROWS) {
+        write_some_notes(primary, piece).await?;
+        primary.note_progress();
+    }
+    Ok(())
+}
+
+async fn write_some_notes(primary: &Primary, changes: &[(&Note, &Option<u64>)]) -> Result<(), DatabaseError> {
+    let (kinds, subjects): (Vec<&str>, Vec<String>) = changes.iter().map(|(note, _)| note.encode()).unzip();
+    let values: Vec<Option<i64>> = changes.iter().map(|(_, value)| value.map(|value| value as i64)).collect();
     let delete = "DELETE FROM notes WHERE (kind, subject) IN (SELECT * FROM unnest($1::text[], $2::text[]))";
     primary.client.execute(delete, &[&kinds, &subjects]).await?;
     let insert = "INSERT INTO notes SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[])
@@ -200,7 +271,7 @@ impl Session {
         Ok(Self { servers: Servers::parse(url)?, primary: None, runtime })
     }
 
-    /// Does some work on the primary. Any failure ends the connection, so the next work looks for the primary again.
+    /// Does some work on the primary, which must make progress `within` this time. Any failure ends the connection, so the next work looks for the primary again.
     fn run<T>(
         &mut self,
         within: Duration,
@@ -211,8 +282,7 @@ impl Session {
                 Some(primary) => primary,
                 None => self.servers.primary().await?,
             };
-            let result = tokio::time::timeout(within, work(&primary)).await;
-            let result = result.unwrap_or_else(|_| Err(DatabaseError::Failed("the primary did not answer".into())));
+            let result = primary.unless_stalled(within, work(&primary)).await;
             self.primary = result.is_ok().then_some(primary);
             // Lets the socket close now, and with it any lock, since nothing drives it between calls.
             tokio::task::yield_now().await;

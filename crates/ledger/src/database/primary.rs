@@ -1,5 +1,6 @@
 //! A connection to whichever PostgreSQL server is the primary now.
 
+use std::cell::Cell;
 use std::error::Error;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub struct Primary {
     pub client: Client,
     warned: Arc<AtomicBool>,
     driver: AbortHandle,
+    /// When the present work began, or last finished a piece.
+    progress_at: Cell<Instant>,
 }
 
 impl Servers {
@@ -112,7 +115,27 @@ impl Primary {
                 }
             }
         });
-        Self { client, warned, driver: driver.abort_handle() }
+        Self { client, warned, driver: driver.abort_handle(), progress_at: Cell::new(Instant::now()) }
+    }
+
+    /// Runs `work`, and gives it up once it has not called [`Primary::note_progress`] for the time `within`.
+    pub async fn unless_stalled<T>(
+        &self,
+        within: Duration,
+        work: impl Future<Output = Result<T, DatabaseError>>,
+    ) -> Result<T, DatabaseError> {
+        let mut work = std::pin::pin!(work);
+        self.note_progress();
+        while self.progress_at.get().elapsed() < within {
+            if let Ok(result) = tokio::time::timeout_at(self.progress_at.get() + within, &mut work).await {
+                return result;
+            }
+        }
+        Err(DatabaseError::Failed("the primary did not answer".into()))
+    }
+
+    pub fn note_progress(&self) {
+        self.progress_at.set(Instant::now());
     }
 
     /// Whether commits wait for a standby.

@@ -42,12 +42,13 @@ async function refresh() {
   try {
     state.node = await call("console");
     await Promise.all(watchers.map((draw) => draw()));
-    const { equivocation, money, settlement } = state.node;
+    const { awaits_gateways, equivocation, money, settlement } = state.node;
     show(
       notices,
       equivocation && note("bad", "warning", t("notice-equivocation")),
       !money && note("care", "wait", t("notice-catching-up")),
       ["behind", "unavailable", "equivocation", "replaced"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
+      awaits_gateways && settlement === "listening" && note("care", "wait", t("notice-not-signing", { settlement })),
     );
   } catch (error) {
     show(notices, note("bad", "alone", explain(error)));

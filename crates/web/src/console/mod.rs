@@ -91,6 +91,8 @@ struct Overview {
     equivocation: bool,
     /// On a ledger, `signing` or the reason why not.
     settlement: Option<&'static str>,
+    /// Whether it is a ledger that signs nothing until some gateway has been heard.
+    awaits_gateways: bool,
     /// On a ledger, all that it has heard from. On a gateway, itself.
     gateways: Vec<gateways::Gateway>,
     /// This node's clock, in seconds since 1970.
@@ -136,6 +138,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             equivocation: lattice.equivocation().is_some(),
             settlement: device.settlement().map(|report| report.state.name()),
+            awaits_gateways: device.settlement().is_some_and(|report| !report.awaited_gateways.is_empty()),
             gateways,
             now: now(),
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, NodeCertificate, Proof, Ref, StoredProof};
 use kestrel_light::{Query, Report};
+use kestrel_node::GatewayMessage;
 use kestrel_node::{Action, Device, Message};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
@@ -232,7 +233,13 @@ pub fn rare_messages() -> Vec<Message> {
             gossip::Message::WantCheckpoints { from: number, most_heads: u32::MAX },
         ]);
     }
-    gossip.into_iter().map(Message::Gossip).collect()
+    let list = vec![(lattice.id(Ref(0)).account, u32::MAX)];
+    let of_gateways = [
+        GatewayMessage::List(list.clone()),
+        GatewayMessage::Ask { with_list: true },
+        GatewayMessage::Held { highest: u64::MAX, list },
+    ];
+    gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).collect()
 }
 
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
