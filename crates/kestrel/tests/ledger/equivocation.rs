@@ -190,5 +190,8 @@ fn a_new_key_keeps_the_checkpoints_that_only_a_database_has() {
     let said = valley.output(&format!("{replace} --side net/all --side mirror")).unwrap();
     assert!(said.contains(&valley.address(1)), "it lists the gateways that may be a side: {said}");
     let kept = valley.output("postings --data new/ledger").unwrap();
-    assert!(postings.lines().all(|posting| kept.lines().any(|line| line == posting)), "{postings}\n{kept}");
+    // The new key repeats them under other numbers.
+    let unnumbered =
+        |file: &str| BTreeSet::from_iter(file.lines().map(|row| row.split_once(',').unwrap().1.to_owned()));
+    assert_eq!(unnumbered(&kept), unnumbered(&postings));
 }

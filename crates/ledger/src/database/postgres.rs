@@ -151,7 +151,7 @@ impl Database for Postgres {
     }
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
-        let posting = |row: &Row| {
+        let posting = |row: &Row| -> Result<Posting, DatabaseError> {
             let seq = row.try_get::<_, i64>(2)? as u32;
             let id = BlockId { account: Address(bytes(row, 1)?), seq, hash: Hash(bytes(row, 3)?) };
             let late = match (row.try_get::<_, i64>(6)? as u64, row.try_get::<_, i64>(7)? as u64) {
