@@ -34,8 +34,8 @@ pub struct World {
     /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
     pub replicas: Replicas,
-    /// The gateway whose checkpoints the last restore of a backup relied on.
-    pub last_copy: Option<usize>,
+    /// The gateways by which the ledger can find out that its last snapshot was an old one.
+    pub last_copies: Vec<usize>,
     pub overheard: Overheard,
     pub oracle: Oracle,
     pub coverage: Coverage,
@@ -70,7 +70,7 @@ impl World {
             replicas: Replicas::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
             is_healed: false,
-            last_copy: None,
+            last_copies: Vec::new(),
             overheard: Overheard::default(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
