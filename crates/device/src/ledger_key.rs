@@ -12,11 +12,13 @@ use crate::role::AnyRole;
 pub(crate) struct Alarm {
     is_raised: bool,
     ledger_keys: u32,
+    /// The latest link from a ledger key that has been replaced. It is no neighbour.
+    pub replaced_ledger: Option<Peer>,
 }
 
 impl Alarm {
     pub fn new(ledger_keys: u32) -> Self {
-        Self { is_raised: false, ledger_keys }
+        Self { is_raised: false, ledger_keys, replaced_ledger: None }
     }
 }
 
@@ -63,6 +65,11 @@ impl<D: Disk> Device<D> {
         // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
         self.hang_up_all();
         // A light wallet has dropped the blocks that its void leaves stood for. Only her wallet log has those.
-        if matches!(self.role, AnyRole::Light(_)) { self.open_account() } else { Ok(()) }
+        // A full node may have dropped blocks too, which the owner's history must then forget.
+        let has_dropped_blocks = match &mut self.role {
+            AnyRole::Light(_) => true,
+            AnyRole::Full(full) => full.forget_void_blocks(),
+        };
+        if has_dropped_blocks { self.open_account() } else { Ok(()) }
     }
 }

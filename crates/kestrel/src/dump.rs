@@ -54,7 +54,10 @@ pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
 }
 
 fn copy(from: &Lattice<impl BlockStore>, to: &mut Lattice<MemoryStore>) {
-    (0..from.len()).map(Ref).for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
+    (0..from.len())
+        .map(Ref)
+        .filter(|at| !from.is_void(*at))
+        .for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
     from.checkpoints_after(0).for_each(|index| _ = to.insert_checkpoint(&from.store().checkpoint(index)));
     to.update();
 }
@@ -64,7 +67,7 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.store().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
     let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());
-    let rows = (0..).map(Ref).zip(anchors).map(|(at, anchor)| {
+    let rows = (0..).map(Ref).zip(anchors).filter(|(at, _)| !lattice.is_void(*at)).map(|(at, anchor)| {
         let BlockStatus { verdict, is_final } = lattice.status(at);
         let judgement = Judgement { verdict, is_final, moved: lattice.moved(at) };
         Row { id: lattice.id(at), block: lattice.block(at), anchor, judgement, forfeited: Some(lattice.forfeited(at)) }

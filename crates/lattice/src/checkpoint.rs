@@ -16,6 +16,7 @@ pub struct Checkpoint {
     /// The ledger's signature on [`Checkpoint::hash`]; or all zeros, if a later one stands for it in a [`crate::Chain`].
     pub signature: Signature,
     /// On a new ledger key's first checkpoint, the agency's statement. A node that has that takes the checkpoint without.
+    #[serde(with = "crate::handover::encoding")]
     pub handover: Option<Box<Handover>>,
 }
 

@@ -15,6 +15,10 @@ pub struct Handover {
     /// In order. The last is the ledger's key now.
     pub successors: Vec<Successor>,
     signature: Signature,
+    /// The numbers and hashes of some of the checkpoints that stand, in order. An earlier key's checkpoint is believed
+    /// only if it leads to one of these or to the new key's first, so a long history is sent from one to the next.
+    #[serde(skip)]
+    pub milestones: Vec<(u64, Hash)>,
 }
 
 /// One ledger key, and the checkpoints that are its to sign.
@@ -31,10 +35,21 @@ pub struct Successor {
 impl Handover {
     /// Adds a successor to those that `network` knows, in the place of any that began no earlier.
     pub fn sign(network: &Network, agency: &SecretKey, serial: u64, successor: Successor) -> Self {
+        Self::sign_with_milestones(network, agency, serial, successor, Vec::new())
+    }
+
+    /// The same, for a history that is too long for one bundle.
+    pub fn sign_with_milestones(
+        network: &Network,
+        agency: &SecretKey,
+        serial: u64,
+        successor: Successor,
+        milestones: Vec<(u64, Hash)>,
+    ) -> Self {
         let mut successors = network.successors().to_vec();
         successors.retain(|earlier| earlier.after < successor.after);
         successors.push(successor);
-        let unsigned = Self { serial, successors, signature: Signature::default() };
+        let unsigned = Self { serial, successors, signature: Signature::default(), milestones };
         Self { signature: agency.sign(Domain::Handover, &unsigned.subject(network)), ..unsigned }
     }
 
@@ -62,6 +77,46 @@ impl Handover {
         for Successor { key, after, repeats_to } in &self.successors {
             hasher.update(&key.0).update(&after.to_le_bytes()).update(&repeats_to.to_le_bytes());
         }
+        if !self.milestones.is_empty() {
+            let statement = hasher.finalize();
+            hasher = network.hasher(b'H');
+            hasher.update(statement.as_bytes());
+            for (number, hash) in &self.milestones {
+                hasher.update(&number.to_le_bytes()).update(&hash.0);
+            }
+        }
         Hash(hasher.finalize().into())
+    }
+}
+
+/// How a checkpoint's handover is encoded. With no milestones the bytes are those of an `Option`, as older logs have them.
+pub(crate) mod encoding {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Handover;
+    use crate::Hash;
+
+    #[derive(Serialize, Deserialize)]
+    enum Encoded {
+        None,
+        Plain(Box<Handover>),
+        WithMilestones(Box<Handover>, Vec<(u64, Hash)>),
+    }
+
+    pub fn serialize<S: Serializer>(handover: &Option<Box<Handover>>, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match handover {
+            None => Encoded::None,
+            Some(handover) if handover.milestones.is_empty() => Encoded::Plain(handover.clone()),
+            Some(handover) => Encoded::WithMilestones(handover.clone(), handover.milestones.clone()),
+        };
+        encoded.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<Handover>>, D::Error> {
+        Ok(match Encoded::deserialize(deserializer)? {
+            Encoded::None => None,
+            Encoded::Plain(handover) => Some(handover),
+            Encoded::WithMilestones(handover, milestones) => Some(Box::new(Handover { milestones, ..*handover })),
+        })
     }
 }

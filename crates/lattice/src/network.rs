@@ -72,6 +72,32 @@ impl Network {
         self.handover.as_deref()
     }
 
+    /// Whether the checkpoint with this number is from a ledger key that has been replaced.
+    pub fn is_before_handover(&self, number: u64) -> bool {
+        self.handover().is_some_and(|carrier| number < carrier.number)
+    }
+
+    /// Whether this was the ledger's key, and is no longer.
+    pub fn is_replaced_ledger(&self, key: &PublicKey) -> bool {
+        key != self.ledger() && (*key == self.first_ledger || self.successors().iter().any(|it| it.key == *key))
+    }
+
+    /// The numbers and hashes of the replaced keys' checkpoints that the handover names, in order.
+    pub fn milestones(&self) -> impl DoubleEndedIterator<Item = (u64, Hash)> {
+        let listed = self.handover().and_then(|carrier| carrier.handover.as_ref()).map(|it| &it.milestones);
+        listed.into_iter().flatten().copied().chain(self.handover().map(|carrier| (carrier.number - 1, carrier.prev)))
+    }
+
+    /// The hash of the checkpoint with this number, if it is one of [`Network::milestones`].
+    pub fn milestone(&self, number: u64) -> Option<Hash> {
+        self.milestones().find(|(other, _)| *other == number).map(|(_, hash)| hash)
+    }
+
+    /// Whether a peer would believe a chain of checkpoints that ends with a signature at this number.
+    pub fn may_end_chain(&self, number: u64) -> bool {
+        !self.is_before_handover(number) || self.milestone(number).is_some()
+    }
+
     /// The ledger keys after the first.
     pub fn successors(&self) -> &[Successor] {
         self.handover().and_then(|carrier| carrier.handover.as_ref()).map_or(&[], |handover| &handover.successors)

@@ -30,7 +30,7 @@ pub struct Outcome {
 
 /// What a lattice says, and what it should say of the blocks and checkpoints that it holds.
 pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
-    let held = || lattice.refs(0..lattice.len());
+    let held = || lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at));
     let accounts = lattice.accounts_in(0..=u64::MAX).map(|(_, account)| account);
     let said = Outcome {
         counted: lattice.last_checkpoint().0,

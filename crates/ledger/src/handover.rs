@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
-    BlockId, BlockStore, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey, Successor, Verdict,
+    BlockId, BlockStore, Chain, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey, Successor,
+    Verdict,
 };
 
 use crate::gather::{Kept, gather};
 use crate::{Database, DatabaseError};
+
+/// A bundle holds several times as many.
+const MILESTONE_BLOCKS: u64 = 1 << 19;
 
 /// Which old checkpoints the new key repeats. Each *side* is the lattice of a stopped node. Where two conflict, what
 /// the earlier side has counted wins.
@@ -19,6 +23,8 @@ pub struct HandoverPlan<'a, S> {
     repeats: Vec<(usize, u32)>,
     /// The numbers of checkpoints that cannot be repeated, since no side has all their blocks or the one before them.
     pub incomplete: Vec<u64>,
+    /// About how many blocks are anchored between one of the handover's milestones and the next.
+    pub milestone_blocks: u64,
 }
 
 /// A payment that was final on some side, and has another outcome after the handover.
@@ -68,7 +74,8 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
             }
         }
         let repeats = kept[common as usize..].iter().map(|at| (0, *at)).chain(others).collect();
-        Self { sides, common, repeats, incomplete: Vec::from_iter(BTreeSet::from_iter(incomplete.into_values())) }
+        let incomplete = Vec::from_iter(BTreeSet::from_iter(incomplete.into_values()));
+        Self { sides, common, repeats, incomplete, milestone_blocks: MILESTONE_BLOCKS }
     }
 
     /// The last checkpoint that is left as it is.
@@ -83,7 +90,8 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         let serial = earlier.fold(serial, |serial, earlier| serial.max(earlier + 1));
         let repeats_to = self.common + 1 + self.repeats.len() as u64;
         let successor = Successor { key: key.public(), after: self.common, repeats_to };
-        let handover = Some(Box::new(Handover::sign(network, agency, serial, successor)));
+        let handover =
+            Some(Box::new(Handover::sign_with_milestones(network, agency, serial, successor, self.milestones())));
 
         let numbered = |number| first.checkpoints_numbered(number).next();
         let prev = numbered(self.common).map_or(Hash::default(), |common| common.hash(network));
@@ -104,15 +112,40 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         assert_eq!(merged.last_checkpoint().0, repeats_to, "every repeat counts");
     }
 
+    /// Some of the checkpoints that stand. Each has a number that is always sent with its signature.
+    fn milestones(&self) -> Vec<(u64, Hash)> {
+        let first = &self.sides[0];
+        let (mut milestones, mut heights, mut blocks) = (Vec::new(), BTreeMap::new(), 0);
+        for (number, index) in (1..self.common).zip(counted(first)) {
+            // A checkpoint takes a reader about as much memory as a few blocks do.
+            blocks += 8;
+            for head in first.heads_anchored_by(number) {
+                let fields = first.fields(head);
+                let before = heights.insert(fields.account, fields.seq + 1).unwrap_or(0);
+                blocks += u64::from((fields.seq + 1).saturating_sub(before));
+            }
+            if blocks >= self.milestone_blocks && number.is_multiple_of(Chain::SIGNED_EVERY) {
+                milestones.push((number, first.resolve_checkpoint(index).hash));
+                blocks = 0;
+            }
+        }
+        milestones
+    }
+
     /// The payments that the handover, which `merged` has counted, has changed although they were final.
     pub fn changes(&self, merged: &Lattice<impl BlockStore>) -> Vec<Change> {
         let mut changes = BTreeMap::new();
         for side in self.sides {
             let is_send = |at: &_| matches!(side.record(*at).body, LocalBody::Send { .. });
-            for at in side.refs(0..side.len()).filter(|at| side.status(*at).is_final).filter(is_send) {
+            for at in
+                side.refs(0..side.len()).filter(|at| side.status(*at).is_final && !side.is_void(*at)).filter(is_send)
+            {
                 let (id, was) = (side.id(at), (side.status(at).verdict, side.moved(at)));
-                let here = merged.find(&id).expect("every side's blocks are held");
-                let now = (merged.status(here).verdict, merged.moved(here));
+                let now = match merged.find(&id) {
+                    Some(here) => (merged.status(here).verdict, merged.moved(here)),
+                    // Only a checkpoint that cannot be repeated vouched for it.
+                    None => (Verdict::Lost, 0),
+                };
                 changes.extend((was != now).then_some((id, Change { id, was, now })));
             }
         }

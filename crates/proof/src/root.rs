@@ -23,10 +23,12 @@ impl StateRoot {
         Self { signature: ledger.sign(Domain::StateRoot, &unsigned.subject(network)), ..unsigned }
     }
 
-    /// Whether this network's ledger signed it.
+    /// Whether this network's ledger signed it. A replaced key's root is not: no hash ties it to the checkpoints that
+    /// stand, and a thief of that key could show any balance with it.
     pub fn is_authentic(&self, network: &Network) -> bool {
         self.number > 0
-            && network.ledger_for(self.number).signed(Domain::StateRoot, &self.subject(network), &self.signature)
+            && !network.is_before_handover(self.number)
+            && network.ledger().signed(Domain::StateRoot, &self.subject(network), &self.signature)
     }
 
     fn subject(&self, network: &Network) -> Hash {

@@ -93,7 +93,7 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
             checked = unrepaired.review();
         }
     })?;
-    let admitted = timed("admit", || verified.admit(peer));
+    let admitted = timed("admit", || verified.admit(peer)).expect("there is no handover");
     let [asked, answered] = [&requests, &repairs].map(|sizes| sizes.iter().sum::<usize>());
     println!(" | {admitted:?} in {} bytes; {} requests, {asked} + {answered} bytes", bytes.len(), requests.len());
     Ok(())

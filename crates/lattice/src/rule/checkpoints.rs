@@ -1,6 +1,6 @@
 //! Which checkpoints are held, and which of them count.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,15 @@ impl<S: BlockStore> Lattice<S> {
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
 
+    /// Those of [`Lattice::checkpoints_after`] that a peer could be shown to be authentic.
+    pub fn provable_checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
+        let Checkpoints { counted, pending, .. } = &self.checkpoints;
+        let old = pending.iter().filter(|((number, _), _)| self.network.is_before_handover(*number));
+        let mut unprovable: BTreeSet<u32> = old.map(|(_, index)| *index).collect();
+        unprovable.extend(&counted[self.last_provable_checkpoint() as usize..]);
+        self.checkpoints_after(number).filter(move |index| !unprovable.contains(index))
+    }
+
     /// Reads the checkpoint at this place in the store. Unlike the store's own read, it needs no block's hash.
     pub fn resolve_checkpoint(&self, index: u32) -> ResolvedCheckpoint {
         let (mut checkpoint, mut held) = self.store.checkpoint_by_refs(index);
@@ -202,7 +211,8 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     fn is_old_rival(&self, checkpoint: &Checkpoint) -> bool {
-        self.is_before_handover(checkpoint.number) && self.checkpoints_numbered(checkpoint.number).next().is_some()
+        self.network.is_before_handover(checkpoint.number)
+            && self.checkpoints_numbered(checkpoint.number).next().is_some()
     }
 
     /// Forgets those that count after number `stands`, and those up to number `pending_to` that do not count.

@@ -51,6 +51,11 @@ impl Claims {
         self.by_payee.push(if let LocalBody::Send { .. } = record.body { NOBODY } else { NO_SEND });
     }
 
+    /// The same for a void block, which nobody can claim.
+    pub fn grow_by_void(&mut self) {
+        self.by_payee.push(NO_SEND);
+    }
+
     /// The claims of a held block, but for one that `evict` has left to be searched for. That one is final.
     pub fn of(&self, source: Ref) -> impl Iterator<Item = Ref> {
         let others = self.by_others.range((source, Acct(0))..).take_while(move |((of, _), _)| *of == source);

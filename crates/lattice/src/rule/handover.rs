@@ -5,8 +5,10 @@
 //! counted the new key's last repeat of an old checkpoint, it works every verdict out again from the store. So nothing
 //! that was final is ever seen to be provisional, and in the end no verdict depends on which side the node was on.
 
+use std::collections::BTreeSet;
+
 use super::Lattice;
-use crate::{Acct, BlockId, BlockStore, Checkpoint};
+use crate::{Acct, BlockId, BlockStore, Checkpoint, Hash};
 
 impl<S: BlockStore> Lattice<S> {
     /// Whether its verdicts still rest on checkpoints that a handover has voided.
@@ -30,9 +32,38 @@ impl<S: BlockStore> Lattice<S> {
         counted.heads.iter().filter(move |head| !is_repeat || self.find(head).is_some_and(|at| self.is_anchored(at)))
     }
 
-    /// Whether this number is one of an earlier ledger key's, whose word can no longer raise an alarm.
-    pub(super) fn is_before_handover(&self, number: u64) -> bool {
-        self.network.handover().is_some_and(|carrier| number < carrier.number)
+    /// Which of these checkpoints may be taken from a peer, given that their signatures hold. Each is given by its
+    /// number, the hash before it and its own hash, and comes before the one that follows it.
+    ///
+    /// A key that has been replaced may have been stolen, so its signature shows nothing. One of its checkpoints is
+    /// believed only if it is held, or leads by hash to one that is held or that the handover names.
+    pub fn believes_checkpoints(&self, checkpoints: &[(u64, Hash, Hash)]) -> Vec<bool> {
+        let mut believed = vec![true; checkpoints.len()];
+        let mut named = BTreeSet::new();
+        for (index, &(number, prev, hash)) in checkpoints.iter().enumerate().rev() {
+            if !self.network.is_before_handover(number) {
+                continue;
+            }
+            believed[index] = named.contains(&(number, hash))
+                || self.network.milestone(number) == Some(hash)
+                || self.holds_checkpoint(number, &hash)
+                || self.checkpoints_numbered(number + 1).any(|next| next.prev == hash);
+            if believed[index] {
+                named.insert((number.wrapping_sub(1), prev));
+            }
+        }
+        believed
+    }
+
+    /// The number of the last counted checkpoint that a peer could be shown to be authentic. It is less than the last
+    /// that counts only while this node has yet to count its way up to a handover.
+    pub fn last_provable_checkpoint(&self) -> u64 {
+        let counted = self.last_checkpoint().0;
+        if !self.network.is_before_handover(counted) {
+            return counted;
+        }
+        let mut reached = self.network.milestones().rev().filter(|(number, _)| *number <= counted);
+        reached.find(|(number, hash)| self.holds_checkpoint(*number, hash)).map_or(0, |(number, _)| number)
     }
 
     /// All that was stored before `index` was checked against the keys that were known until now.
@@ -46,23 +77,43 @@ impl<S: BlockStore> Lattice<S> {
         self.checkpoints.handover = Some(index);
     }
 
-    /// Ends the switch, if all the repeats count.
-    pub(super) fn finish_switch(&mut self) {
-        let has_counted = |number| self.last_checkpoint().0 >= number;
-        if !self.is_switching() || !self.network.successors().last().is_some_and(|it| has_counted(it.repeats_to)) {
-            return;
+    /// Whether the latest ledger key's last repeat counts. False if the key has never been replaced.
+    pub(super) fn has_counted_repeats(&self) -> bool {
+        self.network.successors().last().is_some_and(|last| self.last_checkpoint().0 >= last.repeats_to)
+    }
+
+    /// Ends any switch, now that all the repeats count, and drops the blocks that nothing vouches for any more.
+    pub(super) fn finish_handover(&mut self) {
+        if self.is_switching() {
+            self.rebuild();
         }
+        let unproved = self.unproved_since_handover();
+        if !unproved.is_empty() {
+            self.void.extend(unproved);
+            self.checkpoints.resets += 1;
+            self.rebuild();
+        }
+    }
+
+    /// Works every verdict out again, from the blocks and checkpoints that are not void.
+    fn rebuild(&mut self) {
         let (old, blocks, revisions) = (std::mem::take(&mut self.checkpoints), self.len(), self.revisions());
-        replace_with::replace_with_or_abort(self, |old| Self::unread(old.network, old.store));
+        replace_with::replace_with_or_abort(self, |old| Self {
+            void: old.void,
+            ..Self::unread(old.network, old.store)
+        });
         (self.checkpoints.handover, self.checkpoints.resets) = (old.handover, old.resets);
         for index in old.held() {
             self.replay_to(self.store.blocks_before(index));
+            while self.count_next_checkpoint() {}
             self.hold_checkpoint(&self.store.checkpoint(index), index);
-            self.update();
+            while self.count_next_checkpoint() {}
+            self.take_effect();
             self.evict_during_replay();
         }
         self.replay_to(blocks);
-        self.update();
+        while self.count_next_checkpoint() {}
+        self.take_effect();
         self.index_payees();
         self.statuses.revisions += revisions + 1;
     }

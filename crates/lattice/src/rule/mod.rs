@@ -20,6 +20,7 @@ mod propose;
 mod read;
 mod snapshot;
 mod status;
+mod void;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -78,6 +79,8 @@ pub struct Lattice<S> {
     /// Accounts that have forked, or that have two winning receives of one id.
     cheats: BTreeSet<Acct>,
     checkpoints: Checkpoints,
+    /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
+    void: BTreeSet<Ref>,
     minted: u64,
     settled_minted: u64,
     visits: u64,
@@ -139,6 +142,7 @@ impl<S: BlockStore> Lattice<S> {
             unanchored: BTreeSet::new(),
             cheats: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
+            void: BTreeSet::new(),
             minted: 0,
             settled_minted: 0,
             visits: 0,
@@ -150,7 +154,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Takes in the blocks that it lacks of its store, and the checkpoints after the first `seen`.
     fn replay(&mut self, seen: u32) {
         for index in seen..self.store.checkpoints() {
-            self.replay_to(self.store.blocks_before(index));
+            self.replay_before_checkpoint(index);
             self.note_checkpoint(&self.store.checkpoint(index), index);
             self.update();
             self.evict_during_replay();
@@ -235,14 +239,26 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Brings every verdict and balance up to date with what was inserted.
     pub fn update(&mut self) {
+        let had_counted_repeats = self.has_counted_repeats();
         while self.count_next_checkpoint() {}
-        self.finish_switch();
+        if !had_counted_repeats && self.has_counted_repeats() {
+            self.finish_handover();
+        }
         self.take_effect();
     }
 
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.store
+    }
+
+    /// The blocks that came before a checkpoint may have let earlier ones count. Those must count here too before this
+    /// one is seen, since it may be their rival.
+    fn replay_before_checkpoint(&mut self, index: u32) {
+        self.replay_to(self.store.blocks_before(index));
+        if self.pending_checkpoints().next().is_some() {
+            self.update();
+        }
     }
 
     fn replay_to(&mut self, end: u32) {
@@ -256,7 +272,13 @@ impl<S: BlockStore> Lattice<S> {
                     .fold(0, |sum, account| sum ^ account.effective ^ account.chain.len() ^ account.balance as u32),
             );
             black_box(accounts().filter_map(|account| account.chain.refs.last()).fold(0, |sum, last| sum ^ last.0));
-            batch.drain(..).for_each(|record| _ = self.arrive(&record));
+            for record in batch.drain(..) {
+                if self.is_void(Ref(self.len())) {
+                    self.skip_void();
+                } else {
+                    self.arrive(&self.without_void_source(record.fields()).with_hash(record.hash));
+                }
+            }
         }
     }
 

@@ -21,7 +21,7 @@ impl<S: BlockStore> Lattice<S> {
         &self.store
     }
 
-    /// How many blocks are held, which is the number of the next.
+    /// The number of the next block. That is how many are held, unless some are void.
     pub fn len(&self) -> u32 {
         self.statuses.len()
     }
@@ -70,7 +70,7 @@ impl<S: BlockStore> Lattice<S> {
         Hash(
             hasher
                 .update(&self.digest().0)
-                .update(&self.len().to_le_bytes())
+                .update(&(self.len() - self.void_blocks()).to_le_bytes())
                 .update(lost.as_flattened())
                 .finalize()
                 .into(),
@@ -272,13 +272,14 @@ impl<S: BlockStore> Lattice<S> {
     /// [`Lattice::record`] without the hash, which for an archived block takes some microseconds to recompute.
     #[inline]
     pub fn fields(&self, at: Ref) -> Fields {
-        self.store.fields(at)
+        self.without_void_source(self.store.fields(at))
     }
 
     /// A held block in local numbers.
     #[inline]
     pub fn record(&self, at: Ref) -> Record {
-        self.store.record(at)
+        let record = self.store.record(at);
+        self.without_void_source(record.fields()).with_hash(record.hash)
     }
 
     /// A block's id.
@@ -289,7 +290,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// A block as it was signed.
     pub fn block(&self, at: Ref) -> Block {
-        let record = self.fields(at);
+        let record = self.store.fields(at);
         let body = match record.body {
             LocalBody::Mint { amount } => Some(Body::Mint { amount }),
             LocalBody::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),

@@ -56,6 +56,7 @@ impl<S: BlockStore> Lattice<S> {
             unanchored: _,
             cheats,
             checkpoints,
+            void: _,
             minted,
             settled_minted,
             visits: _,
@@ -113,6 +114,9 @@ impl<S: BlockStore> Lattice<S> {
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
         (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
+        if self.checkpoints.handover.is_some() {
+            self.void = self.statuses.void();
+        }
         self.network =
             self.network.with_handover(self.checkpoints.handover.map(|index| self.store.checkpoint(index)).as_ref());
         let those =

@@ -55,6 +55,8 @@ const FINAL: u8 = 1 << 3;
 const ANCHORED: u8 = 1 << 4;
 /// It has been given an outcome, so any other from now on is a revision.
 const JUDGED: u8 = 1 << 5;
+/// The whole byte of a void block. No other block has its highest bit.
+const VOID: u8 = Verdict::Lost as u8 | FINAL | JUDGED | 1 << 6;
 /// The byte of nearly every old block.
 const USUAL: u8 = Verdict::Applied as u8 | FINAL | ANCHORED | JUDGED;
 
@@ -78,6 +80,15 @@ impl Statuses {
         self.bytes.push(Verdict::Waiting as u8);
         self.provisional += 1;
         add(&mut self.sum, hash, weight(Verdict::Waiting));
+    }
+
+    /// Adds a void block, which is in neither sum.
+    pub fn push_void(&mut self) {
+        self.bytes.push(VOID);
+    }
+
+    pub fn void(&self) -> BTreeSet<Ref> {
+        self.bytes.kept().filter(|(_, byte)| *byte == VOID).map(|(at, _)| at).collect()
     }
 
     pub fn len(&self) -> u32 {

@@ -116,7 +116,7 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
         let bytes = draft.unwrap().encode();
         let checked = Decoded::decode(&bytes).unwrap().resolve(&peer).unwrap().verify().unwrap();
         let Checked::Verified(verified) = checked else { panic!("the bundle is not proved") };
-        let new = verified.admit(&mut peer);
+        let new = verified.admit(&mut peer).expect("there is no handover");
         peer.update();
         assert!(new.blocks > 0 && peer.provisional() == 0);
         println!(

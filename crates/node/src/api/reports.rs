@@ -139,7 +139,8 @@ impl Counts {
         let Some(light) = device.light_wallet() else {
             let lattice = device.lattice();
             let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
-            return Self { blocks: lattice.len(), provisional: lattice.provisional(), waiting, cheats };
+            let blocks = lattice.len() - lattice.void_blocks();
+            return Self { blocks, provisional: lattice.provisional(), waiting, cheats };
         };
         let open = || light.open_entries().map(|(_, entry)| entry.judgement);
         Self {

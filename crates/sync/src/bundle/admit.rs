@@ -24,24 +24,27 @@ pub struct Admitted {
 #[derive(Debug)]
 pub struct Admission {
     hashed: Hashed,
-    starts: Vec<(u64, Hash)>,
+    starts: Vec<(u64, Hash, Hash)>,
     proofs: Vec<u32>,
     refs: Vec<Ref>,
     /// How many opens, entries and checkpoints have gone in.
     done: [usize; 3],
     admitted: Admitted,
+    /// [`Lattice::resets`] when the checkpoints were last found to be believed.
+    resets: u32,
 }
 
 impl Verified {
     /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one.
-    pub fn admit(self, lattice: &mut Lattice<impl BlockStore>) -> Admitted {
-        self.begin(lattice).complete(lattice)
+    pub fn admit(self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admitted, Error> {
+        self.begin(lattice)?.complete(lattice)
     }
 
     /// [`Verified::admit`], in slices.
-    pub fn begin(mut self, lattice: &mut Lattice<impl BlockStore>) -> Admission {
+    pub fn begin(mut self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admission, Error> {
+        check_against_handover(lattice, &self.hashed, &self.starts)?;
         let proofs = self.keep_proofs(lattice);
-        Admission::new(self.hashed, self.starts, proofs)
+        Ok(Admission::new(self.hashed, self.starts, proofs, lattice.resets()))
     }
 
     /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or
@@ -68,10 +71,10 @@ impl Verified {
 }
 
 impl Admission {
-    fn new(mut hashed: Hashed, starts: Vec<(u64, Hash)>, proofs: Vec<u32>) -> Self {
+    fn new(mut hashed: Hashed, starts: Vec<(u64, Hash, Hash)>, proofs: Vec<u32>, resets: u32) -> Self {
         hashed.shed();
         let refs = vec![Ref(NONE); hashed.hashes.len()];
-        Self { hashed, starts, proofs, refs, done: [0; 3], admitted: Admitted::default() }
+        Self { hashed, starts, proofs, refs, done: [0; 3], admitted: Admitted::default(), resets }
     }
 
     /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
@@ -86,21 +89,35 @@ impl Admission {
 
     /// Inserts all that a crash left out. `rest` must be this device's own, since its proofs are not checked again.
     pub fn resume(lattice: &mut Lattice<impl BlockStore>, rest: &[u8]) -> Result<Admitted, Error> {
+        // Its short names may have meant blocks that have become void since.
+        if lattice.void_blocks() > 0 {
+            return Err(Error::PastMissing);
+        }
         let ((proofs, kept), bundle): ((_, Vec<StoredProof>), _) =
             postcard::take_from_bytes(rest).map_err(|_| Error::Corrupt)?;
         let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
         hashed.graph.proofs = kept;
         let starts = check_checkpoints(&hashed)?;
-        Ok(Self::new(hashed, starts, proofs).complete(lattice))
+        check_against_handover(lattice, &hashed, &starts)?;
+        Self::new(hashed, starts, proofs, lattice.resets()).complete(lattice)
     }
 
     /// Inserts all that is left, and settles.
-    pub fn complete(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Admitted {
-        self.advance(lattice, usize::MAX).expect("that slice has room for everything")
+    pub fn complete(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admitted, Error> {
+        Ok(self.advance(lattice, usize::MAX)?.expect("that slice has room for everything"))
     }
 
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
-    pub fn advance(&mut self, lattice: &mut Lattice<impl BlockStore>, mut slice: usize) -> Option<Admitted> {
+    /// It fails only if a handover has come between two slices, and the rest must then be given up.
+    pub fn advance(
+        &mut self,
+        lattice: &mut Lattice<impl BlockStore>,
+        mut slice: usize,
+    ) -> Result<Option<Admitted>, Error> {
+        if self.resets != lattice.resets() {
+            check_against_handover(lattice, &self.hashed, &self.starts)?;
+            self.resets = lattice.resets();
+        }
         let before = lattice.len();
         while slice > 0 {
             let [opens, entries, checkpoints] = &mut self.done;
@@ -110,11 +127,9 @@ impl Admission {
             } else if let Some(&segment) = self.hashed.order.get(*entries) {
                 (*entries, slice) = (*entries + 1, slice - 1);
                 self.insert_entry(lattice, segment as usize);
-            } else if let Some(&start) = self.starts.get(*checkpoints) {
-                let checkpoint = self.hashed.checkpoint(*checkpoints, start);
-                // A handover may have come since its signature was checked.
-                let stands = self.hashed.graph.network.ledger_for(start.0) == lattice.network().ledger_for(start.0);
-                self.admitted.checkpoints += u32::from(stands && lattice.insert_checkpoint(&checkpoint));
+            } else if let Some(&(number, prev, _)) = self.starts.get(*checkpoints) {
+                let checkpoint = self.hashed.checkpoint(*checkpoints, (number, prev));
+                self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
                 (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));
             } else {
                 break;
@@ -122,7 +137,7 @@ impl Admission {
         }
         self.admitted.blocks += lattice.len() - before;
         lattice.update();
-        (slice > 0).then_some(self.admitted)
+        Ok((slice > 0).then_some(self.admitted))
     }
 
     fn insert_entry(&mut self, lattice: &mut Lattice<impl BlockStore>, segment: usize) {
@@ -159,4 +174,23 @@ impl Admission {
         };
         hashed.segments[segment].advance(&hashed.graph);
     }
+}
+
+/// A checkpoint is the only proof of the blocks that it names. So no block goes in unless the lattice believes every
+/// checkpoint now, which may be after a handover that came since their signatures were checked.
+fn check_against_handover(
+    lattice: &Lattice<impl BlockStore>,
+    hashed: &Hashed,
+    checkpoints: &[(u64, Hash, Hash)],
+) -> Result<(), Error> {
+    if hashed.graph.void_blocks != lattice.void_blocks() {
+        return Err(Error::PastMissing);
+    }
+    let has_same_key = |number| hashed.graph.network.ledger_for(number) == lattice.network().ledger_for(number);
+    if !checkpoints.iter().all(|(number, ..)| has_same_key(*number))
+        || lattice.believes_checkpoints(checkpoints).contains(&false)
+    {
+        return Err(Error::ReplacedKey);
+    }
+    Ok(())
 }

@@ -95,7 +95,8 @@ impl MissingSet {
     /// This works where [`MissingSet::cut`] finds no moment. It takes more bytes, since it parts receives from sources.
     pub fn oldest_proved(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let (store, blocks) = (lattice.store(), || self.blocks.iter().copied());
-        let checkpoints = lattice.checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark);
+        let checkpoints =
+            lattice.provable_checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark);
         let named = checkpoints.flat_map(|at| lattice.resolve_checkpoint(at).held);
         let opens = blocks().filter(|at| lattice.fields(*at).seq == 0);
         let mut chosen = BTreeSet::new();

@@ -112,7 +112,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         let (mut last, mut size) = (None, 0);
         // How many checkpoints and heads had been copied when all of them last led up to a signature.
         let (mut chain, mut closed) = (Chain::default(), (0, 0));
-        let after = self.lattice.checkpoints_after(self.missing.checkpoint);
+        let after = self.lattice.provable_checkpoints_after(self.missing.checkpoint);
         let held_at_mark = after.filter(|at| store.blocks_before(*at) <= mark);
         for index in held_at_mark.take(self.missing.most_checkpoints.unwrap_or(usize::MAX)) {
             let resolved = self.lattice.resolve_checkpoint(index);
@@ -133,7 +133,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
                 }
             }
             self.copied.contents.checkpoints.push(stub);
-            if chain.is_closed() {
+            if chain.is_closed() && self.lattice.network().may_end_chain(checkpoint.number) {
                 closed = (self.copied.contents.checkpoints.len(), self.copied.named.len());
             }
         }

@@ -13,6 +13,8 @@ use crate::budget::Load;
 #[derive(Debug)]
 pub(super) struct Graph {
     pub network: Network,
+    /// [`kestrel_lattice::Lattice::void_blocks`] when the names were resolved.
+    pub void_blocks: u32,
     pub accounts: Vec<Account>,
     pub opens: Vec<Enrolment>,
     pub bodies: Bodies,

@@ -77,6 +77,7 @@ impl Decoded {
         let (network, outside) = (lattice.network().clone(), finder.outside);
         Ok(Resolved(Graph {
             network,
+            void_blocks: lattice.void_blocks(),
             accounts,
             opens,
             bodies,

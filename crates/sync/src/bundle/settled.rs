@@ -29,7 +29,9 @@ impl MissingSet {
         let (mut blocks, mut named, mut accounts) = (Vec::new(), Vec::new(), vec![false; store.addresses() as usize]);
 
         let (mut chain, mut checkpoints, mut heads) = (Chain::default(), 0, 0);
-        for index in lattice.checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark) {
+        for index in
+            lattice.provable_checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark)
+        {
             let resolved = lattice.resolve_checkpoint(index);
             for &head in &resolved.held {
                 let mut next = Some(head);
@@ -54,7 +56,8 @@ impl MissingSet {
             }
             chain.add_resolved(&resolved);
             (checkpoints, heads) = (checkpoints + 1, heads + 1 + resolved.held.len());
-            if chain.is_closed() && (blocks.len() >= most || heads >= MOST_HEADS) {
+            let may_end = chain.is_closed() && lattice.network().may_end_chain(resolved.checkpoint.number);
+            if may_end && (blocks.len() >= most || heads >= MOST_HEADS) {
                 break;
             }
         }
@@ -74,6 +77,9 @@ impl MissingSet {
     /// Whether only [`MissingSet::next_checkpoints`] can cut it.
     pub(super) fn needs_checkpoints(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         let mut archived = self.blocks.iter().take_while(|at| at.0 < lattice.store().archived());
-        self.most_checkpoints.is_some() || archived.any(|at| lattice.is_anchored(*at))
+        // A replaced ledger key's checkpoints prove nothing until they reach a milestone.
+        let lacks_old_checkpoints = lattice.network().is_before_handover(self.checkpoint.saturating_add(1))
+            && self.checkpoint < lattice.last_provable_checkpoint();
+        self.most_checkpoints.is_some() || lacks_old_checkpoints || archived.any(|at| lattice.is_anchored(*at))
     }
 }

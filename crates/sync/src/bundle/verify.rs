@@ -26,8 +26,8 @@ pub enum Checked {
 #[derive(Debug)]
 pub struct Verified {
     pub(super) hashed: Hashed,
-    /// Each checkpoint's number, and the hash before it.
-    pub(super) starts: Vec<(u64, Hash)>,
+    /// Each checkpoint's number, the hash before it, and its own.
+    pub(super) starts: Vec<(u64, Hash, Hash)>,
     /// The entry that each proof is for.
     pub(super) heads: Vec<u32>,
     /// For each aggregate, the proofs that name it.
@@ -115,7 +115,7 @@ impl Verified {
     }
 }
 
-pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Error> {
+pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)>, Error> {
     let network = &hashed.graph.network;
     let (mut starts, mut claims, mut next) = (Vec::new(), Vec::new(), None);
     let mut chain = Chain::default();
@@ -127,7 +127,7 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Err
         }
         let hash = checkpoint.hash(network);
         next = Some((checkpoint.number.wrapping_add(1), hash));
-        starts.push(start);
+        starts.push((checkpoint.number, checkpoint.prev, hash));
         chain.add(&checkpoint, hash);
         claims.extend(checkpoint.is_signed().then_some((network.ledger_for(checkpoint.number), hash, &stub.signature)));
     }

@@ -108,7 +108,15 @@ impl Checkpoints {
             return network.handover().map(drop).ok_or(Offence::Checkpoint);
         }
         self.links.entry(peer).and_modify(|link| _ = link.requests.answered(clock, &()));
-        if checkpoints.iter().filter(|checkpoint| lattice.insert_checkpoint(checkpoint)).count() > 0 {
+        let links = Vec::from_iter(checkpoints.iter().map(|it| (it.number, it.prev, it.hash(network))));
+        let mut has_news = false;
+        for (checkpoint, is_believed) in checkpoints.iter().zip(lattice.believes_checkpoints(&links)) {
+            // A new handover is the agency's word, whatever its number.
+            if is_believed || checkpoint.handover.as_ref().is_some_and(|it| it.replaces(lattice.network())) {
+                has_news |= lattice.insert_checkpoint(checkpoint);
+            }
+        }
+        if has_news {
             lattice.update();
             fetch_heads(lattice, fetcher, peer);
         }
@@ -162,13 +170,46 @@ impl Checkpoints {
             fetch_heads(lattice, fetcher, peer);
         } else if link.requests.ask(clock, ()) {
             let most_heads = ((clock.now() - stall.since).as_secs() * HEADS_A_SECOND).min(MOST_HEADS as u64) as u32;
-            out.push((peer, Message::WantCheckpoints { from: counted + 1, most_heads }));
+            out.push((peer, Message::WantCheckpoints { from: next_to_fetch(lattice), most_heads }));
         }
     }
 }
 
+/// The checkpoint after the last that counts. A replaced ledger key's are fetched backwards instead, starting with the
+/// first whose hash is known.
+fn next_to_fetch(lattice: &Lattice<impl BlockStore>) -> u64 {
+    let next = lattice.last_checkpoint().0 + 1;
+    if !lattice.network().is_before_handover(next) {
+        return next;
+    }
+    let milestones = lattice.network().milestones().map(|(number, _)| number);
+    let named_by_pending = lattice.pending_checkpoints().map(|(number, _)| number - 1);
+    milestones.chain(named_by_pending).filter(|number| *number >= next).min().unwrap_or(next)
+}
+
+/// A replaced ledger key's checkpoint with this number, and as many before it as fit.
+fn answer_backwards(lattice: &Lattice<impl BlockStore>, last: u64, most_heads: usize) -> Vec<Checkpoint> {
+    let last = lattice.checkpoints_numbered(last).next().and_then(|last| with_signature(lattice, last));
+    let mut answer = last.unwrap_or_default();
+    let mut heads: usize = answer.iter().map(|checkpoint| checkpoint.heads.len()).sum();
+    if heads > most_heads {
+        return Vec::new();
+    }
+    while answer.len() < MOST_CHECKPOINTS
+        && let Some(before) = answer.first().and_then(|first| lattice.checkpoints_numbered(first.number - 1).next())
+        && heads + before.heads.len() <= most_heads
+    {
+        heads += before.heads.len();
+        answer.insert(0, before);
+    }
+    answer
+}
+
 /// The answer to [`Message::WantCheckpoints`].
 pub(super) fn answer(lattice: &Lattice<impl BlockStore>, from: u64, most_heads: u32) -> Message {
+    if lattice.network().is_before_handover(from) {
+        return Message::Checkpoints(answer_backwards(lattice, from, MOST_HEADS.min(most_heads as usize)));
+    }
     let (mut answer, mut heads, mut number) = (Vec::new(), 0, from);
     while number <= lattice.last_checkpoint().0
         && let Some(chain) = lattice.checkpoints_numbered(number).next().and_then(|next| with_signature(lattice, next))
@@ -208,6 +249,7 @@ fn fetch_heads(lattice: &Lattice<impl BlockStore>, fetcher: &mut Fetcher, peer: 
     let missing = next.flat_map(|checkpoint| checkpoint.heads).filter(|head| lattice.find(head).is_none());
     let missing: Vec<_> = missing.filter(|_| lattice.equivocation().is_none()).take(BACKLOG).collect();
     missing.iter().for_each(|head| fetcher.fetch(peer, *head));
+    fetcher.forget_void_checkpoints(lattice);
     fetcher.anchored = missing.into_iter().collect();
 }
 

@@ -21,6 +21,8 @@ pub(super) struct Fetcher {
     claims: BTreeMap<Slot, Claim>,
     /// The heads of the checkpoints that are held and do not count. They need no proof.
     pub anchored: BTreeSet<BlockId>,
+    /// [`Lattice::resets`] when those were named.
+    resets: u32,
 }
 
 pub(super) struct Link {
@@ -80,6 +82,15 @@ impl Link {
 }
 
 impl Fetcher {
+    /// A checkpoint that a handover has voided no longer vouches for its heads, or for the orphans that lead to them.
+    pub fn forget_void_checkpoints(&mut self, lattice: &Lattice<impl BlockStore>) {
+        if self.resets != lattice.resets() {
+            self.resets = lattice.resets();
+            self.anchored.clear();
+            self.links.values_mut().for_each(|link| link.orphans = Orphans::default());
+        }
+    }
+
     pub fn link_up(&mut self, peer: Peer, address: Address) {
         let (orphans, needed, asking, offered) = Default::default();
         self.links.insert(

@@ -229,6 +229,7 @@ impl Gossip {
         take: impl FnOnce(&mut Admission<S>) -> T,
     ) -> T {
         let fetcher = &mut self.fetcher;
+        fetcher.forget_void_checkpoints(lattice);
         let mut admission = Admission { clock, lattice, fetcher, peer, allowance, inserted: Vec::new() };
         let outcome = take(&mut admission);
         for at in admission.inserted {

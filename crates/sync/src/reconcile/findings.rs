@@ -64,7 +64,7 @@ impl Findings {
             None => view.part(lattice, slot, |at| !self.is_unshared(at)).fingerprint,
         };
         let confirm = Confirm {
-            blocks: view.mark - unshared - unlisted,
+            blocks: view.blocks - unshared - unlisted,
             digest: (0..view.len()).map(shared).fold(0, u64::wrapping_add),
             forked: self
                 .forked

@@ -57,7 +57,7 @@ impl Context {
     pub fn follow(lattice: &Lattice<impl BlockStore>, mark: u32, first: Frame) -> Result<(Box<Self>, State), Error> {
         let Frame::Open { key, asker, digest, hello, sketches } = first else { return Err(Error::OutOfTurn) };
         let mut context = Self::new(lattice, key, mark, Asks::of(asker, false));
-        let ours = (hello.blocks == mark).then(|| context.view.digest(lattice, |_| true));
+        let ours = (hello.blocks == context.view.blocks).then(|| context.view.digest(lattice, |_| true));
         context.peer = hello;
         context.out.push(Frame::Hello(context.hello(lattice), ours));
         let state = match context.without_a_cut(ours == Some(digest)) {
@@ -130,7 +130,7 @@ impl Context {
     }
 
     fn hello(&self, lattice: &Lattice<impl BlockStore>) -> Hello {
-        Hello { blocks: self.view.mark, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
+        Hello { blocks: self.view.blocks, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
     }
 
     /// The cases that both ends can tell from the first exchange.

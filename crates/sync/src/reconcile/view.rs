@@ -15,6 +15,8 @@ pub(super) const BATCH: usize = 64;
 /// can enrol *twins* with one prefix; they share a slot, as if they were one account forked at its `open`.
 pub(super) struct View {
     pub mark: u32,
+    /// How many blocks are held below it.
+    pub blocks: u32,
     hasher: SipHasher13,
     slots: Vec<Slot>,
 }
@@ -44,7 +46,8 @@ pub(super) struct Part {
 
 impl View {
     pub fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32) -> Self {
-        let mut view = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+        let blocks = mark - lattice.void_blocks_below(mark);
+        let mut view = Self { mark, blocks, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));

@@ -76,12 +76,16 @@ pub(super) fn admit<S: BlockStore>(
         return Next::Done(incoming, Err(Error::OverBudget));
     }
     incoming.held_before = cx.lattice.len();
-    let mut admission = verified.begin(cx.lattice);
+    let mut admission = match verified.begin(cx.lattice) {
+        Ok(admission) => admission,
+        Err(error) => return Next::Done(incoming, Err(error)),
+    };
     let admitted = match incoming.origin {
-        Origin::Inline(_) => Some(admission.complete(cx.lattice)),
-        Origin::Transfer(id, _) => admission
-            .advance(cx.lattice, cx.config.slice_blocks)
-            .or_else(|| (!keep(cx.lattice.store_mut(), id, &admission)).then(|| admission.complete(cx.lattice))),
+        Origin::Inline(_) => admission.complete(cx.lattice).map(Some),
+        Origin::Transfer(id, _) => match admission.advance(cx.lattice, cx.config.slice_blocks) {
+            Ok(None) if !keep(cx.lattice.store_mut(), id, &admission) => admission.complete(cx.lattice).map(Some),
+            admitted => admitted,
+        },
     };
     after_slice(cx, incoming, admission, admitted)
 }
@@ -95,14 +99,14 @@ fn after_slice<S: BlockStore>(
     cx: &mut Context<S>,
     incoming: Incoming,
     admission: Admission,
-    admitted: Option<Admitted>,
+    admitted: Result<Option<Admitted>, Error>,
 ) -> Next {
-    let Some(admitted) = admitted else {
+    let Some(result) = admitted.transpose() else {
         cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(Step::Admitting(incoming, admission)))));
         return Next::WaitPartlyAdmitted;
     };
     cx.budgets.charge(cx.clock.now(), cx.lattice, incoming.key, incoming.held_before);
-    Next::Done(incoming, Ok(admitted))
+    Next::Done(incoming, result)
 }
 
 /// The heads that a small bundle has just brought, if they are few and plain enough for the gossip to pass on.

@@ -47,7 +47,7 @@ fn repair(bytes: &[u8], device: &mut Device, giver: &Device) {
     assert_eq!(unrepaired.repair(postcard::from_bytes(&lie).unwrap()), Err(Error::Unproved));
     unrepaired.repair(repair).unwrap();
     let Checked::Verified(verified) = unrepaired.review() else { panic!("one request is enough") };
-    verified.admit(device);
+    verified.admit(device).unwrap();
 }
 
 #[test]

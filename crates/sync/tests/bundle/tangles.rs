@@ -183,7 +183,7 @@ proptest! {
         }
         let verified = check(&bytes, &peer).unwrap();
         hear_late(&mut peer);
-        verified.admit(&mut peer);
+        verified.admit(&mut peer).unwrap();
         prop_assert_eq!(peer.len() as usize, due.len());
         prop_assert_eq!(ids(&peer), due);
     }

@@ -123,7 +123,7 @@ pub fn check(bytes: &[u8], device: &Device) -> Result<Verified, Error> {
 }
 
 pub fn unpack(bytes: &[u8], device: &mut Device) -> Result<Admitted, Error> {
-    Ok(check(bytes, device)?.admit(device))
+    check(bytes, device)?.admit(device)
 }
 
 /// The part of an unpadded bundle that follows its bodies.

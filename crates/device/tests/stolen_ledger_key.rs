@@ -1,0 +1,293 @@
+//! A thief has the ledger's old key. Once a device knows that the key is replaced, its word must prove nothing.
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code)]
+#[path = "light/rig.rs"]
+mod rig;
+
+use kestrel_device::Message;
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{
+    Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
+    Successor, Verdict,
+};
+use kestrel_proof::{Evidence, Forged, StateRoot};
+use kestrel_store::MemoryDisk;
+use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
+use kestrel_sync::gossip::{self, Answer, Name};
+use kestrel_sync::{MissingSet, Peer, session};
+use rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PHONE: usize = 2;
+/// In a mesh of three, these accounts have no device.
+const VICTIM: usize = 3;
+const THIEF: usize = 0;
+
+/// Starts a ledger with a new key, which goes on from the town's last checkpoint. Returns the old key.
+fn replace_ledger(mesh: &mut Mesh, milestones: &[u64]) -> SecretKey {
+    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let (after, prev) = mesh.town.lattice.last_checkpoint();
+    let hash = |number| mesh.town.lattice.checkpoints_numbered(number).next().unwrap().hash(&network);
+    let milestones = milestones.iter().map(|number| (*number, hash(*number))).collect();
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Handover::sign_with_milestones(&network, &mesh.town.keys[0], 1, successor, milestones).into());
+    let carrier = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    mesh.town.lattice.insert_checkpoint(&carrier);
+    let old = std::mem::replace(&mut mesh.town.fixture.ledger, key);
+    mesh.redials = true;
+    mesh.start_in(LEDGER, MemoryDisk::default(), &network.with_handover(Some(&carrier)));
+    mesh.publish_to(LEDGER);
+    old
+}
+
+/// Anchors so many more payments, one a checkpoint, and tells no device.
+fn settle_more(mesh: &mut Mesh, checkpoints: usize) {
+    for _ in 0..checkpoints {
+        mesh.town.send(GATEWAY, PHONE, 1);
+        mesh.town.anchor();
+    }
+}
+
+/// A payment that the victim never signed, and a checkpoint that names it.
+struct Forgery {
+    id: BlockId,
+    block: Block,
+    checkpoint: Checkpoint,
+    bundle: Vec<u8>,
+}
+
+/// The checkpoint follows the true one before it, if there is one.
+fn forge(mesh: &Mesh, key: &SecretKey, number: u64, victim: usize) -> Forgery {
+    let (town, network) = (&mesh.town.lattice, mesh.town.fixture.network.clone());
+    let mut lattice = Lattice::new(network.clone(), MemoryStore::default());
+    let shared = mesh[GATEWAY].lattice();
+    for at in shared.refs(0..shared.len()) {
+        lattice.insert(&shared.id(at), &shared.block(at), None);
+    }
+    let block = Block::after(&mesh.town.heads[victim], send(mesh.address(THIEF), BALANCE));
+    let id = network.id(&block);
+    let at = lattice.insert(&id, &block, None);
+    let prev = town.checkpoints_numbered(number - 1).next().map_or(Hash::default(), |prev| prev.hash(&network));
+    let checkpoint = Checkpoint::sign(&network, key, number, prev, vec![id]);
+    lattice.insert_checkpoint(&checkpoint);
+    let missing = MissingSet { mark: lattice.len(), blocks: vec![at], ..MissingSet::default() };
+    Forgery { id, block, checkpoint, bundle: Draft::extract(&lattice, &missing).encode() }
+}
+
+impl Forgery {
+    fn as_forks(&self) -> Vec<Message> {
+        vec![session::Message::Forks(self.bundle.clone()).into()]
+    }
+
+    fn as_gossip(&self) -> Vec<Message> {
+        vec![checkpoints(&self.checkpoint), self.run()]
+    }
+
+    fn run(&self) -> Message {
+        let Block { account, seq, prev, body } = self.block.clone();
+        runs(self.id, Run { account, seq, prev, bodies: vec![body], proof: None })
+    }
+}
+
+fn checkpoints(checkpoint: &Checkpoint) -> Message {
+    gossip::Message::Checkpoints(vec![checkpoint.clone()]).into()
+}
+
+fn runs(id: BlockId, run: Run) -> Message {
+    gossip::Message::Runs(vec![(Name::Whole(id), Answer::Full(run))]).into()
+}
+
+fn handover(mesh: &Mesh) -> Message {
+    checkpoints(mesh[LEDGER].network().handover().unwrap())
+}
+
+/// The thief links to a device, says all this with no flush in between, and leaves.
+fn tell(mesh: &mut Mesh, node: usize, messages: Vec<Message>) {
+    let (peer, key) = (Peer(1 << 20), mesh.town.keys[THIEF].public());
+    mesh[node].link_up(peer, key);
+    for message in messages {
+        mesh[node].receive(peer, &message.encode(), Default::default());
+    }
+    mesh[node].link_down(peer);
+    mesh.wait(1);
+}
+
+fn agree(mesh: &mut Mesh, node: usize) -> bool {
+    mesh[node].lattice().fingerprint() == mesh[LEDGER].lattice().fingerprint()
+}
+
+#[test]
+fn a_node_that_knows_of_the_handover_takes_no_block_on_the_old_key_s_word() {
+    // The phone has counted the first checkpoint, and has yet to count the others.
+    for number in 1..=5 {
+        for way_in in [Forgery::as_forks, Forgery::as_gossip] {
+            let mut mesh = Mesh::new("LGF");
+            settle_more(&mut mesh, 3);
+            let old = replace_ledger(&mut mesh, &[]);
+            let (forgery, handover) = (forge(&mesh, &old, number, VICTIM), handover(&mesh));
+            tell(&mut mesh, PHONE, vec![handover]);
+            for node in [LEDGER, PHONE] {
+                tell(&mut mesh, node, way_in(&forgery));
+                assert_eq!(mesh.verdict(node, &forgery.id), None, "device {node}, checkpoint {number}");
+            }
+            mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+            mesh.within(30, |mesh| agree(mesh, PHONE));
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_that_came_just_before_the_handover_vouches_for_nothing_after_it() {
+    let mut mesh = Mesh::new("LGF");
+    let old = replace_ledger(&mut mesh, &[]);
+    let forgery = forge(&mesh, &old, 2, VICTIM);
+    let first = vec![mesh[LEDGER].network().handover().unwrap().clone()];
+    let reply = kestrel_wallet::HeadReply {
+        is_caught_up: false,
+        head: None,
+        evidence: Evidence::default(),
+        checkpoints: first,
+    };
+    let handover = kestrel_wallet::Message::HeadReply(reply).into();
+    tell(&mut mesh, PHONE, vec![checkpoints(&forgery.checkpoint), handover, forgery.run()]);
+    assert_eq!(mesh.verdict(PHONE, &forgery.id), None);
+}
+
+/// The forged checkpoint counts on a side that parts before the shared history ends, or at its end; or it never counts.
+#[test]
+fn a_node_drops_what_it_took_on_the_old_key_s_word_once_it_hears_of_the_handover() {
+    for (unheard, number) in [(3, 2), (0, 2), (0, 1), (0, 9)] {
+        println!("{unheard} checkpoints unheard, and number {number} forged");
+        let mut mesh = Mesh::new("LGF");
+        settle_more(&mut mesh, unheard);
+        let old = replace_ledger(&mut mesh, &[]);
+        let forgery = forge(&mesh, &old, number, VICTIM);
+        let claim = Block::after(&mesh.town.heads[THIEF], Body::Receive { source: forgery.id });
+        let claim_id = mesh.town.fixture.network.id(&claim);
+        let signed = Run::of_block(claim, mesh.town.keys[THIEF].sign_block(&claim_id));
+        tell(&mut mesh, PHONE, [forgery.as_forks(), vec![runs(claim_id, signed)]].concat());
+        assert!(mesh.is_applied(PHONE, &forgery.id), "nothing can tell the thief from the ledger yet");
+
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.within(60, |mesh| {
+            assert_eq!([LEDGER, GATEWAY].map(|node| mesh.verdict(node, &forgery.id)), [None; 2]);
+            agree(mesh, PHONE)
+        });
+        for _ in 0..2 {
+            let lattice = mesh[PHONE].lattice();
+            assert_eq!(lattice.find(&forgery.id), None);
+            assert_eq!(lattice.status(lattice.find(&claim_id).unwrap()).verdict, Verdict::Waiting);
+            assert_eq!(lattice.balance(lattice.account(&forgery.id.account).unwrap()), BALANCE);
+            mesh[PHONE].sync().unwrap();
+            mesh.cut_power(PHONE);
+        }
+
+        // A block that was dropped can come again with its owner's signature.
+        let signed = Run::of_block(forgery.block.clone(), mesh.town.keys[VICTIM].sign_block(&forgery.id));
+        tell(&mut mesh, GATEWAY, vec![runs(forgery.id, signed)]);
+        for is_clean_stop in [false, true, false] {
+            mesh.join(GATEWAY, PHONE);
+            mesh.within(60, |mesh| mesh.is_final(PHONE, &forgery.id) && agree(mesh, PHONE));
+            if is_clean_stop { mesh[PHONE].close() } else { mesh[PHONE].sync() }.unwrap();
+            mesh.cut_power(PHONE);
+            assert!(mesh.is_final(PHONE, &forgery.id) && agree(&mut mesh, PHONE));
+            assert_eq!(mesh[PHONE].lattice().cheats().len(), 0);
+        }
+    }
+}
+
+fn verify(bundle: &[u8], lattice: &Lattice<impl BlockStore>) -> Verified {
+    match Decoded::decode(bundle).unwrap().resolve(lattice).unwrap().verify().unwrap() {
+        Checked::Verified(verified) => verified,
+        Checked::Unrepaired(_) => panic!("it has no aggregate"),
+    }
+}
+
+#[test]
+fn a_bundle_that_was_checked_before_the_handover_goes_no_further_after_it() {
+    for is_resumed in [false, true] {
+        let mut mesh = Mesh::new("LGF");
+        settle_more(&mut mesh, 3);
+        let old = replace_ledger(&mut mesh, &[]);
+        let (forgery, carrier) = (forge(&mesh, &old, 2, VICTIM), mesh[LEDGER].network().handover().unwrap().clone());
+        mesh[PHONE].admit(|lattice| {
+            let waiting = verify(&forgery.bundle, lattice);
+            let mut begun = verify(&forgery.bundle, lattice).begin(lattice).unwrap();
+            let rest = begun.rest(&forgery.bundle);
+            lattice.insert_checkpoint(&carrier);
+            let result = if is_resumed { Admission::resume(lattice, &rest) } else { begun.complete(lattice) };
+            assert_eq!([result, waiting.admit(lattice)], [Err(Error::ReplacedKey); 2]);
+            assert_eq!(lattice.find(&forgery.id), None);
+        });
+    }
+}
+
+#[test]
+fn a_new_phone_catches_up_on_the_old_key_s_checkpoints_from_one_milestone_to_the_next() {
+    let mut mesh = Mesh::new("LGF");
+    settle_more(&mut mesh, 100);
+    replace_ledger(&mut mesh, &[24, 48, 72]);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| agree(mesh, GATEWAY));
+
+    let (gateway, carrier) = (mesh[GATEWAY].lattice(), mesh[LEDGER].network().handover().unwrap());
+    let mut phone = Lattice::new(gateway.network().with_handover(Some(carrier)), MemoryStore::default());
+    let mut reached = Vec::new();
+    while phone.fingerprint() != gateway.fingerprint() && reached.len() < 9 {
+        let blocks = gateway.refs(0..u32::MAX).filter(|at| phone.find(&gateway.id(*at)).is_none()).collect();
+        let checkpoint = phone.last_checkpoint().0;
+        let missing = MissingSet { mark: gateway.len(), blocks, checkpoint, ..MissingSet::default() };
+        let bundle = Draft::extract(gateway, &missing.cut(gateway, 10)).encode();
+        verify(&bundle, &phone).admit(&mut phone).unwrap();
+        reached.push(phone.last_checkpoint().0);
+    }
+    assert_eq!(reached, [24, 48, 72, 102]);
+}
+
+#[test]
+fn gossip_alone_brings_the_old_key_s_checkpoints() {
+    let mut mesh = Mesh::new("LGF");
+    settle_more(&mut mesh, 100);
+    replace_ledger(&mut mesh, &[24]);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| agree(mesh, GATEWAY));
+    mesh.meddle(|_, _, message| match message {
+        Message::Feed(_) | Message::Session(session::Message::Frame(..)) => Vec::new(),
+        message => vec![message],
+    });
+    mesh.join(GATEWAY, PHONE);
+    // Gossip is paused while each session runs into its time limit.
+    mesh.within(3600, |mesh| agree(mesh, PHONE));
+}
+
+#[test]
+fn a_light_wallet_believes_no_root_or_leaf_of_the_old_key() {
+    let mut mesh = Mesh::new("LGl");
+    let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
+    tell(&mut mesh, LEDGER, forgery.as_forks());
+    mesh.join(LEDGER, PHONE);
+    mesh.within(130, |mesh| mesh[PHONE].light_wallet().unwrap().held().holds(&forgery.id));
+    let old = replace_ledger(&mut mesh, &[]);
+    let (me, handover) = (mesh.address(PHONE), handover(&mesh));
+    tell(&mut mesh, PHONE, vec![handover]);
+
+    let held = mesh[PHONE].light_wallet().unwrap().held();
+    assert_eq!(
+        (held.leaves(&me).count(), held.holds(&forgery.id)),
+        (0, false),
+        "it had those on the old key's word alone"
+    );
+    let root = StateRoot::sign(held.network(), &old, 1, Hash::MAX, 0);
+    assert_eq!(held.verify(Evidence { roots: vec![root], ..Evidence::default() }).err(), Some(Forged::Root));
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.within(30, |mesh| mesh[PHONE].may_sign() && mesh.balance(PHONE) == BALANCE);
+}
+
+#[test]
+fn the_old_key_is_no_neighbour() {
+    let mut mesh = Mesh::new("LGF");
+    let old = replace_ledger(&mut mesh, &[]);
+    mesh[LEDGER].link_up(Peer(1 << 20), old.public());
+    assert_eq!(mesh[LEDGER].peers().len(), 0);
+}
