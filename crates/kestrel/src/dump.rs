@@ -12,7 +12,7 @@ use kestrel_lattice::{
 use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_light::Record;
 use kestrel_proof::{Evidence, Judgement, PartialLattice, Prover};
-use kestrel_store::{Disk, Folder, Log, RecordLog};
+use kestrel_store::{Disk, Folder, Log, RecordLog, Records};
 
 pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
@@ -77,7 +77,10 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
 
 /// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` and `forfeited` are empty.
 fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
-    let (_, records) = RecordLog::open(folder, format!("light-{owner}.log"))?;
+    let Records { sound: records, dropped_bytes, .. } = RecordLog::read(folder, &format!("light-{owner}.log"))?;
+    if dropped_bytes > 0 {
+        eprintln!("kestrel: the last {dropped_bytes} bytes of the log are torn or corrupt, and are left out");
+    }
     let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
     let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1])), BTreeMap::new());
     let mut evidence = Evidence::default();

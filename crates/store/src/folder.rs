@@ -11,6 +11,9 @@ use crate::{BundleFolder, Disk, Error, File};
 
 /// So much unsynced data starts a sync on another thread, so that no payment has to wait for it later.
 const WRITE_BEHIND: usize = 16 << 20;
+const PAGE: usize = 4096;
+/// The error of a bad sector, on every Unix.
+const EIO: i32 = 5;
 
 /// A data folder, locked against other processes.
 pub struct Folder {
@@ -31,9 +34,12 @@ impl Folder {
 
     /// Locks a folder, which is created if it is missing.
     pub fn create(path: &Path) -> Result<Self, Error> {
-        if !path.exists() {
-            fs::create_dir_all(path)?;
-            fs::File::open(path.join(".."))?.sync_all()?;
+        let missing = path.ancestors().take_while(|folder| !folder.as_os_str().is_empty() && !folder.exists());
+        let missing: Vec<&Path> = missing.collect();
+        fs::create_dir_all(path)?;
+        // A folder's name is durable only once the folder that holds it is synced.
+        for folder in missing {
+            fs::File::open(folder.join(".."))?.sync_all()?;
         }
         Self::lock(path)
     }
@@ -56,7 +62,13 @@ impl Disk for Folder {
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         self.directory.sync_all()?;
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        let mut file = MappedFile { map: map(&file, len)?, file: Some(file), path, len, unsynced: len, behind: None };
+        let map = map(&file, len)?;
+        let copy = copy_if_unreadable(&file, &map, len)?;
+        if copy.is_some() {
+            tracing::error!(file = name, "the disk cannot read part of a file, which is taken for damaged");
+        }
+        let mut file =
+            MappedFile { map, copy, file: Some(file), path, len, synced_len: 0, unsynced: len, behind: None };
         // Only a log can have been left with much that is unsynced, and a start opens hundreds of other files.
         if name.ends_with(".log") {
             file.write_behind();
@@ -85,7 +97,12 @@ pub struct MappedFile {
     file: Option<fs::File>,
     path: PathBuf,
     map: Mmap,
+    /// Its bytes, if the disk cannot read some page. Reading that through the map would end the process.
+    copy: Option<Vec<u8>>,
     len: usize,
+    /// How much of it this process has synced.
+    synced_len: usize,
+    /// The bytes since the last sync began, on either thread.
     unsynced: usize,
     behind: Option<std::thread::JoinHandle<io::Result<()>>>,
 }
@@ -93,6 +110,15 @@ pub struct MappedFile {
 impl MappedFile {
     fn file(&self) -> &fs::File {
         self.file.as_ref().expect("a closed file is only read")
+    }
+
+    /// After a failed sync, Linux takes the pages for written. The next process would read them from the cache and sync
+    /// them with success, although the disk lacks them. Writing them again makes that sync a real one.
+    fn write_again(&self) {
+        let chunks = self.bytes()[self.synced_len..].chunks(16 * PAGE);
+        for (at, chunk) in (self.synced_len as u64..).step_by(16 * PAGE).zip(chunks) {
+            _ = self.file().write_all_at(&Vec::from(chunk), at);
+        }
     }
 
     fn write_behind(&mut self) {
@@ -107,7 +133,7 @@ impl MappedFile {
 
 impl File for MappedFile {
     fn bytes(&self) -> &[u8] {
-        &self.map[..self.len]
+        &self.copy.as_deref().unwrap_or(&self.map)[..self.len]
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -118,6 +144,9 @@ impl File for MappedFile {
             self.truncate(self.len).expect("a disk that cannot take back half a write is not safe to go on with");
             return Err(error);
         }
+        if let Some(copy) = &mut self.copy {
+            copy.extend(bytes);
+        }
         self.len += bytes.len();
         self.unsynced += bytes.len();
         self.write_behind();
@@ -126,7 +155,13 @@ impl File for MappedFile {
 
     fn truncate(&mut self, len: usize) -> io::Result<()> {
         self.len = len.min(self.len);
+        self.synced_len = self.synced_len.min(self.len);
         self.file().set_len(self.len as u64)?;
+        if self.copy.is_some() {
+            // The bad page may have been cut off.
+            self.map = map(self.file(), self.len)?;
+            self.copy = copy_if_unreadable(self.file(), &self.map, self.len)?;
+        }
         self.sync()
     }
 
@@ -136,8 +171,36 @@ impl File for MappedFile {
 
     fn sync(&mut self) -> io::Result<()> {
         self.unsynced = 0;
-        self.file().sync_data()
+        if let Err(error) = self.file().sync_data() {
+            self.write_again();
+            return Err(error);
+        }
+        self.synced_len = self.len;
+        Ok(())
     }
+}
+
+/// The file's bytes with zeros for the pages that the disk cannot read, if there are any.
+fn copy_if_unreadable(file: &fs::File, map: &Mmap, len: usize) -> io::Result<Option<Vec<u8>>> {
+    // This reports a bad page as an error. Older systems do not have it, and always take the slower way.
+    #[cfg(target_os = "linux")]
+    if len == 0 || map.advise_range(memmap2::Advice::PopulateRead, 0, len).is_ok() {
+        return Ok(None);
+    }
+    let mut chunk = vec![0; 16 * PAGE];
+    let mut starts = (0..len).step_by(chunk.len());
+    if starts.all(|at| file.read_exact_at(&mut chunk[..(len - at).min(16 * PAGE)], at as u64).is_ok()) {
+        return Ok(None);
+    }
+    let mut copy = vec![0; len];
+    for (at, page) in (0..).step_by(PAGE).zip(copy.chunks_mut(PAGE)) {
+        match file.read_exact_at(page, at) {
+            Ok(()) => {}
+            Err(error) if error.raw_os_error() == Some(EIO) => page.fill(0),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Some(copy))
 }
 
 /// Maps well past the end, which costs only address space, so that appends seldom need a new map.

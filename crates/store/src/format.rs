@@ -20,6 +20,9 @@ pub const LOG_DRAFT: &str = "log.tmp";
 /// And an archive file or a snapshot has this one.
 pub const DRAFT: &str = "compaction.tmp";
 
+/// An empty file. It is there from before a damaged log is cut until the log says that it has not caught up.
+pub const CUT_MARKER: &str = "log.cut";
+
 /// The name of a closed segment that has not been compacted.
 pub fn log_name(id: u32) -> String {
     format!("{id:06}.log")

@@ -17,6 +17,7 @@ mod log;
 mod memory;
 mod record_log;
 mod recovery;
+mod set_aside;
 mod snapshot;
 mod wallet_log;
 
@@ -29,7 +30,7 @@ pub use folder::{Folder, MappedFile};
 pub use format::FORMAT;
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
-pub use record_log::RecordLog;
+pub use record_log::{RecordLog, Records, ReplaceError};
 pub use wallet_log::{WalletLog, check_format};
 
 /// Why a store cannot be used.
@@ -41,6 +42,23 @@ pub enum Error {
     /// Its log names other keys.
     #[error("the data folder belongs to another network")]
     OtherNetwork,
+    /// The wallet log's blocks were signed for other keys.
+    #[error(
+        "the wallet log in the data folder belongs to another network; start with an empty folder, or move that file away"
+    )]
+    OtherNetworkWalletLog,
+    /// A light wallet ran here, and a full node would not deliver what it keeps.
+    #[error(
+        "a light wallet ran in this data folder, and keeps {0} saved payments that are not settled yet and may be on no \
+         other device. Run it with --light within reach of a gateway until they are, and then start it without"
+    )]
+    UnsettledInLightLog(usize),
+    /// A full node ran here, and a light wallet would not deliver what it holds.
+    #[error(
+        "a full node ran in this data folder, and holds {0} payments that are not settled yet and may be on no other \
+         device. Run it without --light within reach of a gateway until they are, and then start it with --light"
+    )]
+    UnsettledInBlockLog(usize),
     /// It was to be read, and no node has written there.
     #[error("the data folder holds no log of blocks")]
     NoLog,

@@ -1,14 +1,17 @@
 //! A small file of records that is appended to, and now and then replaced by a shorter one.
 //!
-//! It holds what peers can give back, so reading stops at the first record that is torn or damaged, and what is left
-//! is treated as any old disk is.
+//! Reading stops at the first record that is torn or damaged. A mark follows each sync, which tells the two apart: a
+//! crash cannot tear what comes before a mark.
 
 use std::io;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Disk, Error, FORMAT, File};
+use crate::{Disk, Error, FORMAT, File, set_aside};
+
+/// It has the frame of an empty record.
+const SYNC_MARK: &[u8; 8] = b"\0\0\0\0sync";
 
 /// The file starts with the format's version. Each record is framed by its length and its CRC.
 pub struct RecordLog<F> {
@@ -19,23 +22,50 @@ pub struct RecordLog<F> {
     synced_len: usize,
 }
 
+/// What a file holds.
+pub struct Records<T> {
+    /// The records before the first that is torn or damaged.
+    pub sound: Vec<T>,
+    /// How many bytes come after those.
+    pub dropped_bytes: usize,
+    /// If the disk has damaged what was durable: the records after that which can still be read.
+    pub after_damage: Option<Vec<T>>,
+}
+
+/// Why a file was not replaced.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplaceError {
+    /// The old file is still in use.
+    #[error(transparent)]
+    Harmless(io::Error),
+    /// The old file may have lost its name, so that nothing written to it would be read again. The caller must stop.
+    #[error(transparent)]
+    Fatal(io::Error),
+}
+
 impl<F: File> RecordLog<F> {
-    /// Opens or starts the file, and reads it.
+    /// Opens or starts the file, reads it, and cuts off whatever follows a torn or damaged record.
     pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, name: String) -> Result<(Self, Vec<T>), Error> {
         let mut file = disk.open(&name)?;
-        let (mut rest, mut records) = (file.bytes(), Vec::new());
-        if let Some((format, after)) = unframe::<u32>(rest) {
-            rest = if format == FORMAT { after } else { return Err(Error::OtherFormat(format)) };
-            while let Some((record, after)) = unframe(rest) {
-                records.push(record);
-                rest = after;
-            }
+        let Records { sound, dropped_bytes, .. } = parse(file.bytes())?;
+        if dropped_bytes > 0 {
+            file.truncate(file.bytes().len() - dropped_bytes)?;
         }
-        let len = file.bytes().len() - rest.len();
-        if !rest.is_empty() {
-            file.truncate(len)?;
-        }
-        Ok((Self { name, file, base_len: 0, synced_len: 0 }, records))
+        Ok((Self { name, file, base_len: 0, synced_len: 0 }, sound))
+    }
+
+    /// Reads the file if it is there, and changes nothing.
+    pub fn read<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, name: &str) -> Result<Records<T>, Error> {
+        if disk.names()?.iter().any(|other| other == name) { parse(disk.open(name)?.bytes()) } else { parse(&[]) }
+    }
+
+    /// Puts these records in the place of a damaged file, in one step. A copy of that is set aside if there is room.
+    pub fn repair(disk: &mut impl Disk<File = F>, name: &str, records: &[impl Serialize]) -> io::Result<()> {
+        let mut log = Self { name: name.into(), file: disk.open(name)?, base_len: 0, synced_len: 0 };
+        let damaged = log.file.bytes().to_vec();
+        log.replace(disk, records).map_err(io::Error::other)?;
+        set_aside::copy(disk, name, &damaged);
+        Ok(())
     }
 
     /// Adds records. After an error none was added.
@@ -45,27 +75,90 @@ impl<F: File> RecordLog<F> {
 
     /// Makes every record durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
-        let len = self.file.bytes().len();
-        if std::mem::replace(&mut self.synced_len, len) < len { self.file.sync() } else { Ok(()) }
+        if self.synced_len < self.file.bytes().len() {
+            self.file.sync()?;
+            // With no room for it, the next mark will do.
+            _ = self.file.append(SYNC_MARK);
+            self.synced_len = self.file.bytes().len();
+        }
+        Ok(())
     }
 
-    /// The bytes that it has beyond those with which it was last replaced in this run.
+    /// The bytes that it has gained since the last attempt to replace it in this run, or else all its bytes.
     pub fn grown(&self) -> usize {
         self.file.bytes().len() - self.base_len
     }
 
     /// Puts these records in the place of all, durably. After an error or a crash it has the old ones or the new.
-    pub fn replace(&mut self, disk: &mut impl Disk<File = F>, records: &[impl Serialize]) -> io::Result<()> {
+    pub fn replace(&mut self, disk: &mut impl Disk<File = F>, records: &[impl Serialize]) -> Result<(), ReplaceError> {
+        self.base_len = self.file.bytes().len();
         let draft = format!("{}.tmp", self.name);
-        disk.remove(&draft);
-        let mut file = disk.open(&draft)?;
-        let written = file.append(&frames(true, records)).and_then(|()| file.sync());
-        drop(file);
-        written.and_then(|()| disk.rename(&draft, &self.name)).inspect_err(|_| disk.remove(&draft))?;
-        self.file = disk.open(&self.name)?;
+        if let Err(error) = write_draft(disk, &draft, records) {
+            disk.remove(&draft);
+            return Err(ReplaceError::Harmless(error));
+        }
+        if let Err(error) = disk.rename(&draft, &self.name) {
+            // The error may be that of the folder's sync, after the rename itself.
+            if !disk.names().is_ok_and(|names| names.contains(&draft)) {
+                return Err(ReplaceError::Fatal(error));
+            }
+            disk.remove(&draft);
+            return Err(ReplaceError::Harmless(error));
+        }
+        self.file = disk.open(&self.name).map_err(ReplaceError::Fatal)?;
         (self.base_len, self.synced_len) = (self.file.bytes().len(), self.file.bytes().len());
         Ok(())
     }
+}
+
+fn write_draft(disk: &mut impl Disk, name: &str, records: &[impl Serialize]) -> io::Result<()> {
+    disk.remove(name);
+    let mut file = disk.open(name)?;
+    if !file.bytes().is_empty() {
+        file.truncate(0)?;
+    }
+    file.append(&[&frames(true, records)[..], SYNC_MARK].concat())?;
+    file.sync()
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
+    let (mut rest, mut sound) = (bytes, Vec::new());
+    if let Some((format, after)) = unframe::<u32>(rest) {
+        rest = if format == FORMAT { after } else { return Err(Error::OtherFormat(format)) };
+        loop {
+            if let Some(after) = rest.strip_prefix(SYNC_MARK) {
+                rest = after;
+            } else if let Some((record, after)) = unframe(rest) {
+                sound.push(record);
+                rest = after;
+            } else {
+                break;
+            }
+        }
+    }
+    let last_mark = |bytes: &[u8]| bytes.windows(SYNC_MARK.len()).rposition(|window| window == SYNC_MARK);
+    let after_damage = match last_mark(rest) {
+        Some(mark) => Some(salvage(&rest[..mark])),
+        // Earlier versions wrote no marks. In their files, a sound record after a bad one is taken for damage.
+        None if !rest.is_empty() && last_mark(bytes).is_none() => Some(salvage(rest)).filter(|later| !later.is_empty()),
+        None => None,
+    };
+    Ok(Records { sound, dropped_bytes: rest.len(), after_damage })
+}
+
+/// The sound records among damaged bytes.
+fn salvage<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
+    let mut records = Vec::new();
+    while !bytes.is_empty() {
+        match unframe(bytes) {
+            Some((record, after)) => {
+                records.push(record);
+                bytes = after;
+            }
+            None => bytes = &bytes[1..],
+        }
+    }
+    records
 }
 
 fn frames(is_first: bool, records: &[impl Serialize]) -> Vec<u8> {
@@ -82,6 +175,8 @@ fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (len, rest) = bytes.split_first_chunk()?;
     let (crc, rest) = rest.split_first_chunk()?;
     let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-    let is_sound = !record.is_empty() && crc32fast::hash(record) == u32::from_le_bytes(*crc);
-    Some((postcard::from_bytes(record).ok().filter(|_| is_sound)?, rest))
+    if record.is_empty() || crc32fast::hash(record) != u32::from_le_bytes(*crc) {
+        return None;
+    }
+    Some((postcard::from_bytes(record).ok()?, rest))
 }

@@ -7,7 +7,7 @@ use std::io;
 
 use crate::archive::Archive;
 use crate::checksum::{self, Condition};
-use crate::format::{self, ACTIVE_LOG, Header, SNAPSHOT};
+use crate::format::{self, ACTIVE_LOG, CUT_MARKER, Header, LOG_DRAFT, SNAPSHOT};
 use crate::log::{COMMIT_MARKS, Closed, Segment, UNIT, pending};
 use crate::{Disk, Error, File, snapshot, wallet_log};
 
@@ -20,8 +20,10 @@ pub struct Found<F> {
     pub snapshot: Option<F>,
     /// What it takes to finish a bundle whose last part was never committed.
     pub pending: Option<Vec<u8>>,
-    /// The files that are of no use, in the order in which to delete them.
+    /// The files that others have superseded.
     pub leftovers: Vec<String>,
+    /// The files that have a segment's name and are not believed, in the order in which to set them aside.
+    pub misfits: Vec<String>,
     pub damage: Damage,
     /// The disk may have lost what it had promised to keep.
     pub is_corrupt: bool,
@@ -50,7 +52,7 @@ pub fn find<D: Disk>(disk: &mut D, may_repair: bool) -> Result<Found<D::File>, E
     let has = |name: &str| names.iter().any(|other| other == name);
     // These two come first, so that a folder in another format is refused before anything is repaired.
     wallet_log::check_format(disk, &names)?;
-    let active = has(ACTIVE_LOG).then(|| Segment::recover(disk.open(ACTIVE_LOG)?, usize::MAX)).transpose()?;
+    let mut active = has(ACTIVE_LOG).then(|| Segment::recover(disk.open(ACTIVE_LOG)?, usize::MAX)).transpose()?;
 
     let (mut closed, mut damage) = (Vec::<Closed<D::File>>::new(), Damage::default());
     let mut verified = |disk: &mut D, name: &str| match has(name) {
@@ -62,16 +64,26 @@ pub fn find<D: Disk>(disk: &mut D, may_repair: bool) -> Result<Found<D::File>, E
         None => header.id == 0,
     };
     for id in 0.. {
-        let segment = match verified(disk, &format::archive_name(id))? {
-            Some(file) => Some(Closed::Archive(Archive::open(file)?)),
-            None if has(&format::log_name(id)) => Closed::read_log(disk.open(&format::log_name(id))?)?,
-            None => None,
-        };
+        let archive = verified(disk, &format::archive_name(id))?.map(Archive::open).transpose()?;
+        let mut segment = archive.map(Closed::Archive).filter(|archive| follows(&closed, archive.header()));
+        if segment.is_none() && has(&format::log_name(id)) {
+            segment = Closed::read_log(disk.open(&format::log_name(id))?)?;
+        }
         let Some(segment) = segment.filter(|segment| follows(&closed, segment.header())) else { break };
         closed.push(segment);
     }
-    let mut is_corrupt = names.iter().filter_map(|name| format::segment_id(name)).any(|id| id as usize >= closed.len());
-    is_corrupt |= active.as_ref().is_some_and(|active| active.written > 0 && !follows(&closed, active.header));
+    let is_next = |segment: &Segment<D::File>| segment.written > 0 && follows(&closed, segment.header);
+    // A crash between the two renames that close a segment leaves the next one under its draft's name.
+    let has_no_active = active.as_ref().is_none_or(|active| active.file.bytes().is_empty());
+    if may_repair && has_no_active && has(LOG_DRAFT) && is_next(&Segment::recover(disk.open(LOG_DRAFT)?, usize::MAX)?) {
+        disk.rename(LOG_DRAFT, ACTIVE_LOG)?;
+        active = Some(Segment::recover(disk.open(ACTIVE_LOG)?, usize::MAX)?);
+    }
+    // If the active segment follows the closed ones then none is missing, whatever other files there are.
+    let is_whole = active.as_ref().is_some_and(is_next);
+    let has_later_segment =
+        names.iter().filter_map(|name| format::segment_id(name)).any(|id| id as usize >= closed.len());
+    let mut is_corrupt = !is_whole && (has_later_segment || active.as_ref().is_some_and(|active| active.written > 0));
     let mut active = active.filter(|_| !is_corrupt);
     let is_believed = |header: Header| closed.iter().any(|segment| segment.next_header() == header);
     let snapshot = verified(disk, SNAPSHOT)?.filter(|file| snapshot::read(file).is_some_and(|it| is_believed(it.0)));
@@ -86,24 +98,41 @@ pub fn find<D: Disk>(disk: &mut D, may_repair: bool) -> Result<Found<D::File>, E
         active = Some(segment);
     }
 
-    let mut leftovers = Vec::new();
+    let (mut leftovers, mut misfits) = (Vec::new(), Vec::new());
     for name in &names {
         let id = match name.as_str() {
-            ACTIVE_LOG if active.is_none() => Some(u32::MAX),
-            _ => format::segment_id(name),
+            SNAPSHOT if snapshot.is_none() => {
+                leftovers.push(name.clone());
+                continue;
+            }
+            ACTIVE_LOG if active.is_none() => u32::MAX,
+            _ => match format::segment_id(name) {
+                Some(id) => id,
+                None => continue,
+            },
         };
-        match id.map(|id| closed.get(id as usize)) {
-            Some(Some(segment)) if segment.name() == *name => continue,
-            Some(None) => damage.dropped_bytes += disk.open(name)?.bytes().len(),
-            None if name != SNAPSHOT || snapshot.is_some() => continue,
-            _ => {}
+        match closed.get(id as usize) {
+            Some(segment) if segment.name() == *name => {}
+            Some(segment) if is_copy_of(disk, name, segment)? => leftovers.push(name.clone()),
+            // It is somebody else's, and is in the way only if the next segment is to have its name.
+            None if is_whole && id as usize > closed.len() => {}
+            None if !is_whole => {
+                damage.dropped_bytes += disk.open(name)?.bytes().len();
+                misfits.push((id, name.clone()));
+            }
+            _ => misfits.push((id, name.clone())),
         }
-        leftovers.push((id.unwrap_or(u32::MAX), name.clone()));
     }
     // From the end backwards, so that a crash on the way leaves the fault to be found again.
-    leftovers.sort_unstable();
-    let leftovers = leftovers.into_iter().rev().map(|(_, name)| name).collect();
-    Ok(Found { closed, active, snapshot, pending, leftovers, damage, is_corrupt })
+    misfits.sort_unstable();
+    let misfits = misfits.into_iter().rev().map(|(_, name)| name).collect();
+    is_corrupt |= has(CUT_MARKER);
+    Ok(Found { closed, active, snapshot, pending, leftovers, misfits, damage, is_corrupt })
+}
+
+/// Whether this is the log file that an archive file has replaced.
+fn is_copy_of<D: Disk>(disk: &mut D, name: &str, segment: &Closed<D::File>) -> Result<bool, Error> {
+    Ok(Closed::read_log(disk.open(name)?)?.is_some_and(|log| log.header() == segment.header()))
 }
 
 /// Part of a bundle counts only together with its rest. To lose that takes a damaged disk, and costs the part too.

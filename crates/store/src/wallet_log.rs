@@ -3,9 +3,13 @@
 //! No peer can give that back, so each record is written three times, and reading skips over damage instead of stopping.
 //! But a power cut can drop one record and keep the next, which may depend on it. So records are numbered, each says how
 //! many were synced when it was written, and a gap among those that nothing says were synced ends the log.
+//!
+//! The three copies are adjacent, and a disk loses whole pages. So a record gets a fourth once the file has reached the
+//! next page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 
 use kestrel_lattice::Address;
 use serde::de::DeserializeOwned;
@@ -19,12 +23,16 @@ const MARK: [u8; 2] = [0xd1, 0x58];
 const UNVERSIONED_MARK: [u8; 2] = [0xd1, 0xa7];
 /// Two bits can flip between one start and the next, and a lost entry would let its key pay again.
 const COPIES: usize = 3;
+/// The most that one bad sector makes unreadable.
+const PAGE: usize = 4096;
 
 /// A file of records. Each is framed by a mark, its length and its CRC, and has the version, two counts and an entry.
 pub struct WalletLog<F> {
     file: F,
     written: u32,
     synced: u32,
+    /// The records whose copies one bad page could all take: each one's number, and where its first copy is.
+    on_one_page: VecDeque<(u32, Range<usize>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,13 +61,18 @@ impl<F: File> WalletLog<F> {
 
         let synced = records.values().map(|(record, _)| record.synced).max().unwrap_or(0);
         let (mut entries, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
+        let mut on_one_page = VecDeque::new();
         for (record, copies) in records.into_values() {
             if record.number > written.max(synced) {
-                file.truncate(len)?;
+                file.truncate(len.min(copies[0].start))?;
+                on_one_page.retain(|(_, copy): &(u32, Range<usize>)| copy.end <= file.bytes().len());
                 break;
             }
             spares.extend(file.bytes()[copies[0].clone()].repeat(COPIES.saturating_sub(copies.len())));
             (written, len) = (record.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
+            if !copies.iter().any(|copy| is_on_later_page(copy.start, &copies[0])) {
+                on_one_page.push_back((record.number, copies[0].clone()));
+            }
             entries.push(record.entry);
         }
         // An entry that has lost a copy gets another, if there is room.
@@ -67,7 +80,7 @@ impl<F: File> WalletLog<F> {
             _ = file.append(&spares);
         }
         // What a killed process wrote may still be only in the page cache.
-        let mut log = Self { file, written, synced: 0 };
+        let mut log = Self { file, written, synced: 0, on_one_page };
         log.sync()?;
         Ok((log, entries))
     }
@@ -78,9 +91,24 @@ impl<F: File> WalletLog<F> {
         let bytes = postcard::to_stdvec(&record).map_err(io::Error::other)?;
         let len = u16::try_from(bytes.len()).map_err(io::Error::other)?;
         let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat();
+        let start = self.file.bytes().len();
         self.file.append(&frame.repeat(COPIES))?;
+        self.on_one_page.push_back((self.written, start..start + frame.len()));
         self.written += 1;
+        self.copy_to_later_page();
         Ok(())
+    }
+
+    /// If the disk has no room for these copies, the next write tries again.
+    fn copy_to_later_page(&mut self) {
+        let bytes = self.file.bytes();
+        let is_due =
+            |(number, copy): &&(u32, Range<usize>)| *number < self.synced && is_on_later_page(bytes.len(), copy);
+        let due = Vec::from_iter(self.on_one_page.iter().take_while(is_due).map(|(_, copy)| &bytes[copy.clone()]));
+        let (count, copies) = (due.len(), due.concat());
+        if count > 0 && self.file.append(&copies).is_ok() {
+            self.on_one_page.drain(..count);
+        }
     }
 
     /// Makes every entry durable. After an error the caller must stop.
@@ -103,6 +131,10 @@ pub fn check_format(disk: &mut impl Disk, names: &[String]) -> Result<(), Error>
         }
     }
     Ok(())
+}
+
+fn is_on_later_page(offset: usize, copy: &Range<usize>) -> bool {
+    offset / PAGE > (copy.end - 1) / PAGE
 }
 
 fn unframe(bytes: &[u8], mark: [u8; 2]) -> Option<(&[u8], &[u8])> {

@@ -3,7 +3,7 @@
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};
-use kestrel_store::{Disk, Error, Folder, Log, MemoryDisk, WalletLog};
+use kestrel_store::{Disk, Error, File, Folder, Log, MemoryDisk, RecordLog, WalletLog};
 
 fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
     Lattice::new(fixture.network.clone(), Log::open(disk, &fixture.network).unwrap())
@@ -158,4 +158,70 @@ fn a_real_folder_serves_one_process_and_one_network() {
     assert!(matches!(Folder::lock(&scratch.path().join("data")), Err(Error::InUse)));
     assert!(matches!(Log::open(&mut folder, &Fixture::new(2).network), Err(Error::OtherNetwork)));
     assert_eq!(Some(&open(&mut folder, &fixture).digest()), digests.last());
+}
+
+#[test]
+fn a_wallet_log_loses_nothing_to_one_bad_page_before_its_last() {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    let (mut log, _) = WalletLog::open::<Vec<u8>>(&mut disk, &owner).unwrap();
+    let notes = Vec::from_iter((0..60).map(|note| vec![note; 200]));
+    for note in &notes {
+        log.write(note).unwrap();
+        log.sync().unwrap();
+    }
+    for page in 0..size(&disk) / 4096 - 1 {
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| bytes[page * 4096..][..4096].fill(0));
+        assert!(WalletLog::open::<Vec<u8>>(&mut damaged, &owner).unwrap().1 == notes, "page {page}");
+    }
+}
+
+#[test]
+fn a_stray_file_with_a_segment_s_name_costs_no_block_and_is_not_deleted() {
+    for stray in ["20270105.log", "7.archive", "000000.log", "000000.archive", "0.log"] {
+        let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+        let digests = fill(&mut disk, &fixture);
+        disk.open(stray).unwrap().append(b"notes").unwrap();
+        let lattice = open(&mut disk, &fixture);
+        assert_eq!((Some(&lattice.digest()), lattice.store().is_caught_up()), (digests.last(), true), "{stray}");
+        let mut is_kept = false;
+        disk.tamper(|_, bytes, _| is_kept |= bytes == b"notes");
+        assert!(is_kept, "{stray}");
+    }
+}
+
+#[test]
+fn a_crash_while_a_corrupt_log_is_cut_does_not_leave_it_passing_for_whole() {
+    let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+    fill(&mut disk, &fixture);
+    let last_bytes = disk.open("blocks.log").unwrap().bytes().last_chunk::<100>().copied().unwrap();
+    disk.tamper(|_, bytes, _| *bytes.iter_mut().nth_back(200).unwrap() ^= 1);
+    for steps in 0..12 {
+        let mut crashed = disk.copy();
+        crashed.set_fuse(Some(steps));
+        _ = Log::open(&mut crashed, &fixture.network);
+        let has_crashed = crashed.has_failed();
+        crashed.set_fuse(None);
+        crashed.tamper(|_, bytes, synced| bytes.truncate(synced));
+        assert!(!open(&mut crashed, &fixture).store().is_caught_up(), "after {steps} steps");
+        let mut is_set_aside = false;
+        crashed.tamper(|_, bytes, _| is_set_aside |= bytes.ends_with(&last_bytes));
+        assert!(is_set_aside || has_crashed);
+    }
+}
+
+#[test]
+fn a_record_log_tells_damage_from_a_torn_write() {
+    let mut disk = MemoryDisk::default();
+    let (mut log, _) = RecordLog::open::<u8>(&mut disk, "log".into()).unwrap();
+    log.append(&[1u8, 2, 3]).unwrap();
+    log.sync().unwrap();
+    log.append(&[4u8, 5]).unwrap();
+    // A frame takes nine bytes, and a mark eight.
+    for (byte, sound, after_damage) in [(26, vec![1], Some(vec![3])), (52, vec![1, 2, 3], None)] {
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| bytes[byte] ^= 1);
+        let records = RecordLog::read::<u8>(&mut damaged, "log").unwrap();
+        assert_eq!((records.sound, records.after_damage, size(&damaged)), (sound, after_damage, size(&disk)));
+    }
 }

@@ -48,7 +48,16 @@ impl Record {
         matches!(self, Self::Network(keys) if **keys == [*network.agency(), *network.ledger_for(0)])
     }
 
-    pub(super) fn of_network(network: &Network) -> Self {
+    /// Whether it takes this record to pass on a witnessed block. Such a record does no harm without those before it.
+    pub fn is_needed_by_witness(&self) -> bool {
+        matches!(
+            self,
+            Self::Evidence(_) | Self::EvidencePart(_) | Self::Witnessed(..) | Self::Released(_) | Self::Handover(_)
+        )
+    }
+
+    /// The first record of a log.
+    pub fn of_network(network: &Network) -> Self {
         Self::Network(Box::new([*network.agency(), *network.ledger_for(0)]))
     }
 

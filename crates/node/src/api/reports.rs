@@ -184,7 +184,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             uncounted_checkpoint: device.uncounted_checkpoint(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
-            dropped_bytes: store.map_or(0, |it| it.dropped()),
+            dropped_bytes: device.dropped_bytes(),
             repaired_files: store.map_or(0, |it| it.repaired()),
             archived: store.map_or(0, |it| it.archived()),
             equivocation: device.equivocation(),

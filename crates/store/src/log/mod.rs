@@ -19,9 +19,9 @@ use kestrel_lattice::Network;
 pub use segment::{COMMIT_MARKS, Segment};
 
 use crate::archive::Archive;
-use crate::format::{self, ACTIVE_LOG, DRAFT, Header, LOG_DRAFT, List, Numbers, SNAPSHOT};
+use crate::format::{self, ACTIVE_LOG, CUT_MARKER, DRAFT, Header, LOG_DRAFT, List, Numbers, SNAPSHOT};
 use crate::recovery::{self, Damage, Found};
-use crate::{Disk, Error, File};
+use crate::{Disk, Error, File, set_aside};
 
 /// A [`kestrel_lattice::BlockStore`] that outlasts a crash. Reads panic if a file changes underneath.
 pub struct Log<F> {
@@ -54,20 +54,25 @@ impl<F: File> Log<F> {
         if is_corrupt {
             let dropped = found.damage.dropped_bytes;
             tracing::error!(dropped, "the log of blocks is corrupt; repairing it from peers");
+            // The cut removes the evidence, and a crash just after it would leave a short log that passes for a whole one.
+            disk.open(CUT_MARKER)?.sync()?;
         }
+        found.misfits.iter().try_for_each(|name| set_aside::rename(disk, name))?;
         found.leftovers.iter().map(String::as_str).chain([DRAFT, LOG_DRAFT]).for_each(|name| disk.remove(name));
         if disk.names()?.iter().any(|name| found.leftovers.contains(name)) {
-            return Err(io::Error::other("a damaged part of the log cannot be deleted").into());
+            return Err(io::Error::other("a superseded part of the log cannot be deleted").into());
         }
         let mut active = found.active.take().map_or_else(|| Segment::recover(disk.open(ACTIVE_LOG)?, 0), Ok)?;
+        if is_corrupt && !active.garbage().is_empty() {
+            set_aside::copy(disk, ACTIVE_LOG, active.garbage());
+        }
         active.cut_garbage()?;
         let mut log = Self::new(first, active, found);
-        // The cut has removed the evidence. If this waited for the first flush, a crash while the lattice is replayed
-        // would leave a short log that passes for a whole one.
         if is_corrupt {
             log.set_caught_up(false);
             if log.commit().is_ok() {
                 log.sync()?;
+                disk.remove(CUT_MARKER);
             }
         }
         Ok(log)
@@ -219,7 +224,11 @@ impl<F: File> Log<F> {
     /// Closes the active segment, and goes on in that draft. After an error the caller must stop.
     pub(crate) fn rotate(&mut self, disk: &mut impl Disk<File = F>) -> Result<(), Error> {
         self.sync()?;
-        disk.rename(ACTIVE_LOG, &format::log_name(self.active.header.id))?;
+        let name = format::log_name(self.active.header.id);
+        if disk.names()?.contains(&name) {
+            set_aside::rename(disk, &name)?;
+        }
+        disk.rename(ACTIVE_LOG, &name)?;
         disk.rename(LOG_DRAFT, ACTIVE_LOG)?;
         let mut next = Segment::recover(disk.open(ACTIVE_LOG)?, usize::MAX)?;
         if next.header != self.active.next_header() || !next.garbage().is_empty() {

@@ -6,12 +6,11 @@
 mod neighbours;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Hash, Lattice, SecretKey};
 use kestrel_proof::{FullProver, State, StateRoot};
-use kestrel_store::{Disk, Error, File, RecordLog};
+use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_sync::{Clock, Peer, Timer};
 pub use neighbours::FullNeighbour;
 use neighbours::Link;
@@ -205,7 +204,7 @@ impl<F: File> Roots<F> {
 
     /// Replaces the file, durably, with the roots that are held. The lattice's checkpoints must be durable first, or a
     /// power cut could leave only roots of checkpoints that it has lost.
-    pub fn save(&mut self, disk: &mut impl Disk<File = F>) -> io::Result<()> {
+    pub fn save(&mut self, disk: &mut impl Disk<File = F>) -> Result<(), ReplaceError> {
         // The false root stays, so that a restart raises the alarm again.
         let saved = self.log.replace(disk, &Vec::from_iter(self.held.values().chain(&self.false_root)));
         // Even after an error, so that a full disk is not tried again at every flush.

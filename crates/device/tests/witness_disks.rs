@@ -1,0 +1,79 @@
+//! What a witness has signed a receipt for outlasts a change of role and a damaged log.
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code)]
+#[path = "light/rig.rs"]
+mod rig;
+
+use kestrel_device::Device;
+use kestrel_lattice::BlockId;
+use kestrel_lattice::fixture::Fixture;
+use kestrel_store::{Disk, Error};
+use kestrel_wallet::Identity;
+use rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const WITNESS: usize = 3;
+
+/// A payment is saved on the witness alone, and its payer is never seen again.
+fn save_on_witness(mesh: &mut Mesh) -> BlockId {
+    mesh.join(PAYER, WITNESS);
+    let saved = mesh.pay(PAYER, GATEWAY, 700);
+    mesh.within(3, |mesh| mesh.is_saved(PAYER, &saved));
+    mesh.cut_off(PAYER);
+    saved
+}
+
+#[test]
+fn a_witness_may_change_its_role_only_once_it_has_delivered() {
+    for kinds in ["LGll", "LGlF"] {
+        let open = if kinds == "LGll" { Device::open } else { Device::open_light };
+        let mut mesh = Mesh::new(kinds);
+        let saved = save_on_witness(&mut mesh);
+        let network = mesh.town.fixture.network.clone();
+        let change_role = |mesh: &Mesh| open(mesh.backup(WITNESS), &network, mesh[WITNESS].identity().clone(), [0; 32]);
+        assert!(matches!(change_role(&mesh), Err(Error::UnsettledInLightLog(1) | Error::UnsettledInBlockLog(1))));
+
+        mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &saved));
+        mesh.wait(30);
+        mesh[WITNESS].sync().unwrap();
+        assert!(change_role(&mesh).is_ok());
+    }
+}
+
+#[test]
+fn a_light_witness_delivers_what_came_after_the_damage_in_its_log() {
+    let mut mesh = Mesh::new("LGll");
+    mesh[WITNESS].sync().unwrap();
+    let name = format!("light-{}.log", mesh.address(WITNESS));
+    let mut len = 0;
+    mesh.backup(WITNESS).tamper(|file, bytes, _| len += if file == name { bytes.len() } else { 0 });
+    let saved = save_on_witness(&mut mesh);
+
+    let disk = mesh.disk(WITNESS).copy();
+    disk.tamper(|file, bytes, _| {
+        if file == name {
+            bytes[len - 1] ^= 1;
+        }
+    });
+    mesh.start_from(WITNESS, disk);
+    assert!(mesh[WITNESS].dropped_bytes() > 0);
+    for _ in 0..2 {
+        assert!(!mesh[WITNESS].is_caught_up());
+        mesh.cut_power(WITNESS);
+    }
+    mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
+    mesh.within(30, |mesh| mesh.is_final(LEDGER, &saved) && mesh[WITNESS].may_sign());
+}
+
+#[test]
+fn a_wallet_log_of_another_network_is_refused() {
+    let mut mesh = Mesh::new("LGll");
+    save_on_witness(&mut mesh);
+    let (mut disk, other, key) = (mesh.backup(PAYER), Fixture::new(2), mesh.town.keys[PAYER].clone());
+    disk.remove(&format!("light-{}.log", mesh.address(PAYER)));
+    let identity = Identity { enrolment: Some(other.vouch(&key)), key };
+    assert!(matches!(Device::open(disk, &other.network, identity, [0; 32]), Err(Error::OtherNetworkWalletLog)));
+}
