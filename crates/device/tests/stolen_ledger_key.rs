@@ -11,7 +11,7 @@ use kestrel_lattice::{
     Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
     Successor, Verdict,
 };
-use kestrel_proof::{Evidence, Forged, StateRoot};
+use kestrel_proof::{Evidence, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::gossip::{self, Answer, Name};
@@ -261,27 +261,32 @@ fn gossip_alone_brings_the_old_key_s_checkpoints() {
     mesh.within(3600, |mesh| agree(mesh, PHONE));
 }
 
+/// The thief runs the old ledger, and the wallet's owner is the victim. The forged checkpoint is void, or has the number of
+/// one that stands.
 #[test]
-fn a_light_wallet_believes_no_root_or_leaf_of_the_old_key() {
-    let mut mesh = Mesh::new("LGl");
-    let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
-    tell(&mut mesh, LEDGER, forgery.as_forks());
-    mesh.join(LEDGER, PHONE);
-    mesh.within(130, |mesh| mesh[PHONE].light_wallet().unwrap().held().holds(&forgery.id));
-    let old = replace_ledger(&mut mesh, &[]);
-    let (me, handover) = (mesh.address(PHONE), handover(&mesh));
-    tell(&mut mesh, PHONE, vec![handover]);
+fn a_light_wallet_signs_nothing_after_a_block_that_only_the_old_key_vouched_for() {
+    for unheard in [0, 3] {
+        let mut mesh = Mesh::new("LGl");
+        let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
+        tell(&mut mesh, LEDGER, forgery.as_forks());
+        mesh.join(LEDGER, PHONE);
+        mesh.within(130, |mesh| mesh[PHONE].light_wallet().unwrap().held().holds(&forgery.id));
+        for _ in 0..unheard {
+            mesh.town.send(GATEWAY, VICTIM, 1);
+            mesh.town.anchor();
+        }
+        let old = replace_ledger(&mut mesh, &[]);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.wait(1);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        let next = mesh.pay(PHONE, GATEWAY, 1);
+        mesh.within(30, |mesh| mesh.is_final(PHONE, &next));
+        assert_eq!((mesh.verdict(LEDGER, &forgery.id), mesh.balance(PHONE)), (None, BALANCE - 1));
 
-    let held = mesh[PHONE].light_wallet().unwrap().held();
-    assert_eq!(
-        (held.leaves(&me).count(), held.holds(&forgery.id)),
-        (0, false),
-        "it had those on the old key's word alone"
-    );
-    let root = StateRoot::sign(held.network(), &old, 1, Hash::MAX, 0);
-    assert_eq!(held.verify(Evidence { roots: vec![root], ..Evidence::default() }).err(), Some(Forged::Root));
-    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
-    mesh.within(30, |mesh| mesh[PHONE].may_sign() && mesh.balance(PHONE) == BALANCE);
+        let held = mesh[PHONE].light_wallet().unwrap().held();
+        let roots = vec![StateRoot::sign(held.network(), &old, 1, Hash::MAX, 0)];
+        assert_eq!(held.verify(Evidence { roots, ..Evidence::default() }).unwrap().roots(), []);
+    }
 }
 
 #[test]

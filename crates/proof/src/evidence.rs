@@ -155,7 +155,11 @@ impl Evidence {
         if !self.fits_message() {
             return Err(Forged::Size);
         }
-        let Self { roots, bases, mut runs } = self;
+        let Self { mut roots, mut bases, mut runs } = self;
+        // An honest sender may still hold leaves of a ledger key that has been replaced. They prove nothing here.
+        let is_old = |number| reader.network().is_before_handover(number);
+        roots.retain(|root| !is_old(root.number));
+        bases.retain(|base| !matches!(base, Base::Leaf(_, proof) if is_old(proof.number)));
         verify_bases(reader.network(), &roots, &bases)?;
 
         // Whoever holds an aggregate must be able to pass it on to a full node that has never heard of its signers.

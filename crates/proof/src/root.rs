@@ -26,9 +26,13 @@ impl StateRoot {
     /// Whether this network's ledger signed it. A replaced key's root is not: no hash ties it to the checkpoints that
     /// stand, and a thief of that key could show any balance with it.
     pub fn is_authentic(&self, network: &Network) -> bool {
+        !network.is_before_handover(self.number) && self.stands(network)
+    }
+
+    /// Whether the key that had its number signed it, so that no handover has voided its checkpoint.
+    pub(crate) fn stands(&self, network: &Network) -> bool {
         self.number > 0
-            && !network.is_before_handover(self.number)
-            && network.ledger().signed(Domain::StateRoot, &self.subject(network), &self.signature)
+            && network.ledger_for(self.number).signed(Domain::StateRoot, &self.subject(network), &self.signature)
     }
 
     fn subject(&self, network: &Network) -> Hash {
