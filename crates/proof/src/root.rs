@@ -30,7 +30,7 @@ impl StateRoot {
     }
 
     /// Whether the key that had its number signed it, so that no handover has voided its checkpoint.
-    pub(crate) fn stands(&self, network: &Network) -> bool {
+    pub fn stands(&self, network: &Network) -> bool {
         self.number > 0
             && network.ledger_for(self.number).signed(Domain::StateRoot, &self.subject(network), &self.signature)
     }

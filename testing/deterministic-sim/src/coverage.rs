@@ -32,6 +32,7 @@ kinds! {
     RootWithheld: "state roots withheld",
     RootReplayed: "state roots replayed",
     NewLedgerKey: "new ledger keys",
+    StolenLedgerKey: "forgeries under a replaced ledger key",
     FollowedLedgerKey: "running devices that learned of one",
     Pause: "pauses",
     Leap: "clocks that leapt by days",

@@ -1,10 +1,15 @@
 //! The agency replaces the ledger's key, by the steps of `kestrel replace-ledger`. No other node knows at first.
 //!
 //! The old key has not equivocated here, so the new one goes on from the last checkpoint and no final verdict changes.
+//! A thief then uses it against the nodes that know that it is replaced.
 
-use kestrel_lattice::{Block, Lattice, SecretKey};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, SecretKey};
 use kestrel_ledger::{HandoverPlan, Settings, catch_up, record_checkpoints};
+use kestrel_node::Message;
 use kestrel_store::{Disk, Log, MemoryDisk};
+use kestrel_sync::bundle::Draft;
+use kestrel_sync::{MissingSet, Peer, session};
 use kestrel_wallet::Identity;
 
 use crate::database::Replicas;
@@ -54,6 +59,11 @@ impl World {
         let identity = Identity { enrolment: Some(self.fixture.vouch(&key)), key };
         // That voucher is an `open` like any other, and a full node that is shown it may hold it.
         self.oracle.register(&self.fixture.network, &Block::open(self.fixture.vouch(&identity.key)));
+        let stolen = self.hosts[ledgers.start].identity.key.clone();
+        for _ in 0..8 {
+            let (key, delay) = (stolen.clone(), self.random.millis(0..=15_000));
+            self.after(delay, move |world| world.forge_with_old_ledger_key(&key));
+        }
         for host in ledgers {
             self.forgets(host, |world| world.hosts[host].disk = disk.copy());
             let host = &mut self.hosts[host];
@@ -66,6 +76,40 @@ impl World {
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.mislead_host(host) });
         }
         Ok(())
+    }
+
+    /// Shows a full node that knows of the new key a payment that nobody signed, under a checkpoint of the old key's.
+    fn forge_with_old_ledger_key(&mut self, key: &SecretKey) -> Checked {
+        let (host, victim, thief) = (self.random.below(self.plan.honest()), self.wallet(0), self.wallet(0));
+        let (victim, thief, now) = (self.hosts[victim].address, self.hosts[thief].key, self.now);
+        let Some(process) = self.hosts[host].process.as_ref().filter(|it| it.paused_until <= now) else {
+            return Ok(());
+        };
+        let Some(held) = process.device.lattice_if_full() else { return Ok(()) };
+        let head = held.account(&victim).and_then(|victim| held.winners(victim).last());
+        let (Some(head), Some(carrier)) = (head, held.network().handover()) else { return Ok(()) };
+        if self.is_healed || !held.network().is_replaced_ledger(&key.public()) {
+            return Ok(());
+        }
+
+        let (network, number) = (&self.fixture.network, self.random.within(1..=carrier.number));
+        let mut forged = Lattice::new(network.clone(), MemoryStore::default());
+        held.refs(0..held.len()).for_each(|at| _ = forged.insert(&held.id(at), &held.block(at), None));
+        let block = Block::after(&held.id(head), send(thief.address(), 987_654_321));
+        let (id, before) = (network.id(&block), held.checkpoints_numbered(number - 1).next());
+        let blocks = vec![forged.insert(&id, &block, None)];
+        let prev = before.map_or(Default::default(), |before| before.hash(network));
+        forged.insert_checkpoint(&Checkpoint::sign(network, key, number, prev, vec![id]));
+        let bundle = Draft::extract(&forged, &MissingSet { mark: forged.len(), blocks, ..MissingSet::default() });
+        let message = Message::Session(session::Message::Forks(bundle.encode())).encode();
+
+        let (peer, clock) = (Peer(self.serial()), self.hosts[host].clock(now));
+        let device = &mut self.hosts[host].process().device;
+        device.link_up(peer, thief);
+        device.receive(peer, &message, clock);
+        device.link_down(peer);
+        self.coverage.note(Event::StolenLedgerKey);
+        self.flush(host)
     }
 
     fn empty_lattice(&mut self, mut disk: MemoryDisk) -> Stored {

@@ -65,9 +65,9 @@ impl<F: File> Roots<F> {
         let (log, mut roots) = RecordLog::open::<StateRoot>(disk, ROOTS_FILE.into())?;
         roots.sort_by_key(|root| root.number);
         let (counted, ahead) = roots.split_at(roots.partition_point(|it| it.number <= lattice.last_checkpoint().0));
-        let is_authentic = |root: &&StateRoot| root.is_authentic(lattice.network());
-        let newest_counted = counted.iter().rev().filter(is_authentic).take(MOST_REREAD);
-        let held = newest_counted.chain(ahead.iter().filter(is_authentic)).map(|root| (root.number, *root)).collect();
+        let stands = |root: &&StateRoot| root.stands(lattice.network());
+        let newest_counted = counted.iter().rev().filter(stands).take(MOST_REREAD);
+        let held = newest_counted.chain(ahead.iter().filter(stands)).map(|root| (root.number, *root)).collect();
         Ok(Self {
             log,
             is_saved: false,
@@ -278,7 +278,7 @@ impl<F: File> Roots<F> {
         if history == self.history {
             return;
         }
-        self.held.retain(|_, root| root.is_authentic(lattice.network()));
+        self.held.retain(|_, root| root.stands(lattice.network()));
         self.links.clear();
         (self.state, self.checked, self.false_root) = (None, None, None);
         (self.history, self.is_saved) = (history, false);
