@@ -20,6 +20,7 @@ pub struct RecordLog<F> {
     /// Its length when it was opened or last replaced, and when it was last synced.
     base_len: usize,
     synced_len: usize,
+    is_damaged: bool,
 }
 
 /// What a file holds.
@@ -51,7 +52,7 @@ impl<F: File> RecordLog<F> {
         if dropped_bytes > 0 {
             file.truncate(file.bytes().len() - dropped_bytes)?;
         }
-        Ok((Self { name, file, base_len: 0, synced_len: 0 }, sound))
+        Ok((Self { name, file, base_len: 0, synced_len: 0, is_damaged: false }, sound))
     }
 
     /// Reads the file if it is there, and changes nothing.
@@ -59,13 +60,17 @@ impl<F: File> RecordLog<F> {
         if disk.names()?.iter().any(|other| other == name) { parse(disk.open(name)?.bytes()) } else { parse(&[]) }
     }
 
-    /// Puts these records in the place of a damaged file, in one step. A copy of that is set aside if there is room.
-    pub fn repair(disk: &mut impl Disk<File = F>, name: &str, records: &[impl Serialize]) -> io::Result<()> {
-        let mut log = Self { name: name.into(), file: disk.open(name)?, base_len: 0, synced_len: 0 };
-        let damaged = log.file.bytes().to_vec();
-        log.replace(disk, records).map_err(io::Error::other)?;
-        set_aside::copy(disk, name, &damaged);
-        Ok(())
+    /// Opens a damaged file and leaves it as it is, so that a crash leaves the damage to be found again. It must be
+    /// replaced before anything is added, and a copy of it is then set aside if there is room.
+    pub fn open_damaged(disk: &mut impl Disk<File = F>, name: String) -> io::Result<Self> {
+        let file = disk.open(&name)?;
+        let len = file.bytes().len();
+        Ok(Self { name, file, base_len: len, synced_len: len, is_damaged: true })
+    }
+
+    /// Whether it has yet to be replaced since [`RecordLog::open_damaged`].
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
     }
 
     /// Adds records. After an error none was added.
@@ -105,7 +110,11 @@ impl<F: File> RecordLog<F> {
             disk.remove(&draft);
             return Err(ReplaceError::Harmless(error));
         }
-        self.file = disk.open(&self.name).map_err(ReplaceError::Fatal)?;
+        let old = std::mem::replace(&mut self.file, disk.open(&self.name).map_err(ReplaceError::Fatal)?);
+        if self.is_damaged {
+            set_aside::copy(disk, &self.name, old.bytes());
+            self.is_damaged = false;
+        }
         (self.base_len, self.synced_len) = (self.file.bytes().len(), self.file.bytes().len());
         Ok(())
     }
