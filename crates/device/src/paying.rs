@@ -111,6 +111,7 @@ impl<D: Disk> Device<D> {
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
     pub fn review_history(&mut self) -> bool {
+        self.keep_final();
         let NewPayments { listing, needs_sync } = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();

@@ -60,6 +60,9 @@ pub(crate) trait Role<D: Disk> {
     /// Whether all that it holds is durable, in its own log or in the wallet log.
     fn is_durable(&self) -> bool;
 
+    /// Whether a power cut could take back something that it now calls final.
+    fn has_unsynced_finality(&self) -> bool;
+
     // Replication.
 
     fn link_up(&mut self, cx: &mut Context<D>, peer: Peer);

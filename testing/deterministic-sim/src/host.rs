@@ -39,6 +39,8 @@ pub struct Host {
     pub page: LightHistory,
     /// For a light wallet, the payments that a fault has taken from its history.
     pub lost_payments: BTreeSet<BlockId>,
+    /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
+    pub shown_final: Vec<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -89,6 +91,7 @@ impl Host {
             lost_witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             lost_payments: BTreeSet::new(),
+            shown_final: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -150,6 +153,13 @@ impl World {
         if let Some(lattice) = device.lattice_if_full() {
             let unproved = self.oracle.unproved(lattice, self.hosts[host].has_rotted);
             ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+            let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
+            let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id));
+            ensure!(
+                undone.is_none(),
+                "{} has shown {undone:?} as final, and starts without that",
+                self.hosts[host].name
+            );
             self.coverage.note_if(lattice.store().dropped() > 0, Event::CutLog);
             self.coverage.note_if(lattice.store().repaired() > 0, Event::RepairedFile);
             self.coverage.note_if(lattice.evicted() > 0, Event::StartFromArchive);

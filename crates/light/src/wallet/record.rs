@@ -56,6 +56,15 @@ impl Record {
         )
     }
 
+    /// Whether a final verdict or a settled balance may rest on it.
+    pub fn shows_finality(&self) -> bool {
+        match self {
+            Self::Entry(_, entry) => entry.judgement.is_final,
+            Self::Evidence(evidence) | Self::EvidencePart(evidence) => !evidence.roots.is_empty(),
+            _ => false,
+        }
+    }
+
     /// The first record of a log.
     pub fn of_network(network: &Network) -> Self {
         Self::Network(Box::new([*network.agency(), *network.ledger_for(0)]))

@@ -26,6 +26,10 @@ impl World {
             return self.crash(host);
         }
         if is_written {
+            if let Some(lattice) = self.hosts[host].process().device.lattice_if_full() {
+                let finals = lattice.refs(0..lattice.len()).filter(|at| lattice.status(*at).is_final);
+                self.hosts[host].shown_final = finals.map(|at| lattice.id(at)).collect();
+            }
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
         }
 

@@ -128,8 +128,7 @@ fn final_stands(record: &Record, findings: &mut Findings) {
         } else if let Some(&earlier) = final_since.get(&(node, id, is_history))
             && record.answers_for(node, id)
         {
-            // A checkpoint is relayed data, which a crash may take back for a while.
-            findings.require(!record.nodes[node].must_remember(earlier, (sent, t)), Promise::Finality, || {
+            findings.require(!record.nodes[node].keeps_disk(earlier, (sent, t)), Promise::Finality, || {
                 format!("{node} showed {id} as final at {:.2} s, and as provisional at {t:.2} s", earlier.1)
             });
         }
