@@ -42,6 +42,9 @@ pub(super) struct Copied {
     /// For each block, how far it is to a proof that covers it or else [`NONE`], and the block that goes on with its segment.
     to_proof: Vec<u32>,
     heirs: Vec<u32>,
+    /// Some block is too far from any proof for a reader, who would refuse the whole bundle. It is left out, with all
+    /// that follows it.
+    has_overlong_stretch: bool,
     /// For each block its segment, and later its entry. [`NONE`] for an `open`, and for a block that nothing proves.
     entries: Vec<u32>,
     segments: Vec<Stretch>,
@@ -157,11 +160,16 @@ impl<'a, S: BlockStore> Packer<'a, S> {
             return;
         };
         let parent = self.index(prev);
-        let Copied { to_proof, heirs, .. } = self.copied;
-        // Reading a proof is slow, and the exact distance matters only at a fork.
-        let is_needed = to_proof[index] == NONE || lattice.is_forked(record.account);
+        let Copied { to_proof, heirs, has_overlong_stretch, .. } = self.copied;
+        // Reading a proof is slow, and the exact distance matters only at a fork and in a very long chain.
+        let is_needed = to_proof[index] == NONE
+            || lattice.is_forked(record.account)
+            || lattice.height(record.account) > LONGEST_SEGMENT;
         if is_needed && lattice.stored_proof(blocks[index]).is_some() {
             to_proof[index] = 0;
+        }
+        if to_proof[index] != NONE && to_proof[index] >= LONGEST_SEGMENT {
+            (to_proof[index], *has_overlong_stretch) = (NONE, true);
         }
         if let Some(parent) = parent.filter(|_| to_proof[index] != NONE && record.seq > 1) {
             to_proof[parent] = to_proof[parent].min(to_proof[index] + 1);
@@ -173,6 +181,13 @@ impl<'a, S: BlockStore> Packer<'a, S> {
     }
 
     fn join_segment(&mut self, index: usize) {
+        if self.copied.has_overlong_stretch {
+            let fields = self.lattice.fields(self.missing.blocks[index]);
+            let parent = fields.prev.and_then(|prev| self.index(prev));
+            if fields.seq > 1 && parent.is_some_and(|parent| self.copied.to_proof[parent] == NONE) {
+                self.copied.to_proof[index] = NONE;
+            }
+        }
         let Copied { to_proof, heirs, entries: segment_of, segments, .. } = self.copied;
         if to_proof[index] == NONE {
             return;

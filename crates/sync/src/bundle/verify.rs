@@ -2,6 +2,8 @@
 //!
 //! A hash covers all that its block names, so a proof of a segment's last block confirms every guess behind it.
 
+use std::collections::BTreeSet;
+
 use crate::parallel::*;
 use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
 
@@ -38,6 +40,9 @@ impl Resolved {
     /// Checks every block, voucher and checkpoint. A large bundle uses all cores, and a small one only this thread.
     pub fn verify(self) -> Result<Checked, Error> {
         let hashed = Hashed::new(self.0)?;
+        if lists_a_block_twice(&hashed) {
+            return Err(Error::Corrupt);
+        }
         let (starts, graph) = (check_checkpoints(&hashed)?, &hashed.graph);
         all_hold(&graph.opens, |opens| {
             opens.iter().all(|open| graph.network.admits(&Block::open(open.clone())).is_ok())
@@ -113,6 +118,16 @@ impl Verified {
     fn key(&self, head: Target) -> PublicKey {
         *self.hashed.key(head).expect("every signer's key was looked up")
     }
+}
+
+/// The copy without a proof could go in first, and so hide the other's. Where two segments overlap, one of them starts
+/// with a block that is listed twice.
+fn lists_a_block_twice(hashed: &Hashed) -> bool {
+    hashed.segments.chunk_by(|a, b| a.account == b.account).filter(|of_account| of_account.len() > 1).any(|segments| {
+        let firsts: BTreeSet<&Hash> = segments.iter().map(|segment| &hashed.hashes[segment.start as usize]).collect();
+        let entries = &hashed.hashes[segments[0].start as usize..segments[segments.len() - 1].end as usize];
+        entries.iter().filter(|hash| firsts.contains(hash)).count() > firsts.len()
+    })
 }
 
 pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)>, Error> {

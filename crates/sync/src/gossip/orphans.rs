@@ -3,6 +3,7 @@
 //! A long stretch under one proof arrives as pages, newest first. Each page is authentic because the one
 //! after it names its last block. They all go into the lattice in one step, so no block is held without its proof.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +25,12 @@ pub(super) struct Orphan {
     pub wanted: Option<Name>,
     /// How many blocks follow it up to the proof or the checkpoint that vouches for it.
     pub following: u32,
+}
+
+impl Orphan {
+    fn stretch(&self) -> u32 {
+        self.following + self.run.run().bodies.len() as u32
+    }
 }
 
 #[derive(Default)]
@@ -48,9 +55,11 @@ impl Orphans {
         true
     }
 
-    /// Removes and returns those that follow this block.
+    /// Removes and returns those that follow this block, with the one that is nearest to a proof last. That must go in
+    /// first, since a block that another has brought without its proof cannot be given the proof afterwards.
     pub fn take_children(&mut self, parent: &BlockId) -> Vec<Orphan> {
-        let children: Vec<_> = self.runs.remove(parent).into_iter().flat_map(BTreeMap::into_values).collect();
+        let mut children: Vec<_> = self.runs.remove(parent).into_iter().flat_map(BTreeMap::into_values).collect();
+        children.sort_by_key(|child| Reverse(child.stretch()));
         self.count_out(children.iter());
         children
     }
@@ -68,7 +77,7 @@ impl Orphans {
 
     /// The fewest blocks from this one's children up to a proof, if an orphan follows it.
     pub fn stretch_after(&self, parent: &BlockId) -> Option<u32> {
-        self.runs.get(parent)?.values().map(|it| it.following + it.run.run().bodies.len() as u32).min()
+        self.runs.get(parent)?.values().map(Orphan::stretch).min()
     }
 
     /// Whether this block is the last of an orphan.
