@@ -80,17 +80,32 @@ impl Graph {
     pub fn load(&self, owner: &Address) -> Load {
         // A hostile account table may name an account more than once.
         let is_own: Vec<bool> = self.accounts.iter().map(|account| account.address == *owner).collect();
-        let (mut blocks, mut segments, mut prompted) = (0u64, 0u64, 0);
+        let (mut blocks, mut segments, mut claimed) = (0u64, 0u64, Vec::new());
+        let mut own_spans = Vec::new();
         for (segment, span) in self.bodies.segments.iter().zip(spans(&self.bodies)) {
-            if is_own[segment.account as usize] {
-                let own = span.filter(|entry| self.anchors.get(*entry).is_none_or(|by| *by == NONE)).count() as u64;
-                (blocks, segments) = (blocks + own, segments + u64::from(own > 0));
-            } else {
-                let is_to_owner = |entry: &&Entry| matches!(entry, Entry::Send { to, .. } if is_own[*to as usize]);
-                prompted += self.bodies.entries[span].iter().filter(is_to_owner).count() as u64;
+            if !is_own[segment.account as usize] {
+                continue;
             }
+            let before = blocks;
+            for entry in span.clone().filter(|entry| self.anchors.get(*entry).is_none_or(|by| *by == NONE)) {
+                blocks += 1;
+                if let Entry::Receive { source } = self.bodies.entries[entry] {
+                    claimed.push(source as usize);
+                }
+            }
+            segments += u64::from(blocks > before);
+            own_spans.push(span);
         }
-        Load { blocks: blocks.saturating_sub(prompted), branches: segments.saturating_sub(1) }
+        claimed.sort_unstable();
+        claimed.dedup();
+        let is_from_another = |entry: usize| {
+            let span = own_spans.get(own_spans.partition_point(|span| span.end <= entry));
+            span.is_none_or(|span| !span.contains(&entry))
+        };
+        let is_to_owner = |entry: usize| matches!(self.bodies.entries.get(entry), Some(Entry::Send { to, .. }) if is_own[*to as usize]);
+        let prompted = claimed.into_iter().filter(|source| is_from_another(*source) && is_to_owner(*source)).count();
+        // The sends may be old ones that were claimed long ago, so a key that is in debt gets nothing in for free.
+        Load { blocks: (blocks - prompted as u64).max(blocks.min(1)), branches: segments.saturating_sub(1) }
     }
 }
 

@@ -92,7 +92,9 @@ impl<S: BlockStore> Admission<'_, S> {
     fn take(&mut self, run: VerifiedRun, wanted: Option<Name>) {
         let Some(following) = self.distance_to_proof(&run) else { return };
         let is_too_long = following + run.new_blocks(self.lattice) > Run::LONGEST_STRETCH;
-        let orphan = Orphan { run, wanted, following };
+        let last = run.last();
+        let is_anchored = self.fetcher.anchored.contains(&last) || self.link().orphans.leads_to_anchor(&last);
+        let orphan = Orphan { run, wanted, following, is_anchored };
         if is_too_long {
             return self.link().orphans.drop_account(&orphan.run.last().account);
         }
@@ -146,11 +148,7 @@ impl<S: BlockStore> Admission<'_, S> {
     /// A budget holds back only what a key brings of its own account, and never what a checkpoint needs.
     fn is_within_budget(&self, orphan: &Orphan) -> bool {
         let (link, account) = (&self.fetcher.links[&self.peer], orphan.run.last().account);
-        let is_anchored =
-            || self.fetcher.anchored.iter().any(|head| head.account == account && orphan.run.last().seq <= head.seq);
-        account != link.address
-            || (link.orphans.weight_of(&account) as u64) < self.allowance
-            || orphan.wanted.is_some() && is_anchored()
+        account != link.address || (link.orphans.weight_of(&account) as u64) < self.allowance || orphan.is_anchored
     }
 
     fn is_trusted(&self, id: &BlockId) -> bool {

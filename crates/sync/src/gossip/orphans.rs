@@ -25,6 +25,8 @@ pub(super) struct Orphan {
     pub wanted: Option<Name>,
     /// How many blocks follow it up to the proof or the checkpoint that vouches for it.
     pub following: u32,
+    /// Whether a checkpoint names its last block, or one that this leads to.
+    pub is_anchored: bool,
 }
 
 impl Orphan {
@@ -73,6 +75,11 @@ impl Orphans {
     /// Whether an orphan follows this block, which shows that the block is authentic.
     pub fn awaits(&self, parent: &BlockId) -> bool {
         self.runs.contains_key(parent)
+    }
+
+    /// Whether an orphan that a checkpoint needs follows this block.
+    pub fn leads_to_anchor(&self, parent: &BlockId) -> bool {
+        self.runs.get(parent).is_some_and(|children| children.values().any(|child| child.is_anchored))
     }
 
     /// The fewest blocks from this one's children up to a proof, if an orphan follows it.

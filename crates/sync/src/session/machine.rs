@@ -121,6 +121,14 @@ impl Session {
             || matches!(self.download, Download::Missing(_) | Download::Requested(..))
     }
 
+    /// Whether it is reconciling, and if so whether this end started that.
+    pub fn leads_reconciliation(&self) -> Option<bool> {
+        match self.phase {
+            Phase::Reconciling { .. } => Some((self.id % 2 == 1) == self.is_odd),
+            Phase::Idle | Phase::Invited(_) => None,
+        }
+    }
+
     /// Whether the peer has answered with this bundle, and we are fetching it.
     pub fn awaits(&self, bundle: BundleId) -> bool {
         matches!(self.download, Download::Transferring(id, _) if id == bundle)

@@ -14,6 +14,9 @@ use crate::reconcile::{self, Asker};
 use crate::transfer::{Fate, PieceStore};
 use crate::{Peer, Role, Timer};
 
+/// One key's open reconciliations may cover so many accounts between them, unless it has only one.
+const RECONCILED_ACCOUNTS: u32 = 400_000;
+
 impl<D: PieceStore> Sessions<D> {
     /// Does what is due. Call it after each batch of events, and when the clock's wake-up comes.
     pub fn poll<S: BlockStore>(&mut self, cx: &mut Context<S>) {
@@ -96,7 +99,9 @@ impl<D: PieceStore> Sessions<D> {
         let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
         let is_crowded = self.admission.as_ref().is_some_and(|admission| admission.is_crowded);
         let joins = matches!(session.phase, Phase::Invited(_)) && is_steady && !is_crowded && trigger.may_join(cx);
+        let joins = joins && self.has_room_to_reconcile(cx, peer, false);
         let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
+        let is_free = is_free && self.has_room_to_reconcile(cx, peer, true);
         let starts = self.link(peer).trigger.is_due(cx, is_free);
         if !(starts || joins) || self.admission.as_mut().is_some_and(|admission| !admission.take_turn(cx)) {
             return;
@@ -127,6 +132,18 @@ impl<D: PieceStore> Sessions<D> {
         } else if session.join(cx, mark).is_err() {
             self.abort(cx, peer);
         }
+    }
+
+    /// A reconciliation holds about 65 bytes for each account until it ends, which a peer can put off. So only a few may
+    /// be open, and one key has a third of them. Those that this end leads are counted apart from those that it joins,
+    /// or two devices could each wait for the other to join.
+    fn has_room_to_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
+        let most_of_key = (RECONCILED_ACCOUNTS / cx.lattice.store().addresses().max(1)).max(1) as usize;
+        let open = || self.links.values().filter(|link| link.session.leads_reconciliation() == Some(leads));
+        let address = self.links[&peer].session.address;
+        // The ledger has memory for all its gateways, and admission control besides.
+        (self.admission.is_some() || open().count() < 3 * most_of_key)
+            && open().filter(|link| link.session.address == address).count() < most_of_key
     }
 
     /// Whether a session that is due had better start later.
