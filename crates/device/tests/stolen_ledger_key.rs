@@ -216,8 +216,9 @@ fn a_bundle_that_was_checked_before_the_handover_goes_no_further_after_it() {
             let mut begun = verify(&forgery.bundle, lattice).begin(lattice).unwrap();
             let rest = begun.rest(&forgery.bundle);
             lattice.insert_checkpoint(&carrier);
-            let result = if is_resumed { Admission::resume(lattice, &rest) } else { begun.complete(lattice) };
-            assert_eq!([result, waiting.admit(lattice)], [Err(Error::ReplacedKey); 2]);
+            let result =
+                if is_resumed { Admission::resume(lattice, &rest).err() } else { begun.complete(lattice).err() };
+            assert_eq!([result, waiting.admit(lattice).err()], [Some(Error::ReplacedKey); 2]);
             assert_eq!(lattice.find(&forgery.id), None);
         });
     }

@@ -87,8 +87,8 @@ impl Admission {
         rest
     }
 
-    /// Inserts all that a crash left out. `rest` must be this device's own, since its proofs are not checked again.
-    pub fn resume(lattice: &mut Lattice<impl BlockStore>, rest: &[u8]) -> Result<Admitted, Error> {
+    /// Goes on with what a crash left out. `rest` must be this device's own, since its proofs are not checked again.
+    pub fn resume(lattice: &Lattice<impl BlockStore>, rest: &[u8]) -> Result<Self, Error> {
         // Its short names may have meant blocks that have become void since.
         if lattice.void_blocks() > 0 {
             return Err(Error::PastMissing);
@@ -99,7 +99,7 @@ impl Admission {
         hashed.graph.proofs = kept;
         let starts = check_checkpoints(&hashed)?;
         check_against_handover(lattice, &hashed, &starts)?;
-        Self::new(hashed, starts, proofs, lattice.resets()).complete(lattice)
+        Ok(Self::new(hashed, starts, proofs, lattice.resets()))
     }
 
     /// Inserts all that is left, and settles.

@@ -53,6 +53,7 @@ impl<D: PieceStore> Sessions<D> {
         let holders = |origin: &Origin| match origin {
             Origin::Inline(peer) => self.links.contains_key(peer).then_some(*peer).into_iter().collect(),
             Origin::Transfer(id, _) => self.transfers.holders(*id),
+            Origin::Resumed(_) => Vec::new(),
         };
         let is_permit_wanted = || self.transfers.complete() > 1 || self.links.values().any(Link::awaits_permit);
         for incoming in self.repairs.poll(cx, holders, is_permit_wanted, || self.transfers.has_waiting()) {
@@ -60,8 +61,13 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
-    /// Starts on a large bundle that has all arrived, if the permit is free.
+    /// Starts on a large bundle that has all arrived, if the permit is free, or goes on with one that was out of room.
     fn begin_unpacking<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        if cx.health.has_room
+            && let Some((incoming, admission)) = self.awaiting_room.take()
+        {
+            cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(unpack::Step::Admitting(incoming, admission)))));
+        }
         let Some(permit) = self.permits.acquire().filter(|_| cx.health.has_room) else { return };
         let has_budget = |packer: &_| {
             let has_some = cx.budgets.bundles.left(cx.clock.now(), packer) > 0;

@@ -8,6 +8,9 @@ use crate::Peer;
 use crate::bundle::{Admission, Admitted, Checked, Decoded, Error, Verified};
 use crate::transfer::BundleId;
 
+/// What a full disk refuses stays in memory, at about 200 bytes a block. So no more than this goes in as one piece.
+const MOST_AT_ONCE: usize = 1 << 18;
+
 /// A bundle on its way in.
 pub(super) struct Incoming {
     pub origin: Origin,
@@ -21,6 +24,8 @@ pub(super) struct Incoming {
 pub(super) enum Origin {
     Inline(Peer),
     Transfer(BundleId, #[expect(dead_code, reason = "it is held, and not read")] Permit),
+    /// An earlier run began to admit it.
+    Resumed(#[expect(dead_code, reason = "it is held, and not read")] Permit),
 }
 
 /// How far a bundle has got.
@@ -64,7 +69,7 @@ pub(super) fn resolve<S: BlockStore>(cx: &mut Context<S>, mut incoming: Incoming
 }
 
 /// Admits a small bundle whole, and a large one's first slice. Part of a bundle leaves some heads without their proofs,
-/// so `keep` is then to make the rest durable. If it cannot, all of the bundle goes in now.
+/// so `keep` is then to make the rest durable. If it cannot, all of the bundle goes in now, or none if it is very large.
 pub(super) fn admit<S: BlockStore>(
     cx: &mut Context<S>,
     mut incoming: Incoming,
@@ -81,7 +86,14 @@ pub(super) fn admit<S: BlockStore>(
         Err(error) => return Next::Done(incoming, Err(error)),
     };
     let admitted = match incoming.origin {
-        Origin::Inline(_) => admission.complete(cx.lattice).map(Some),
+        Origin::Inline(_) | Origin::Resumed(_) => admission.complete(cx.lattice).map(Some),
+        Origin::Transfer(id, _) if incoming.blocks > MOST_AT_ONCE => {
+            if keep(cx.lattice.store_mut(), id, &admission) {
+                admission.advance(cx.lattice, cx.config.slice_blocks)
+            } else {
+                Err(Error::NoRoom)
+            }
+        }
         Origin::Transfer(id, _) => match admission.advance(cx.lattice, cx.config.slice_blocks) {
             Ok(None) if !keep(cx.lattice.store_mut(), id, &admission) => admission.complete(cx.lattice).map(Some),
             admitted => admitted,
