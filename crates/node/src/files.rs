@@ -3,13 +3,16 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::api::Token;
 
 /// A file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +28,8 @@ struct NetworkFile {
     agency: PublicKey,
     #[serde(with = "in_hex")]
     ledger: PublicKey,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forged_blocks: Option<u32>,
 }
 
 /// A key file. Only its secret is ever locked, so a kiosk can enrol it without the passphrase.
@@ -73,6 +78,11 @@ impl KeyFile {
         at(path, || replace(path, 0o600, &serde_json::to_vec_pretty(self)?))
     }
 
+    /// [`KeyFile::write`] for a new key. It never overwrites a file.
+    pub fn create(&self, path: &Path) -> Result<(), BadFile> {
+        at(path, || create(path, 0o600, &serde_json::to_vec_pretty(self)?))
+    }
+
     /// Whether [`KeyFile::open`] needs a passphrase.
     pub fn is_locked(&self) -> bool {
         matches!(self.secret, Secret::Locked { .. })
@@ -93,23 +103,34 @@ pub fn read_network(path: &Path) -> Result<Network, BadFile> {
     })
 }
 
-/// Writes `network.json`.
-pub fn write_network(path: &Path, network: &Network) -> Result<(), BadFile> {
-    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0) };
+/// How many of the agency's first blocks `kestrel forge` signed, if this is a test network. No programme paid those, so
+/// they are no sign of a lost disk, although no wallet log has them.
+pub fn read_forged_blocks(path: &Path) -> Result<u32, BadFile> {
+    at(path, || Ok(serde_json::from_slice::<NetworkFile>(&fs::read(path)?)?.forged_blocks.unwrap_or(0)))
+}
+
+/// Writes `network.json`. Only a test network has [forged blocks](read_forged_blocks).
+pub fn write_network(path: &Path, network: &Network, forged_blocks: Option<u32>) -> Result<(), BadFile> {
+    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0), forged_blocks };
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 
-/// Writes `api-token`, and returns its text. A token that this key made is kept, so that clients outlive a restart;
-/// deleting the file revokes it.
-pub(crate) fn write_token(data: &Path, key: &SecretKey) -> Result<String, BadFile> {
+/// Writes a new `api-token`. Deleting the file before a start locks out every page that is open.
+pub(crate) fn write_token(data: &Path, key: &SecretKey, port: u16) -> Result<Token, BadFile> {
     let path = data.join("api-token");
-    let old = fs::read_to_string(&path).unwrap_or_default();
-    let token_of = |salt: &str| format!("{salt}{}", &blake3::keyed_hash(&key.seed(), salt.as_bytes()).to_hex()[..32]);
-    if old.get(..16).is_some_and(|salt| token_of(salt) == old) {
-        return Ok(old);
-    }
-    let token = token_of(&hex::encode(rand::random::<[u8; 8]>()));
-    at(&path, || replace(&path, 0o600, token.as_bytes())).map(|()| token)
+    let token = Token::after(&fs::read_to_string(&path).unwrap_or_default(), key, port);
+    // A full disk has no room for a draft.
+    let overwrite = |_| {
+        fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&path)?
+            .write_all(token.text.as_bytes())
+    };
+    at(&path, || replace(&path, 0o600, token.text.as_bytes()).or_else(overwrite))?;
+    Ok(token)
 }
 
 /// Writes `api-address`, by which commands find a running node.
@@ -127,16 +148,47 @@ pub fn read_api(data: &Path) -> Result<(String, String), BadFile> {
     Ok((read("api-address")?, read("api-token")?))
 }
 
-/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one.
+/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one. A symbolic link
+/// stays, and the file that it leads to is replaced.
 pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
-    // A draft that is already there would keep its own mode.
-    _ = fs::remove_file(&draft);
-    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    fs::rename(draft, path)?;
+    let path = match path.canonicalize() {
+        Ok(target) => target,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => path.into(),
+        Err(error) => return Err(error),
+    };
+    draft_beside(&path, mode, bytes)?.persist(&path)?;
+    sync_parent(&path)
+}
+
+/// [`replace`] for a new file. It fails if the name is taken, even by another process at the same moment.
+fn create(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
+    draft_beside(path, mode, bytes)?.persist_noclobber(path)?;
     sync_parent(path)
+}
+
+/// A durable file under a name that nothing else has. Dropping it removes it.
+fn draft_beside(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let mut draft =
+        tempfile::Builder::new().prefix(".draft-").permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_data()?;
+    Ok(draft)
+}
+
+/// Waits until no other process has this file locked, and locks it until the result is dropped. A command that reads a
+/// file in order to replace it takes this first, so that two at once do not lose each other's change.
+pub fn lock(path: &Path) -> Result<fs::File, BadFile> {
+    at(path, || {
+        loop {
+            let file = fs::File::open(path)?;
+            file.lock()?;
+            // The last holder may have replaced the file.
+            if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+                return Ok(file);
+            }
+        }
+    })
 }
 
 /// Makes it durable that this file was created, renamed or removed.

@@ -2,22 +2,24 @@
 //!
 //! Other crates add their routes and pages as a [`Site`], and get the same guard, errors and description.
 
+mod connections;
 mod describe;
 mod guard;
 mod metrics;
 mod payments;
 mod problem;
 mod reports;
+mod token;
 
 use std::io;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware};
-pub use payments::{await_witness, minute};
+pub use payments::{await_witness, hash_of_key, minute};
 pub use problem::Problem;
+pub use token::Token;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -44,18 +46,19 @@ impl Site {
     }
 
     /// Serves for ever.
-    pub async fn serve(self, listener: TcpListener, token: &str) -> io::Result<()> {
+    pub async fn serve(self, listener: TcpListener, token: Token) -> io::Result<()> {
+        let token = Arc::new(token);
         let (calls, description) = self.calls.split_for_parts();
         let description = Arc::new(description);
         let description = get(move || std::future::ready(Json(describe::complete(&description))));
         let routes = calls
-            .route_layer(middleware::from_fn_with_state(blake3::hash(token.as_bytes()), guard::authorise))
+            .route_layer(middleware::from_fn_with_state(token.clone(), guard::authorise))
             .merge(self.open)
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))
             .layer(middleware::from_fn_with_state(listener.local_addr()?.ip().is_loopback(), guard::surround));
-        // A bare router would be copied for each connection, description and all, on the thread that carries the links.
-        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes.into_make_service()).await
+        // This builds every route once, where each request would otherwise do so on the thread that carries the links.
+        connections::serve(listener, routes.with_state(()), token).await
     }
 }
 
@@ -65,6 +68,7 @@ pub(crate) fn of_node(handle: Handle) -> Site {
         .routes(routes!(reports::status))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
+        .routes(routes!(payments::find_order))
         .routes(routes!(payments::look_up));
     metrics::measure(calls.with_state(handle.clone()), handle)
 }

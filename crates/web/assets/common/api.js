@@ -1,9 +1,6 @@
 // Calls to the process that served this page.
 
-const RETRY_MS = 1000;
 const ANSWER_WITHIN_MS = 20_000;
-// The stream has a heartbeat every 2 s.
-const SILENCE_MS = 5000;
 
 // A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
 // only this address and port can read, so that it stays out of bookmarks and screenshots. Any site can make such a
@@ -14,16 +11,32 @@ if (inLink() !== null) history.replaceState(null, "", location.pathname + locati
 if (offered && !localStorage.getItem("token")) localStorage.setItem("token", offered);
 addEventListener("hashchange", () => inLink() !== null && location.reload());
 
-/** Calls `send(token)` with the offered token, and if that is refused, with the stored one. */
+/** Calls `send(token)` with the offered token, and if that is refused, with the stored one, and then with its successor. */
 async function withToken(send) {
-  const token = offered;
-  if (token) {
+  const attempt = async (token) => {
     const response = await send(token);
     if (response.ok) localStorage.setItem("token", token);
+    const renewalKey = response.headers.get("Kestrel-Renewal-Key");
+    if (renewalKey) localStorage.setItem("renewal-key", renewalKey);
+    return response;
+  };
+  if (offered) {
+    const response = await attempt(offered);
     if (response.ok || response.status === 401) offered = null;
     if (response.status !== 401) return response;
   }
-  return send(localStorage.getItem("token"));
+  const response = await attempt(localStorage.getItem("token"));
+  const renewed = response.status === 401 && (await renew(response.headers.get("Kestrel-Challenge")));
+  return renewed ? attempt(renewed) : response;
+}
+
+/** Each start of a node has a new token: see `node/src/api/token.rs`. Browsers offer an HMAC only on loopback and HTTPS. */
+async function renew(challenge) {
+  const [renewalKey, bytes] = [localStorage.getItem("renewal-key"), (text) => new TextEncoder().encode(text)];
+  if (!challenge || !renewalKey || !crypto.subtle) return null;
+  const key = await crypto.subtle.importKey("raw", bytes(renewalKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = await crypto.subtle.sign("HMAC", key, bytes(`${challenge}:${location.port || 80}`));
+  return challenge + Array.from(new Uint8Array(mac, 0, 16), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 /** An error that the process answered with. After any other error, it may or may not have acted. */
@@ -51,39 +64,13 @@ export async function request(path, { method, body, headers, signal } = {}) {
   return response;
 }
 
-/** `request`, for JSON that comes promptly. */
+/** `request`, for JSON that comes promptly. What it throws has `isFailedCall`, unlike a fault of the page's own. */
 export async function call(path, options) {
-  const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
-  return response.status === 204 ? null : response.json();
-}
-
-/**
- * Follows a stream of server-sent events for ever. `hear(name, data)` gets each, and `lose(error)` each break.
- * `EventSource` would do this, but it cannot send the token in a header.
- */
-export async function follow(path, hear, lose) {
-  for (;;) {
-    const silence = new AbortController();
-    let timer = setTimeout(() => silence.abort(), ANSWER_WITHIN_MS);
-    try {
-      const response = await request(path, { signal: silence.signal });
-      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      for (let rest = "", read; !(read = await reader.read()).done; ) {
-        clearTimeout(timer);
-        timer = setTimeout(() => silence.abort(), SILENCE_MS);
-        const events = (rest + read.value).split("\n\n");
-        rest = events.pop();
-        for (const event of events) {
-          const field = (name) => event.match(new RegExp(`^${name}: ?(.*)$`, "m"))?.[1];
-          if (field("data")) hear(field("event"), JSON.parse(field("data")));
-        }
-      }
-      lose(new Error("the stream ended"));
-    } catch (error) {
-      lose(error);
-    }
-    clearTimeout(timer);
-    silence.abort();
-    await new Promise((resume) => setTimeout(resume, RETRY_MS));
+  try {
+    const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
+    return response.status === 204 ? null : await response.json();
+  } catch (error) {
+    // A time-out has a numeric `code`, which must not pass for the name of a refusal.
+    throw Object.assign(error instanceof Problem ? error : new Error(error.message), { isFailedCall: true });
   }
 }
