@@ -145,7 +145,8 @@ impl Counts {
         let Some(light) = device.light_wallet() else {
             let lattice = device.lattice();
             let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
-            return Self { blocks: lattice.len(), provisional: lattice.provisional(), waiting, cheats };
+            let blocks = lattice.len() - lattice.void_blocks();
+            return Self { blocks, provisional: lattice.provisional(), waiting, cheats };
         };
         let open = || light.open_entries().map(|(_, entry)| entry.judgement);
         Self {
@@ -191,7 +192,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             waits_for: device.readiness().and_then(Readiness::waits_for),
             can_overrule: device.can_overrule(),
             storage_full: device.is_storage_full(),
-            dropped_bytes: store.map_or(0, |it| it.dropped()),
+            dropped_bytes: device.dropped_bytes(),
             repaired_files: store.map_or(0, |it| it.repaired()),
             archived: store.map_or(0, |it| it.archived()),
             equivocation: device.equivocation(),

@@ -5,6 +5,7 @@
 mod aggregates;
 mod cheats;
 mod golden;
+mod hidden_proofs;
 mod hostile;
 mod sizes;
 mod tangles;
