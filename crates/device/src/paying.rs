@@ -176,7 +176,10 @@ impl<D: Disk> Device<D> {
         let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
         if let Some(earlier) = &mut earlier {
             owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
-            owner.inherit_history(earlier);
+            // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
+            if matches!(self.role, AnyRole::Light(_)) {
+                owner.inherit_history(earlier);
+            }
         }
         let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
         let synced_head = self.role.view().head();

@@ -57,8 +57,8 @@ pub struct Config {
 impl Config {
     /// What every real device uses.
     pub const DEFAULT: Self = Self {
-        oldest_version: 1,
-        newest_version: 1,
+        oldest_version: 2,
+        newest_version: 2,
         inline_bytes: 96 << 10,
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,

@@ -62,7 +62,12 @@ impl Record {
     pub fn is_needed_by_witness(&self) -> bool {
         matches!(
             self,
-            Self::Evidence(_) | Self::EvidencePart(_) | Self::Witnessed(..) | Self::Released(_) | Self::Handover(_)
+            Self::Evidence(_)
+                | Self::EvidencePart(_)
+                | Self::Witnessed(..)
+                | Self::Unrooted(..)
+                | Self::Released(_)
+                | Self::Handover(_)
         )
     }
 
