@@ -33,7 +33,8 @@ process reads it from there. A refused `restore` no longer marks a sound databas
 
 **Tests.** `ledger/tests/listening.rs` (the first open case is expected to fail there), `kestrel/tests/ledger/backup.rs`, `kestrel/tests/ledger_faults.rs`, and
 the B5 cases in `regressions/`. The deterministic simulation runs the default settings, and puts snapshots back unannounced with their old lists and old
-block logs. It counts the two open cases that it steps round, and each overrule of a hostile key.
+block logs. It counts the two open cases that it steps round, and each overrule of a hostile key. The scenario `ledger-backup` again destroys both disks while the ledger
+may have a checkpoint that no gateway has got. Its check excepts only what the ledger itself said of those last seconds.
 
 **Cost.** One absent gateway stops settlement after any restart, until it returns or the operator overrules. A mirrored or replicated ledger now also pauses 6 s
 at each start. `kestrel restore` needs `--gateway` or `--no-new-gateways`, and reads both databases whole. There are three new messages, and one new file on a gateway,

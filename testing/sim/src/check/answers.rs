@@ -120,6 +120,7 @@ fn final_stands(record: &Record, findings: &mut Findings) {
         // A loser can be final on a node before the ledger has heard of it.
         let may_be_underway = last.is_none() && status.verdict == Verdict::Lost && record.settled.is_none();
         let must_match = (status.is_final && !may_be_underway) || record.is_late(sent) && record.answers_for(node, id);
+        let must_match = must_match && record.nodes[node].unshared_spell(t).is_none();
         findings.require(!must_match || last.is_some_and(|last| last.is_as_told(status)), Promise::Finality, || {
             format!("{node} showed {id} as {status:?} at {t:.2} s, and it ended as {last:?}")
         });
@@ -157,7 +158,8 @@ fn account(record: &Record, balances: &Balances, entry: &Entry, asked: (&str, f6
     require(told.balance >= 0 && told.final_balance >= 0, Promise::Balances, "which is negative");
     let settled = || std::iter::once(0).chain(balances.get(address).into_iter().flat_map(|all| all.values().copied()));
     let was_settled = settled().any(|balance| balance == i128::from(told.final_balance));
-    require(was_settled, Promise::Finality, "and no checkpoint left that final balance");
+    let is_unshared = record.nodes[&entry.node].unshared_spell(entry.t).is_some();
+    require(was_settled || is_unshared, Promise::Finality, "and no checkpoint left that final balance");
     let is_forked = record.forked.contains(address);
     require(!told.forked || is_forked || record.settled.is_none(), Promise::Agreement, "and it never forked");
     if record.is_late(sent) {

@@ -68,7 +68,17 @@ pub(super) fn check<'a>(
 
 /// Its checkpoints are the ledger's, so no number was used twice. The last dump of a settled node is the ledger's.
 fn fits_the_ledger(record: &Record, file: &str, dump: &Dump, last_of: &[&str], findings: &mut Findings) {
-    for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()) {
+    // A ledger signs once a second.
+    let unshared = record.history.iter().find_map(|entry| match &entry.event {
+        Event::Dump { file: named, down_at: Some(down), .. } if named == file => {
+            record.nodes[&entry.node].unshared_spell(*down)
+        }
+        _ => None,
+    });
+    let last_number = dump.values().filter_map(|block| block.anchored).max().unwrap_or(0);
+    let last_shared = last_number.saturating_sub(unshared.unwrap_or(0.0).ceil() as u64);
+    let is_shared = |block: &&Block| block.anchored <= Some(last_shared);
+    for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()).filter(is_shared) {
         let last = record.ledger.get(&block.id);
         // An anchored receive whose source is not final keeps its checkpoint, and may yet change its verdict.
         let is_same = |last: &Block| last == block || block.is_final == 0 && last.anchored == block.anchored;

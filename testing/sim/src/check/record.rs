@@ -253,6 +253,16 @@ impl fmt::Display for Outcome {
 }
 
 impl NodeLog {
+    /// If a ledger lost both its disks just after `t`, with its uplinks cut, the length of that last spell. A checkpoint
+    /// that it signed then, or in the second before, may have reached no other disk. Only its own word on those is void.
+    pub fn unshared_spell(&self, t: f64) -> Option<f64> {
+        let is_at_once = |lost: &&[f64]| self.reaches(lost[0], lost[1]).all(|reach| reach == Reach::Down);
+        let lost = self.disks_lost.windows(2).filter(is_at_once).map(|lost| lost[0]).find(|lost| t <= *lost)?;
+        let (cut, _) =
+            self.reach.iter().rfind(|(at, reach)| *reach == Reach::Alone && (lost - 3.0..lost).contains(at))?;
+        if self.role == Role::Ledger && t >= cut - 1.0 { Some(lost - cut + 1.0) } else { None }
+    }
+
     /// Every reach that the node had from one time to another.
     pub fn reaches(&self, from: f64, to: f64) -> impl Iterator<Item = Reach> {
         let (earlier, later) = self.reach.split_at(self.reach.partition_point(|(t, _)| *t <= from));
