@@ -1,0 +1,40 @@
+# B3: a wallet with an old disk signed although a node that knew better was in reach
+
+## How it showed
+A phone came back on an old copy of its folder, with a gateway a few working links away, and forked within seconds.
+
+## Causes and fixes
+An old disk is old in every file, so every start must be treated as one ([the rule](../docs/protocol.md#when-an-owner-may-sign)).
+
+| Cause | Fix |
+|---|---|
+| She waited only for the neighbours that the old disk remembered. | That list is deleted. Every start listens for 6 s after a neighbour's answer. |
+| A full phone asked only its neighbours, and signed in the middle of its own merge. | Both roles ask on every link and circuit and along the route, and wait for a merge. |
+| A light wallet gave a gateway 3 s. | A claimed route gets 120 s, once for each start. |
+| Once ready, she never waited again. | Until her first signature, a new link or route pauses her for up to 3 s. After it, she has either forked or held her whole chain. |
+| Proof of a later block was lost at a restart, and a certified node's word at a new ledger key. | Both are in the wallet log. A block that comes back is synced at once. |
+
+My first version followed the router's present route. A relay withdraws a route whose answers are slow, so she signed after 16 s. A claim now stands for as long as its link does.
+
+## Tests
+`crates/device/tests/light/waits.rs`, two tests of `known_faults.rs`, and `regressions/run KESTREL B3`.
+
+## Cost
+Seconds from a start to `may_sign`, on real processes, one light wallet away from a certified node. Light wallets and full phones gave the same figures, three times each.
+
+| Start | Before | After |
+|---|---|---|
+| A restart beside the same neighbour, with a gateway or without | 0.1 | 6.1 |
+| An empty disk, with the ledger in reach | 12.1 | 12.1 |
+| An empty disk, cut off | 12.1 | never, or 12.1 if she overrules at once |
+
+On virtual time, a false route or a dripped bundle holds her up for 120 s after each start. A restart no longer frees a wallet that waits for a block which no disk holds: its owner must overrule.
+
+## What no rule can cure
+`old_full_phone_loses_saved_payment` still fails, and so does the last test of `waits.rs`. Take two runs.
+
+1. Her folder is copied. She pays, and the only witness leaves. The copy is put back, and she starts.
+2. Her folder is copied, and the same neighbour leaves. She restarts.
+
+The folder has the same bytes in both, and every device in reach gives the same answers. In the second run she must be able to pay, or no village could trade after a night without power.
+So she signs in the first run too. Only a counter outside the disk, which cannot be put back, could part the two.

@@ -1,0 +1,14 @@
+# B15: an old or empty disk answered before it had caught up
+
+**Seen.** A node that had met nobody told a stale balance as final, called a final payment provisional, or answered 404 and an empty history. A client that looked its payment up would pay again.
+
+**Cause.** Balances went by a flag on the disk, which is as old as the disk. Look-ups asked nothing.
+
+**Fix.** Until its owner first may sign after a start, a wallet answers 503 for her balance, and in place of a 404 or an empty page of history. `GET /v1/wallet` then has `last_known_balance`
+instead of `money`, and the page labels it. Other accounts' balances, and payments that are not final, wait only for the first peer that has caught up: those are never better than
+the peers' word, and a merchant must see a flip during a long merge. The ledger has no owner, and keeps its rule.
+
+**Tests.** Six cases of `regressions/run KESTREL B15`, and the second test of `browser/overrule.test.js`.
+
+**Cost.** Those answers come 6 s after a restart, where they came at once, and not at all while the device is alone. An old disk that meets only those who know no better still tells
+a stale balance, for [the same reason](b03-old-disk.md#what-no-rule-can-cure) that it forks.
