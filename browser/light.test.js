@@ -13,7 +13,7 @@ test("light wallets trade with a full node and without, and the page says what w
   const stall = await rig.phone(2, light);
   const resident = await rig.phone(1, { ...light, peers: [stall] });
   const [till, purse] = await Promise.all([rig.open(stall.link), rig.open(resident.link)]);
-  await sees(till, "#notices", "Go near an agency-approved phone");
+  await sees(till, "#notices", "Go near a kiosk that can reach the agency");
 
   const ledger = await rig.ledger();
   const gateway = await rig.phone(3, { peers: [ledger, stall, resident] });

@@ -38,6 +38,10 @@ impl Mesh {
         let before = self.agreed().await?;
         let mut owners = self.plan.all(|node| node.account.is_some() && node.role != Role::Agency);
         owners.dedup_by_key(|&mut node| self.plan.nodes[node].account);
+        // A node that has just started withholds its owner's balance, and the last questions must all be answered.
+        for node in self.plan.all(|node| matches!(node.role, Role::Cheat | Role::Agency)) {
+            ensure!(self.account(node, node).await.is_some(), "{} does not tell its own balance", self.name(node));
+        }
         let (mut expected, mut held) = (i128::from(self.grant) * owners.len() as i128, 0);
         let full = self.plan.all(|node| !node.light && node.role != Role::Ledger)[0];
         for (id, _) in self.forged.sends.iter().filter(|(_, payee)| payee.is_some()) {

@@ -92,6 +92,7 @@ fn tail_an_accepted_payment_outlasts_compaction_and_exposes_the_cheat() {
     eventually("the ledger has her payment", || payment(&ledger, id)["verdict"] == "lost");
     assert_eq!(account(&ledger, &id)["cheat"], true);
     eventually("she is told", || page(&stall, &id)["advice"] == "refuse");
+    await_signing(&stall);
     assert_eq!(stall.get("wallet").1["money"]["lost"], GRANT);
 }
 

@@ -8,7 +8,10 @@ use kestrel_lattice::{Aggregate, BlockId, Body, Hash, Proof};
 use kestrel_light::{Item, Message as Light, Want};
 use kestrel_sync::Run;
 
-use crate::{BYSTANDER, CHEAT, MULE, STALL, after, blocks, cluster, light, mainland, payment, ready, show_pages};
+use crate::{
+    BYSTANDER, CHEAT, MULE, STALL, after, await_signing, blocks, cluster, light, mainland, page, payment, ready,
+    show_pages,
+};
 
 /// More blocks than a full node once showed to link a fork to a leaf.
 const DEEP: usize = 300;
@@ -53,6 +56,7 @@ fn replay_an_old_state_passes_while_she_is_cut_off_and_is_refused_by_a_full_node
     drop(stall);
     let stall = light(&cluster, STALL, &[1]);
     eventually("it has lost", || payment(&stall, id)["verdict"] == "lost");
+    await_signing(&stall);
     assert_eq!(stall.get(&format!("accounts/{}", cluster.addresses[STALL])).1["balance"], GRANT);
 }
 
@@ -108,7 +112,7 @@ fn padded_a_long_proof_of_a_fork_reaches_every_light_wallet() {
 fn liar_no_forged_or_circular_proof_is_believed() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
-    let stall = light(&cluster, STALL, &[1]);
+    let [stall] = ready(&cluster, [STALL], &[1]);
     let (me, mule) = (cluster.addresses[STALL], Cheat::new(&cluster, MULE));
     for (account, lie) in (13..).zip(0..4) {
         let mut liar = Cheat::new(&cluster, account);
@@ -153,7 +157,7 @@ fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
     let (id, runs) = cheat.sign_pages(&cheat.open(), claims.concat());
     show_pages(&cheat, &mut cheat.wire(&stall), runs);
     println!("claims: {:?}", began.elapsed());
-    assert_ne!(payment(&stall, id)["verdict"], "applied");
+    assert_ne!(page(&stall, &id)["verdict"], "applied");
 
     let (signer, key) = (Cheat::new(&cluster, 13), cluster.member(13).identity.key);
     let (head, run) = signer.sign(&signer.head, vec![send(me, 1, 0)]);
@@ -178,7 +182,7 @@ fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
 
     let mut customer = Cheat::new(&cluster, BYSTANDER);
     let id = pay(&mut customer, &stall, send(me, 1, minute()));
-    assert_eq!(payment(&stall, id)["verdict"], "applied");
+    assert_eq!(page(&stall, &id)["verdict"], "applied");
 }
 
 /// Payments that follow a block that does not exist, or that are not covered, never settle. Each has a long way to its

@@ -227,7 +227,7 @@ fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_cou
     wait(&near, "wallet", json!({ "may_sign": true, "light": { "full_node_in_reach": true } }));
     // The gateway is slow to answer, so the payment is seen to count here for a moment.
     signal(&gateway, "STOP");
-    let _replay = village.light("replay", 1, &["near"]);
+    let replay = village.light("replay", 1, &["near"]);
     wait_and_watch(&near, &second, json!({ "advice": "wait", "check": "pending", "verdict": "applied" }), never_accept);
     signal(&gateway, "CONT");
     wait_and_watch(&near, &second, json!({ "advice": "refuse", "verdict": "lost" }), never_accept);
@@ -235,8 +235,12 @@ fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_cou
     let far = village.light("far", 2, &["net/all"]);
     wait(&far, &first, json!({ "advice": "refuse", "can_flip": false }));
     wait(&far, "wallet", json!({ "money": { "balance": 1, "lost": 3000, "at_risk": 3000 } }));
-    drop((far, gateway));
-    wait(&village.light("far", 2, &[]), "wallet", json!({ "money": { "balance": 1, "lost": 3000 } }));
+    drop((far, near, replay, gateway));
+    let far = village.light("far", 2, &[]);
+    wait(&far, "wallet", json!({ "money": null, "last_known_balance": 1 }));
+    // This neighbour knows nothing of the loss.
+    let _neighbour = village.light("near", 4, &["far"]);
+    wait(&far, "wallet", json!({ "money": { "balance": 1, "lost": 3000 } }));
 }
 
 #[test]
