@@ -650,7 +650,7 @@ def kill_while_closing_segment_forgets_caught_up(binary, trigger):
     """A village's only full node is killed. Trigger: between the two renames that close a segment."""
     with Mesh(binary) as mesh:
         kiosk = mesh.node(1, "all").start()
-        wallet = mesh.node(3).start(kiosk, light=True).await_ready()
+        wallet = mesh.node(3).start(kiosk, light=True).stop_waiting().await_ready()
         kiosk.kill()
         fault = mesh.fault("kill-after-rename" if trigger else "none", "000000.log")
         kiosk.start(flags=["--segment-blocks", "8"], env=fault, may_stop=True)

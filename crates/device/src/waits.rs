@@ -52,14 +52,6 @@ impl<D: Disk> Device<D> {
         self.log_chain_state()?;
         Ok(true)
     }
-
-    /// Records durably that this device has lost its owner's chain. An empty disk needs no such call. Call it before any
-    /// link comes up.
-    pub fn record_lost_chain(&mut self) -> io::Result<()> {
-        let Some(account) = &mut self.account else { return Ok(()) };
-        account.owner.set_chain_lost(true);
-        self.log_chain_state()
-    }
 }
 
 impl<D: Disk> Device<D> {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Run};
-use kestrel_light::{Destination, Message as Light, Route};
+use kestrel_light::{Destination, Message as Light, Query, Question, Route};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip, session, transfer};
@@ -192,6 +192,34 @@ fn a_gateway_that_has_just_met_the_ledger_again_does_not_speak_for_it() {
         mesh.cut(LEDGER, GATEWAY);
         mesh.join(LEDGER, GATEWAY);
         pays_after(&mut mesh, 20, &last);
+    });
+}
+
+#[test]
+fn head_queries_cannot_fill_an_uplink_and_a_level_gateway_s_answer_is_enough() {
+    for_both_roles(|mut mesh| {
+        let (_, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.wait(2);
+        let passed = Rc::new(Cell::new(0));
+        let counter = Rc::clone(&passed);
+        mesh.meddle(move |_, to, message| {
+            counter
+                .set(counter.get() + u32::from(to == LEDGER && matches!(message, Message::Light(Light::Query { .. }))));
+            vec![message]
+        });
+        let (flooder, key, open) = (Peer(1 << 20), mesh.town.keys[RELAY].clone(), mesh.town.heads[RELAY]);
+        mesh[GATEWAY].link_up(flooder, key.public());
+        mesh.lose_disk(OWNER);
+        mesh.join(GATEWAY, OWNER);
+        for label in 0..1500_u32 {
+            let question = Question::for_head(u128::from(label).to_le_bytes(), open);
+            let query = Box::new(Query::sign(&mesh.town.fixture.network, &key, question, Evidence::default()));
+            let (message, now) = (Message::from(Light::Query { label, hops_left: u8::MAX, query }), mesh.now);
+            mesh[GATEWAY].receive(flooder, &message.encode(), now);
+            mesh.step();
+        }
+        assert!(passed.get() <= 16 + 15, "{} queries in 15 s", passed.get());
+        pays_after(&mut mesh, 0, &paid);
     });
 }
 

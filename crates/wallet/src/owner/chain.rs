@@ -36,9 +36,9 @@ impl Owner {
         self.comparison.state().later
     }
 
-    /// Says that the device has lost her chain, or else that her key has never signed.
-    pub fn set_chain_lost(&mut self, is_lost: bool) {
-        self.comparison.set_lost(is_lost);
+    /// Says that her key has never signed, so that she has no chain to lose.
+    pub fn declare_new_key(&mut self) {
+        self.comparison.declare_new_key();
     }
 
     /// Takes the word of a certified node, or of the ledger, in answer to a head query of this run.
