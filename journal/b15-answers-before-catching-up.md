@@ -5,7 +5,7 @@
 **Cause.** Balances went by a flag on the disk, which is as old as the disk. Look-ups asked nothing.
 
 **Fix.** Until its owner first may sign after a start, a wallet answers 503 for her balance, and in place of a 404 or an empty page of history. `GET /v1/wallet` then has `last_known_balance`
-instead of `money`, and the page labels it. Other accounts' balances, and payments that are not final, wait only for the first peer that has caught up: those are never better than
+instead of `money`, and the page labels it. Other accounts' balances, and payments that are not final, wait only for the first peer: those are never better than
 the peers' word, and a merchant must see a flip during a long merge. The ledger has no owner, and keeps its rule.
 
 **Tests.** Six cases of `regressions/run KESTREL B15`, and the second test of `browser/overrule.test.js`.

@@ -22,9 +22,14 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_compared())
     }
 
-    /// Whether it may say what others have, and that a payment is not final. That is as good as its peers' word in any case.
+    /// Whether it may say what others have. That is as good as its peers' word in any case.
     pub fn has_met_peer(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_met_peer())
+    }
+
+    /// Whether it may say that a payment is not final. Until it has heard from somebody, it has only its disk to go by.
+    pub fn may_call_provisional(&self) -> bool {
+        self.has_met_peer() || self.role.is_caught_up() && !self.heard.is_empty()
     }
 
     /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.

@@ -130,7 +130,7 @@ pub async fn find_order(
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| match device.payment(&id) {
-        Some(judgement) if judgement.is_final || device.has_met_peer() => Ok(describe(device, &id)),
+        Some(judgement) if judgement.is_final || device.may_call_provisional() => Ok(describe(device, &id)),
         None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
         _ => Err(Problem::not_caught_up()),
     });
