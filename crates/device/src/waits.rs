@@ -22,9 +22,14 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_compared())
     }
 
-    /// Whether it may say what others have, and that a payment is not final. That is as good as its peers' word in any case.
+    /// Whether it may say what others have. That is as good as its peers' word in any case.
     pub fn has_met_peer(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_met_peer())
+    }
+
+    /// Whether it may say that a payment is not final. Until it has heard from somebody, it has only its disk to go by.
+    pub fn may_call_provisional(&self) -> bool {
+        self.has_met_peer() || self.role.is_caught_up() && !self.heard.is_empty()
     }
 
     /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.
@@ -51,14 +56,6 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news = true;
         self.log_chain_state()?;
         Ok(true)
-    }
-
-    /// Records durably that this device has lost its owner's chain. An empty disk needs no such call. Call it before any
-    /// link comes up.
-    pub fn record_lost_chain(&mut self) -> io::Result<()> {
-        let Some(account) = &mut self.account else { return Ok(()) };
-        account.owner.set_chain_lost(true);
-        self.log_chain_state()
     }
 }
 
