@@ -77,6 +77,19 @@ fn a_payment_whose_proof_has_no_room_waits_until_it_is_final() {
 }
 
 #[test]
+#[should_panic(expected = "the payer has signed, and the payee has nothing")]
+fn a_payer_whose_proof_has_no_room_is_told_before_she_signs() {
+    let small = Config { light_proved_bytes: 16 << 10, ..Config::DEFAULT };
+    let mut mesh = stall(small);
+    mesh.configure(PAYER, small);
+    (0..200).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, 1));
+    let order = mesh.order(WALLET, 20);
+    let Ok(send) = mesh.submit(PAYER, &order) else { return };
+    mesh.wait(60);
+    assert!(mesh.is_applied(WALLET, &send), "the payer has signed, and the payee has nothing");
+}
+
+#[test]
 fn proofs_take_the_same_room_after_a_restart() {
     let mut mesh = stall(Config::DEFAULT);
     let sends = [PAYER, OTHER_PAYER].map(|payer| mesh.pay(payer, WALLET, 7));
