@@ -2,13 +2,14 @@
 
 use std::io;
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{Address, BlockId, Body, Network};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
@@ -19,6 +20,11 @@ const CLAIMS_A_FLUSH: usize = 64;
 /// The owner, and her wallet log.
 pub(crate) struct Account<F> {
     pub owner: Owner,
+    pub head_queries: HeadQueries,
+    /// What she was last said to wait for, in the log.
+    pub reported: Option<Readiness>,
+    /// Her head when the role's log was last synced for its sake.
+    pub synced_head: Option<BlockId>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -32,6 +38,13 @@ impl<F: File> Account<F> {
     pub fn sync(&mut self) -> io::Result<()> {
         self.has_signed = false;
         self.log.sync()
+    }
+
+    /// Writes an entry, and lets the owner record it.
+    pub fn write(&mut self, network: &Network, entry: LogEntry) -> io::Result<()> {
+        self.log.write(&entry)?;
+        self.owner.record(network, entry);
+        Ok(())
     }
 
     /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
@@ -59,6 +72,22 @@ impl<D: Disk> Device<D> {
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+    }
+
+    /// Begins to find out whether an address may be paid. None while a certified node is being asked.
+    pub fn look_up_payee(&mut self, payee: Address) -> Option<bool> {
+        self.sleep.has_news |= self.role.look_up_payee(&self.cx, payee);
+        self.view().map_or(Some(false), |view| view.is_enrolled(&payee))
+    }
+
+    /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.
+    pub fn is_payee_checked(&self, payee: &Address) -> bool {
+        match &self.role {
+            AnyRole::Full(_) => self.lattice().enrolled(payee).is_some(),
+            AnyRole::Light(light) => {
+                self.cx.neighbours.values().any(|it| it.address == *payee) || light.wallet.knows_payee(payee)
+            }
+        }
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
@@ -89,7 +118,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether its owner can sign now without a risk of forking that she could have known of.
     pub fn may_sign(&self) -> bool {
-        self.owner().is_some_and(|owner| owner.readiness(&*self.role.view()) == Readiness::Ready)
+        self.readiness() == Some(Readiness::Ready)
     }
 
     /// Whether another device has this payment, if the owner remembers making it.
@@ -113,6 +142,7 @@ impl<D: Disk> Device<D> {
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
     pub fn review_history(&mut self) -> bool {
+        self.keep_final();
         let NewPayments { listing, needs_sync } = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();
@@ -144,13 +174,29 @@ impl<D: Disk> Device<D> {
         log.sync()?;
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
         let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
-        if let Some(earlier) = &earlier {
-            owner.inherit_proven_block(earlier);
+        if let Some(earlier) = &mut earlier {
+            owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
+            // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
+            if matches!(self.role, AnyRole::Light(_)) {
+                owner.inherit_history(earlier);
+            }
         }
-        let requests = Requests::default();
-        self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new(), requests });
+        let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
+        let synced_head = self.role.view().head();
+        self.account = Some(Account {
+            owner,
+            head_queries,
+            reported,
+            synced_head,
+            log,
+            last_signed,
+            has_signed,
+            unsent,
+            requests,
+        });
+        self.retry_chain_state();
         self.insert_own_blocks(None);
-        Ok(())
+        self.cx.failure.take().map_or(Ok(()), Err)
     }
 
     pub(crate) fn poll_owner(&mut self) {
@@ -159,7 +205,9 @@ impl<D: Disk> Device<D> {
             return;
         }
         self.insert_own_blocks(None);
+        self.poll_head_query();
         self.claim();
+        self.poll_waits();
         self.poll_requests();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
@@ -168,9 +216,9 @@ impl<D: Disk> Device<D> {
     }
 
     fn claim(&mut self) {
-        let (claimable, clock) = (self.role.take_claimable(), &self.cx.clock);
+        let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
-        account.owner.poll(clock, &*self.role.view(), claimable);
+        account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
         for _ in 0..CLAIMS_A_FLUSH {
             let Some(account) = &mut self.account else { return };
             let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };
@@ -210,13 +258,11 @@ impl<D: Disk> Device<D> {
             account.requests.note_claim(send);
         }
         let mut entries = account.owner.entries_before(&*self.role.view(), block);
-        entries.extend(account.owner.neighbours_entry());
         entries.push(entry);
         for entry in entries {
-            if !self.cx.is_sound() || account.log.write(&entry).is_err() {
+            if !self.cx.is_sound() || account.write(network, entry).is_err() {
                 return Err(Refusal::StorageFull);
             }
-            account.owner.record(network, entry);
         }
         (account.last_signed, account.has_signed, self.sleep.has_news) = (Some(id), true, true);
         Ok(id)

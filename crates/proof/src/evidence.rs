@@ -122,6 +122,12 @@ impl Evidence {
         self.bases.is_empty() && self.runs.is_empty()
     }
 
+    /// One of its runs, with the `open` of each key under that run's aggregate signature.
+    pub fn page(&self, run: &Run) -> Self {
+        let is_signer = |base: &&Base| signers(run).any(|signer| signer == base.key().address());
+        Self { bases: self.bases.iter().filter(is_signer).cloned().collect(), ..Self::of_run(run.clone()) }
+    }
+
     /// Its size on a link.
     pub fn bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).expect("plain data always serialises")
@@ -155,7 +161,11 @@ impl Evidence {
         if !self.fits_message() {
             return Err(Forged::Size);
         }
-        let Self { roots, bases, mut runs } = self;
+        let Self { mut roots, mut bases, mut runs } = self;
+        // An honest sender may still hold leaves of a ledger key that has been replaced. They prove nothing here.
+        let is_old = |number| reader.network().is_before_handover(number);
+        roots.retain(|root| !is_old(root.number));
+        bases.retain(|base| !matches!(base, Base::Leaf(_, proof) if is_old(proof.number)));
         verify_bases(reader.network(), &roots, &bases)?;
 
         // Whoever holds an aggregate must be able to pass it on to a full node that has never heard of its signers.

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network, NodeCertificate, PublicKey, StoredProof};
+use kestrel_ledger::{DatabaseError, check_log};
 use kestrel_node::{Action, Device};
 use kestrel_store::{Log, MemoryDisk};
-use kestrel_sync::Peer;
-use kestrel_wallet::{Identity, Order};
+use kestrel_sync::{Peer, Timer};
+use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{LightHistory, Observed};
+use crate::check::{LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -31,6 +32,7 @@ pub struct Host {
     pub durable: BTreeSet<Hash>,
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
+    pub memory: Memory,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
     /// Those that a fault has destroyed.
@@ -39,6 +41,8 @@ pub struct Host {
     pub page: LightHistory,
     /// For a light wallet, the payments that a fault has taken from its history.
     pub lost_payments: BTreeSet<BlockId>,
+    /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
+    pub shown_final: Vec<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -70,6 +74,8 @@ pub struct Process {
     pub observed: Observed,
     started_at: Duration,
     is_flush_due: bool,
+    /// Its clock is yet to leap over the time for which its wallet listens after the first answer.
+    is_hasty: bool,
 }
 
 impl Host {
@@ -85,10 +91,12 @@ impl Host {
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
+            memory: Memory::default(),
             witnessed: BTreeSet::new(),
             lost_witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             lost_payments: BTreeSet::new(),
+            shown_final: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -146,10 +154,25 @@ impl World {
         }
         let mut device =
             opened.map_err(|error| Violation(format!("{} cannot start: {error}", self.hosts[host].name)))?;
+        if self.is_ledger(host)
+            && let Err(DatabaseError::ContradictsLog(number)) = check_log(self.replicas.database(), device.lattice())
+        {
+            trace!(self, "{} REFUSES a log with another checkpoint {number}", self.hosts[host].name);
+            self.coverage.note(Event::RefusedLog);
+            self.forgets(host, |world| world.hosts[host].disk = MemoryDisk::default());
+            return self.start(host);
+        }
         self.coverage.note_if(is_cut_short, Event::Resumed);
         if let Some(lattice) = device.lattice_if_full() {
             let unproved = self.oracle.unproved(lattice, self.hosts[host].has_rotted);
             ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+            let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
+            let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id));
+            ensure!(
+                undone.is_none(),
+                "{} has shown {undone:?} as final, and starts without that",
+                self.hosts[host].name
+            );
             self.coverage.note_if(lattice.store().dropped() > 0, Event::CutLog);
             self.coverage.note_if(lattice.store().repaired() > 0, Event::RepairedFile);
             self.coverage.note_if(lattice.evicted() > 0, Event::StartFromArchive);
@@ -159,7 +182,8 @@ impl World {
             device.certify(self.certificate(host));
         }
         // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
-        let leap = if self.random.percent(80) { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
+        let is_hasty = self.random.percent(80);
+        let leap = if is_hasty { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
         let blocks = device.light_wallet().map_or_else(|| device.lattice().len() as usize, |it| it.held().blocks());
         trace!(self, "{} starts with {blocks} blocks", self.hosts[host].name);
         self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
@@ -176,6 +200,7 @@ impl World {
             observed,
             started_at: self.now,
             is_flush_due: false,
+            is_hasty,
         });
         self.leap(host, leap);
         if self.is_ledger(host) {
@@ -197,7 +222,8 @@ impl World {
     pub fn leap(&mut self, host: usize, by: Duration) {
         self.hosts[host].process().leap += by;
         if self.is_ledger(host) {
-            self.oracle.ledger_leaps += by;
+            // A ledger cannot tell a pause of a few intervals from its own work. The rest must not count.
+            self.oracle.ledger_leaps += by.min(3 * self.plan.settings.interval);
         }
     }
 
@@ -256,7 +282,7 @@ impl World {
         self.check_device(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
-        self.hosts[host].process().observed.asked.clear();
+        self.note_flushed(host);
         if host < self.plan.wallets && self.random.percent(self.plan.page_views) {
             self.check_page(host)?;
         }
@@ -292,9 +318,21 @@ impl World {
         }
     }
 
+    /// A wallet that holds all that its owner has signed has nothing to learn by listening. Any other gets its whole time.
+    fn skip_listening(&mut self, host: usize) {
+        let process = self.hosts[host].process();
+        let is_listening = process.is_hasty && process.device.readiness() == Some(Readiness::Listening);
+        if is_listening && self.forgotten_own_blocks(host).is_empty() {
+            self.hosts[host].process().is_hasty = false;
+            self.leap(host, Timer::HeadReplies.period());
+            self.restart_offer_waits(host);
+        }
+    }
+
     /// The device is flushed only when it has asked to be, so that a forgotten wake-up shows as a stall.
     fn tick(&mut self, host: usize) -> Checked {
         self.on(host, TICK, move |world| world.tick(host));
+        self.skip_listening(host);
         let now = self.hosts[host].clock(self.now);
         if self.hosts[host].process().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
     }

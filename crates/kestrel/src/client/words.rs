@@ -22,12 +22,22 @@ pub(super) fn paid(payment: &Value) -> String {
         _ if payment["saved"] == true => "saved, and provisional until the ledger has it".into(),
         _ => "sending: signed, but on no other device yet. It goes by itself, so do not pay again".into(),
     };
-    format!("{how}\n{}", text(&payment["id"]))
+    let doubt =
+        if payment["payee_unchecked"] == true { ". Nobody could be asked whether the payee is enrolled" } else { "" };
+    format!("{how}{doubt}\n{}", text(&payment["id"]))
 }
 
 pub(super) fn claimed(payment: &Value) -> String {
     let risk = if payment["can_flip"] == true { ", and provisional until the ledger has it" } else { "" };
     format!("{} is claimed{risk}", amount(&payment["moved"]))
+}
+
+pub(super) fn overruled(answer: &Value) -> String {
+    match answer["overruled"].as_str() {
+        Some("ledger") => "no longer waiting for the ledger; `kestrel status` shows when the wallet may sign".into(),
+        Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
+        None => "the wallet is not waiting for anything that can be overruled".into(),
+    }
 }
 
 pub(super) fn balance(wallet: &Value) -> String {
@@ -78,6 +88,12 @@ pub(super) fn status(status: &Value) -> String {
             format!("lacks blocks for checkpoint {}, so nothing more is final here", status["uncounted_checkpoint"])
         }
         Some(settlement) => format!("ledger, {settlement}"),
+        None if status["waits_for"] == "ledger" => {
+            "restoring; it signs nothing until the ledger has answered, or its owner runs `kestrel overrule`".into()
+        }
+        None if status["can_overrule"] == true => {
+            "lacks a block that its owner has signed; it signs nothing until it has that, or she runs `kestrel overrule`".into()
+        }
         None if status["light"].is_object() && status["caught_up"] != true => {
             "restoring; it signs nothing until a certified node has told it of its account".into()
         }
@@ -115,7 +131,9 @@ pub(super) fn status(status: &Value) -> String {
     let awaited = list(&status["awaited_gateways"]).map(|gateway| ("waits for", text(gateway).into()));
     let sends = status["waiting_sends"].as_u64().filter(|sends| *sends > 0);
     let sends = sends.map(|sends| ("waiting", format!("{sends} sends: `kestrel settlement show` lists them")));
-    let lines = lines.into_iter().chain(awaited).chain(sends);
+    let advice = list(&status["awaited_gateways"]).next();
+    let advice = advice.map(|_| ("", "if one is gone for good: `kestrel settlement overrule`".into()));
+    let lines = lines.into_iter().chain(awaited).chain(advice).chain(sends);
     lines.map(|(name, value)| format!("{name:<12}{value}")).collect::<Vec<_>>().join("\n")
 }
 

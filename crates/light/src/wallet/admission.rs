@@ -28,21 +28,26 @@ impl LightWallet {
 
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
     pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
+        self.payments.is_signing = source == RunSource::WalletLog && self.is_restored;
         let is_done = self.hold_own(clock, run, source);
+        self.payments.is_signing = false;
         if is_done && source == RunSource::WalletLog {
             self.list_logged(clock, run);
         }
         is_done
     }
 
-    /// Every recent send in the owner's wallet log is in her history, whatever has become of its branch.
+    /// Every send in the owner's wallet log is in her history, whatever has become of its branch.
     fn list_logged(&mut self, clock: &Clock, run: &Run) {
         for (send, block) in Vec::from_iter(run.blocks(self.held().network())) {
             let Body::Send { to, amount, minute } = block.body else { continue };
-            if let Some(record) = self.payments.list_logged(&self.holdings.held, send, Terms { to, amount, minute }) {
+            if let Some(record) = self.payments.list_own_send(send, Terms { to, amount, minute }) {
                 self.records.push(record);
                 self.review(clock, false);
                 self.watch(clock, send);
+            }
+            if self.dead_tips.contains(&send) {
+                self.records.extend(self.payments.close_as_dead(&self.holdings.held, send));
             }
         }
     }
@@ -51,10 +56,16 @@ impl LightWallet {
         let held = &self.holdings.held;
         let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
         // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
+        // A branch that has lost is held all the same if it can be, since this may be its only copy.
+        let is_displaced = held.anchor(&self.me, last.seq).is_some_and(|hash| hash != last.hash);
         if source == RunSource::WalletLog
+            && !(is_displaced && held.is_rooted(&prev))
             && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
         {
             if last.seq <= anchored.seq {
+                if self.payments.memory.missing.is_some() && !held.is_anchored(&last) {
+                    return false;
+                }
                 if last.seq == anchored.seq && last != anchored {
                     self.dead_tips.insert(last);
                 }
@@ -127,7 +138,7 @@ impl LightWallet {
             self.note_cheating(account);
             self.watch_tips(clock, account);
         }
-        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id) || !wallet.held().holds(id));
+        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
         for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
             self.note_payment(clock, &id);
@@ -141,7 +152,8 @@ impl LightWallet {
         for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
             if let Record::Entry(send, entry) = &record {
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
-                if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
+                let may_be_answered = self.reach.claimed.is_some() || self.reach.is_changing;
+                if is_provisional && send.account != self.me && may_be_answered {
                     self.checks.begin(clock, *send, self.queries.congestion());
                 }
                 self.note_payment(clock, send);
@@ -149,8 +161,8 @@ impl LightWallet {
             }
             self.records.push(record);
         }
-        if let Some(missing) = self.payments.memory.missing {
-            self.watch(clock, missing);
+        if let Some(lacking) = self.payments.memory.lacking() {
+            self.watch(clock, lacking);
         }
     }
 

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, BlockId, Checkpoint, Keyring, Network, PublicKey};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Keyring, Network, PublicKey};
 use kestrel_proof::{Evidence, Judgement, StateRoot};
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Owned;
-use super::{Entry, LightWallet};
+use super::{Entry, Gap, LightWallet};
 use crate::SignedConfirmation;
 
 /// One entry of a light wallet's log. Whatever a record rests on comes before it, so any prefix of the log is sound.
@@ -44,6 +44,12 @@ pub enum Record {
     Errand(BlockId),
     /// It has done so, or need not.
     ErrandEnded(BlockId),
+    /// The owner's anchored blocks that she has yet to read.
+    Gap(Option<Gap>),
+    /// A block that she has read in a gap, and that bears on an open payment.
+    Anchored(BlockId, Body),
+    /// The signed runs up to a witnessed block whose chain has lost its base.
+    Unrooted(BlockId, Evidence),
 }
 
 impl Record {
@@ -52,7 +58,30 @@ impl Record {
         matches!(self, Self::Network(keys) if **keys == [*network.agency(), *network.ledger_for(0)])
     }
 
-    pub(super) fn of_network(network: &Network) -> Self {
+    /// Whether it takes this record to pass on a witnessed block. Such a record does no harm without those before it.
+    pub fn is_needed_by_witness(&self) -> bool {
+        matches!(
+            self,
+            Self::Evidence(_)
+                | Self::EvidencePart(_)
+                | Self::Witnessed(..)
+                | Self::Unrooted(..)
+                | Self::Released(_)
+                | Self::Handover(_)
+        )
+    }
+
+    /// Whether a final verdict or a settled balance may rest on it.
+    pub fn shows_finality(&self) -> bool {
+        match self {
+            Self::Entry(_, entry) => entry.judgement.is_final,
+            Self::Evidence(evidence) | Self::EvidencePart(evidence) => !evidence.roots.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// The first record of a log.
+    pub fn of_network(network: &Network) -> Self {
         Self::Network(Box::new([*network.agency(), *network.ledger_for(0)]))
     }
 
@@ -88,6 +117,7 @@ impl LightWallet {
         self.spreading.retain(&self.holdings.held);
         self.forget_watches();
         self.review_all(clock, false);
+        self.payments.forget_anchored();
 
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
@@ -96,7 +126,8 @@ impl LightWallet {
         log.extend(self.cheats.records());
         log.extend(self.errands.records());
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
-        log.push(Record::Memory(memory.read_to, memory.since));
+        log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
+        log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
         log.extend(self.root.map(Record::Root));
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
@@ -130,6 +161,9 @@ impl LightWallet {
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
+            Record::Unrooted(id, runs) => self.holdings.add_unrooted(id, runs),
+            Record::Gap(gap) => self.payments.memory.gap = gap,
+            Record::Anchored(id, body) => self.payments.note_anchored(id, body),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A long stretch under one proof arrives as pages, newest first. Each page is authentic because the one
 //! after it names its last block. They all go into the lattice in one step, so no block is held without its proof.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +25,14 @@ pub(super) struct Orphan {
     pub wanted: Option<Name>,
     /// How many blocks follow it up to the proof or the checkpoint that vouches for it.
     pub following: u32,
+    /// Whether a checkpoint names its last block, or one that this leads to.
+    pub is_anchored: bool,
+}
+
+impl Orphan {
+    fn stretch(&self) -> u32 {
+        self.following + self.run.run().bodies.len() as u32
+    }
 }
 
 #[derive(Default)]
@@ -48,9 +57,11 @@ impl Orphans {
         true
     }
 
-    /// Removes and returns those that follow this block.
+    /// Removes and returns those that follow this block, with the one that is nearest to a proof last. That must go in
+    /// first, since a block that another has brought without its proof cannot be given the proof afterwards.
     pub fn take_children(&mut self, parent: &BlockId) -> Vec<Orphan> {
-        let children: Vec<_> = self.runs.remove(parent).into_iter().flat_map(BTreeMap::into_values).collect();
+        let mut children: Vec<_> = self.runs.remove(parent).into_iter().flat_map(BTreeMap::into_values).collect();
+        children.sort_by_key(|child| Reverse(child.stretch()));
         self.count_out(children.iter());
         children
     }
@@ -66,9 +77,14 @@ impl Orphans {
         self.runs.contains_key(parent)
     }
 
+    /// Whether an orphan that a checkpoint needs follows this block.
+    pub fn leads_to_anchor(&self, parent: &BlockId) -> bool {
+        self.runs.get(parent).is_some_and(|children| children.values().any(|child| child.is_anchored))
+    }
+
     /// The fewest blocks from this one's children up to a proof, if an orphan follows it.
     pub fn stretch_after(&self, parent: &BlockId) -> Option<u32> {
-        self.runs.get(parent)?.values().map(|it| it.following + it.run.run().bodies.len() as u32).min()
+        self.runs.get(parent)?.values().map(Orphan::stretch).min()
     }
 
     /// Whether this block is the last of an orphan.

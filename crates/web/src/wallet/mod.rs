@@ -3,6 +3,7 @@
 mod events;
 mod history;
 mod limit;
+mod overrule;
 mod request;
 pub mod scan;
 mod till;
@@ -47,6 +48,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(till::answer))
         .routes(routes!(summary))
         .routes(routes!(limit::set))
+        .routes(routes!(overrule::overrule))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
         .routes(routes!(history::claim))

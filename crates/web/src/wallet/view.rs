@@ -24,14 +24,20 @@ pub struct Summary {
     agency: String,
     /// Set on a light wallet.
     pub light: Option<Light>,
-    /// Missing until this device has caught up, since it would be wrong.
+    /// Missing after each start until this device has caught up, since it could be wrong.
     money: Option<Money>,
+    /// Until then, the balance that its disk shows, if it shows one. It may be out of date.
+    last_known_balance: Option<u64>,
     /// How much provisional money the owner will hold, in cents.
     limit: u64,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
     payments: u32,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
+    /// If she may not, what she waits for, as in `GET /v1/status`.
+    waits_for: Option<&'static str>,
+    /// Whether she can end that wait with `POST /v1/wallet/overrule`.
+    can_overrule: bool,
     /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
     waiting: bool,
     /// If one of her payments is not saved, why: `alone`, `no-room` on any neighbour, or still `asking` them.
@@ -135,6 +141,11 @@ impl<'a> View<'a> {
         self.page.history()
     }
 
+    /// See [`Device::has_compared`].
+    pub fn has_compared(&self) -> bool {
+        self.device.has_compared()
+    }
+
     pub fn summary(&self) -> Summary {
         let (device, account) = (self.device, self.page.summary());
         let destination = device.route().map(|route| route.destination);
@@ -142,11 +153,13 @@ impl<'a> View<'a> {
             full_node_in_reach: destination.is_some(),
             certified_node_in_reach: destination.is_some_and(|it| it.is_trusted()),
         };
+        let (money, last_known) = if self.has_compared() { (account.money, None) } else { (None, account.money) };
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
             light: if device.light_wallet().is_some() { Some(light) } else { None },
-            money: account.money.map(|money| Money {
+            last_known_balance: last_known.map(|money| money.balance),
+            money: money.map(|money| Money {
                 balance: money.balance,
                 safe: money.balance - money.provisional,
                 provisional: money.provisional,
@@ -157,6 +170,8 @@ impl<'a> View<'a> {
             limit: self.limit.cents,
             payments: account.next_number,
             may_sign: account.readiness == Readiness::Ready,
+            waits_for: account.readiness.waits_for(),
+            can_overrule: device.can_overrule(),
             waiting: account.has_waiting_send,
             unsaved: account.unsaved.map(|why| match why {
                 Unsaved::Alone => "alone",

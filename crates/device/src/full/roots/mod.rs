@@ -6,12 +6,11 @@
 mod neighbours;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Hash, Lattice, SecretKey};
 use kestrel_proof::{FullProver, State, StateRoot};
-use kestrel_store::{Disk, Error, File, RecordLog};
+use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_sync::{Clock, Peer, Timer};
 pub use neighbours::FullNeighbour;
 use neighbours::Link;
@@ -66,9 +65,9 @@ impl<F: File> Roots<F> {
         let (log, mut roots) = RecordLog::open::<StateRoot>(disk, ROOTS_FILE.into())?;
         roots.sort_by_key(|root| root.number);
         let (counted, ahead) = roots.split_at(roots.partition_point(|it| it.number <= lattice.last_checkpoint().0));
-        let is_authentic = |root: &&StateRoot| root.is_authentic(lattice.network());
-        let newest_counted = counted.iter().rev().filter(is_authentic).take(MOST_REREAD);
-        let held = newest_counted.chain(ahead.iter().filter(is_authentic)).map(|root| (root.number, *root)).collect();
+        let stands = |root: &&StateRoot| root.stands(lattice.network());
+        let newest_counted = counted.iter().rev().filter(stands).take(MOST_REREAD);
+        let held = newest_counted.chain(ahead.iter().filter(stands)).map(|root| (root.number, *root)).collect();
         Ok(Self {
             log,
             is_saved: false,
@@ -205,7 +204,7 @@ impl<F: File> Roots<F> {
 
     /// Replaces the file, durably, with the roots that are held. The lattice's checkpoints must be durable first, or a
     /// power cut could leave only roots of checkpoints that it has lost.
-    pub fn save(&mut self, disk: &mut impl Disk<File = F>) -> io::Result<()> {
+    pub fn save(&mut self, disk: &mut impl Disk<File = F>) -> Result<(), ReplaceError> {
         // The false root stays, so that a restart raises the alarm again.
         let saved = self.log.replace(disk, &Vec::from_iter(self.held.values().chain(&self.false_root)));
         // Even after an error, so that a full disk is not tried again at every flush.
@@ -279,7 +278,7 @@ impl<F: File> Roots<F> {
         if history == self.history {
             return;
         }
-        self.held.retain(|_, root| root.is_authentic(lattice.network()));
+        self.held.retain(|_, root| root.stands(lattice.network()));
         self.links.clear();
         (self.state, self.checked, self.false_root) = (None, None, None);
         (self.history, self.is_saved) = (history, false);
