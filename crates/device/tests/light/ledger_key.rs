@@ -178,14 +178,17 @@ fn void_a_witnessed_chain(mesh: &mut Mesh, payments: usize, compacts: bool) -> B
     mesh.chain(&[LEDGER, GATEWAY, PAYEE]);
     mesh.within(30, |mesh| mesh.is_final(LEDGER, &earlier));
     mesh.cut_off(PAYEE);
-    if compacts {
-        mesh.configure(RELAY, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
-    }
     mesh.join(PAYEE, RELAY);
     let key = mesh.town.fixture.ledger.public();
     mesh.within(5, |mesh| *mesh[RELAY].network().ledger() == key);
     mesh.cut_off(RELAY);
+    if compacts {
+        mesh.configure(RELAY, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    }
+    mesh.join(PAYEE, RELAY);
     mesh.wait(2);
+    mesh.cut_off(RELAY);
+    assert_eq!(mesh[RELAY].light_wallet().unwrap().held().holds(&saved), !compacts);
     saved
 }
 
@@ -216,6 +219,7 @@ fn a_witness_shows_the_payer_her_block_that_rested_on_a_void_leaf() {
     });
     mesh.chain(&[GATEWAY, PAYER, RELAY]);
     mesh.within(60, |mesh| mesh[PAYER].may_sign());
+    assert!(mesh.verdict(PAYER, &saved).is_some());
     assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
 }
 

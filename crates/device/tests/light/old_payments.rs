@@ -98,6 +98,24 @@ fn an_old_disk_does_not_accept_a_payment_that_comes_with_her_forgotten_claim() {
 }
 
 #[test]
+fn an_old_disk_accepts_nothing_while_she_knows_that_it_lacks_blocks_of_hers() {
+    let mut mesh = Mesh::new("LGlll");
+    let sale = sell(&mut mesh);
+    let later = mesh.pay(STALL, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_applied(GATEWAY, &later));
+    let lattice = mesh[GATEWAY].lattice();
+    let later = Evidence::of_run(Run::ending_at(lattice, lattice.find(&later).unwrap(), later.seq));
+    mesh.start_from(STALL, sale.old_disk);
+    let started_at = mesh.now;
+    mesh.join(STALL, NEIGHBOUR);
+    mesh.within(60, |mesh| mesh[STALL].may_sign());
+
+    [&later, &sale.payment].into_iter().for_each(|evidence| show(&mut mesh, started_at, sale.send, evidence));
+    assert!(mesh.is_applied(STALL, &sale.send) && !mesh[STALL].may_sign());
+    assert_never_accepted(&mut mesh, &sale.send, 0);
+}
+
+#[test]
 fn an_empty_disk_does_not_accept_a_payment_that_is_shown_before_her_chain_is_back() {
     let mut mesh = Mesh::new("LGlll");
     let sale = sell(&mut mesh);
