@@ -1,9 +1,10 @@
-//! After every start, an owner asks each neighbour what it holds of her chain. [`kestrel_wallet::Readiness`] says what she
+//! After every start, an owner asks on each link and circuit what the other end holds of her chain. [`kestrel_wallet::Readiness`] says what she
 //! makes of the answers.
 
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
+use kestrel_light::Destination;
 use kestrel_proof::{Evidence, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
@@ -16,6 +17,8 @@ use crate::{Device, Offence};
 pub(crate) struct HeadExchange {
     /// Whether the neighbour's last answer said that it has caught up.
     pub is_caught_up: bool,
+    /// The best node to which the neighbour has ever claimed a route on this link.
+    pub best_route: Option<Destination>,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
     question: Option<u32>,
     /// The bytes of the answers so far. Once they would fill a message, a further question gets no evidence.
@@ -28,7 +31,7 @@ pub(crate) struct HeadExchange {
 impl<D: Disk> Device<D> {
     pub(crate) fn request_head(&mut self, peer: Peer) {
         let Some(account) = &mut self.account else { return };
-        account.owner.link_up(peer, self.cx.address_of(peer));
+        account.owner.link_up(&self.cx.clock, peer, self.cx.address_of(peer));
         let height = self.role.view().head().map_or(1, |head| head.seq + 1);
         self.cx.send(peer, Message::HeadRequest(height));
     }
@@ -45,7 +48,7 @@ impl<D: Disk> Device<D> {
         let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
 
         let owner = &mut self.account.as_mut().expect("it was just read").owner;
-        if let Some(lacking) = owner.hear_head_reply(&*self.role.view(), peer, is_caught_up, head) {
+        if let Some(lacking) = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head) {
             self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
         }
         admitted

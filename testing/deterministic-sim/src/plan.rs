@@ -46,6 +46,8 @@ pub struct Plan {
     pub page_views: u64,
     /// See [`crate::topology`].
     pub movements: u64,
+    /// How many wallets come back among strangers, on an empty or old disk.
+    pub returns: u64,
     pub key_rotations: u64,
     pub has_long_branch: bool,
     pub cheats_guess_salts: bool,
@@ -86,9 +88,13 @@ impl Plan {
             settings: Settings {
                 interval: random.millis(300..=4000),
                 most: random.skewed(2..=500) as usize,
-                deadline: if random.percent(50) { random.millis(500..=20_000) } else { Settings::REDUNDANT.deadline },
+                deadline: if random.percent(50) {
+                    Some(random.millis(500..=20_000))
+                } else {
+                    Settings::DEFAULT.deadline
+                },
                 cheat_deadline: Duration::from_secs(3),
-                ..Settings::REDUNDANT
+                ..Settings::DEFAULT
             },
             config: Config {
                 inline_bytes: if random.percent(50) {
@@ -121,6 +127,7 @@ impl Plan {
             has_flood: random.below(200) == 0,
             page_views: random.sometimes(1..=30),
             movements: random.sometimes(1..=2 * wallets as u64),
+            returns: random.sometimes(1..=2),
             key_rotations: if random.percent(10) { random.within(1..=2) } else { 0 },
             has_long_branch: cheats > 0 && !is_large && random.below(70) == 0,
             cheats_guess_salts: random.percent(50),
@@ -139,10 +146,14 @@ impl Plan {
             let recent_blocks = 10 * random.within(0..=2) as u32;
             plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
         }
+        if plan.returns > 0 {
+            // A wallet that has forgotten blocks listens for a long time, and should get to sign before all is healed.
+            plan.fault_phase += Duration::from_secs(15);
+        }
         if plan.has_long_branch {
             // In slices of a few blocks, it would take the checks minutes.
             plan.config = Config::DEFAULT;
-            plan.settings.most = Settings::REDUNDANT.most;
+            plan.settings.most = Settings::DEFAULT.most;
         }
         if plan.wallets > plan.gateways && !plan.has_long_branch && random.percent(if is_large { 90 } else { 50 }) {
             plan.draw_light_wallets(random);

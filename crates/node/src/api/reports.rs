@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_lattice::{Address, BlockStore, Hash, Lattice, Verdict};
 use kestrel_store::{File, Folder, Log};
-use kestrel_wallet::View;
+use kestrel_wallet::{Readiness, View};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -51,6 +51,12 @@ pub struct Status {
     /// of an earlier one. Nothing more becomes final here until it is.
     uncounted_checkpoint: Option<u64>,
     may_sign: bool,
+    /// If its owner may not sign, what she waits for. `ledger`: this device has lost her chain, and only the ledger can say
+    /// where that ends. `neighbours`: no device that knows her chain has answered. `answers`: one has, and the others get
+    /// some time. `own_blocks`: she has signed a block that this device does not have back yet.
+    waits_for: Option<&'static str>,
+    /// Whether the owner can end that wait with `POST /v1/wallet/overrule`.
+    can_overrule: bool,
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.
     dropped_bytes: usize,
@@ -139,7 +145,8 @@ impl Counts {
         let Some(light) = device.light_wallet() else {
             let lattice = device.lattice();
             let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
-            return Self { blocks: lattice.len(), provisional: lattice.provisional(), waiting, cheats };
+            let blocks = lattice.len() - lattice.void_blocks();
+            return Self { blocks, provisional: lattice.provisional(), waiting, cheats };
         };
         let open = || light.open_entries().map(|(_, entry)| entry.judgement);
         Self {
@@ -182,8 +189,10 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             caught_up: device.is_caught_up(),
             uncounted_checkpoint: device.uncounted_checkpoint(),
             may_sign: device.may_sign(),
+            waits_for: device.readiness().and_then(Readiness::waits_for),
+            can_overrule: device.can_overrule(),
             storage_full: device.is_storage_full(),
-            dropped_bytes: store.map_or(0, |it| it.dropped()),
+            dropped_bytes: device.dropped_bytes(),
             repaired_files: store.map_or(0, |it| it.repaired()),
             archived: store.map_or(0, |it| it.archived()),
             equivocation: device.equivocation(),
@@ -211,20 +220,28 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     (status = 200, description = "As far as this node knows", body = Account),
     (status = 404, description = "No such account is known here"),
     (status = 422, description = "That is no address"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up since it started"),
 ))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
     let address: Address = address.parse()?;
-    let account = handle.with(move |device| match device.light_wallet() {
-        Some(light) => own_account(&light.view(), address == device.identity().address()),
-        None => any_account(device.lattice(), &address),
+    let account = handle.with(move |device| {
+        let is_owners = address == device.identity().address();
+        let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
+        let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
+        if !may_answer {
+            return Err(Problem::not_caught_up());
+        }
+        match device.light_wallet() {
+            Some(light) => own_account(&light.view(), is_owners),
+            None => any_account(device.lattice(), &address),
+        }
     });
     account.await?.map(Json)
 }
 
 fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
     if !view.is_balance_known() {
-        return Err(not_caught_up());
+        return Err(Problem::not_caught_up());
     }
     if !is_owners {
         return Err(Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
@@ -235,7 +252,7 @@ fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
 
 fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Account, Problem> {
     if !lattice.store().is_caught_up() {
-        return Err(not_caught_up());
+        return Err(Problem::not_caught_up());
     }
     let account = lattice.enrolled(address);
     let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
@@ -245,8 +262,4 @@ fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<A
         forked: lattice.is_forked(account),
         cheat: lattice.is_cheat(account),
     })
-}
-
-fn not_caught_up() -> Problem {
-    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another")
 }

@@ -14,6 +14,9 @@ use crate::reconcile::{self, Asker};
 use crate::transfer::{Fate, PieceStore};
 use crate::{Peer, Role, Timer};
 
+/// One key's open reconciliations may cover so many accounts between them, unless it has only one.
+const RECONCILED_ACCOUNTS: u32 = 400_000;
+
 impl<D: PieceStore> Sessions<D> {
     /// Does what is due. Call it after each batch of events, and when the clock's wake-up comes.
     pub fn poll<S: BlockStore>(&mut self, cx: &mut Context<S>) {
@@ -50,6 +53,7 @@ impl<D: PieceStore> Sessions<D> {
         let holders = |origin: &Origin| match origin {
             Origin::Inline(peer) => self.links.contains_key(peer).then_some(*peer).into_iter().collect(),
             Origin::Transfer(id, _) => self.transfers.holders(*id),
+            Origin::Resumed(_) => Vec::new(),
         };
         let is_permit_wanted = || self.transfers.complete() > 1 || self.links.values().any(Link::awaits_permit);
         for incoming in self.repairs.poll(cx, holders, is_permit_wanted, || self.transfers.has_waiting()) {
@@ -57,8 +61,13 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
-    /// Starts on a large bundle that has all arrived, if the permit is free.
+    /// Starts on a large bundle that has all arrived, if the permit is free, or goes on with one that was out of room.
     fn begin_unpacking<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        if cx.health.has_room
+            && let Some((incoming, admission)) = self.awaiting_room.take()
+        {
+            cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(unpack::Step::Admitting(incoming, admission)))));
+        }
         let Some(permit) = self.permits.acquire().filter(|_| cx.health.has_room) else { return };
         let has_budget = |packer: &_| {
             let has_some = cx.budgets.bundles.left(cx.clock.now(), packer) > 0;
@@ -96,7 +105,9 @@ impl<D: PieceStore> Sessions<D> {
         let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
         let is_crowded = self.admission.as_ref().is_some_and(|admission| admission.is_crowded);
         let joins = matches!(session.phase, Phase::Invited(_)) && is_steady && !is_crowded && trigger.may_join(cx);
+        let joins = joins && self.has_room_to_reconcile(cx, peer, false);
         let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
+        let is_free = is_free && self.has_room_to_reconcile(cx, peer, true);
         let starts = self.link(peer).trigger.is_due(cx, is_free);
         if !(starts || joins) || self.admission.as_mut().is_some_and(|admission| !admission.take_turn(cx)) {
             return;
@@ -127,6 +138,18 @@ impl<D: PieceStore> Sessions<D> {
         } else if session.join(cx, mark).is_err() {
             self.abort(cx, peer);
         }
+    }
+
+    /// A reconciliation holds about 65 bytes for each account until it ends, which a peer can put off. So only a few may
+    /// be open, and one key has a third of them. Those that this end leads are counted apart from those that it joins,
+    /// or two devices could each wait for the other to join.
+    fn has_room_to_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
+        let most_of_key = (RECONCILED_ACCOUNTS / cx.lattice.store().addresses().max(1)).max(1) as usize;
+        let open = || self.links.values().filter(|link| link.session.leads_reconciliation() == Some(leads));
+        let address = self.links[&peer].session.address;
+        // The ledger has memory for all its gateways, and admission control besides.
+        (self.admission.is_some() || open().count() < 3 * most_of_key)
+            && open().filter(|link| link.session.address == address).count() < most_of_key
     }
 
     /// Whether a session that is due had better start later.

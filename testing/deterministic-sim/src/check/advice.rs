@@ -26,10 +26,22 @@ impl World {
             return self.crash(host);
         }
         if is_written {
+            if let Some(lattice) = self.hosts[host].process().device.lattice_if_full() {
+                let finals = lattice.refs(0..lattice.len()).filter(|at| lattice.status(*at).is_final);
+                self.hosts[host].shown_final = finals.map(|at| lattice.id(at)).collect();
+            }
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
         }
 
         let (name, cheats) = (self.hosts[host].name.clone(), self.cheats_proved_on(host));
+        let is_accepted = |row: &&Row| row.advice.is_some_and(|(_, advice)| advice == Advice::Accept);
+        let unclaimed = rows.iter().filter(is_accepted).filter(|row| !row.state.claimed && !row.state.status.is_final);
+        let together: u64 = unclaimed.map(|row| row.cents).sum();
+        ensure!(
+            together <= limit.cents,
+            "{name} advises accepting {together} cents, over the limit of {}",
+            limit.cents
+        );
         for row in rows {
             let Some((_, advice)) = row.advice else { continue };
             if advice != Advice::Accept {
@@ -60,7 +72,7 @@ impl World {
         ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
         let now = self.hosts[host].clock(self.now);
         let observed = &self.hosts[host].process.as_ref().expect("it is running").observed;
-        let has_compared = observed.told.is_some() || observed.light.least_reported.is_some();
+        let has_compared = observed.contacts.first_answer_at.is_some();
         ensure!(row.state.claimed || has_compared, "before any peer has said whether its owner has claimed it");
         let is_restored = !observed.light.has_lost_disk || observed.light.least_reported.is_some();
         ensure!(is_restored, "after losing its disk, and before a certified node has answered");

@@ -6,7 +6,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Query, Report, Standing};
 use kestrel_wallet::{Check, View};
 
-use super::Knowledge;
+use super::forks::Answer;
 use super::light::wallet;
 use crate::world::World;
 use crate::{Checked, Event};
@@ -28,12 +28,12 @@ impl Confirmations {
     }
 
     /// An altered report, or one that a liar made up, tells nothing.
-    pub fn knowledge_in(&self, report: &Report) -> Knowledge {
+    pub fn answer_in(&self, report: &Report) -> Option<Answer> {
         let confirmation = &report.signed.confirmation;
         if !self.reports.get(&confirmation.query).is_some_and(|reports| reports.contains(report)) {
-            return Knowledge::None;
+            return None;
         }
-        Knowledge::Reported(confirmation.query, confirmation.head.map_or(1, |head| head.seq + 1))
+        Some(Answer::Reported(confirmation.query, confirmation.head))
     }
 }
 
@@ -42,7 +42,7 @@ impl World {
         let (digest, asker) = (query.digest(&self.fixture.network), self.hosts[host].address);
         if query.question.asker != asker {
             self.coverage.note(Event::Relayed);
-        } else if self.plan.is_light(host) && query.is_from(&self.fixture.network, &self.hosts[host].key) {
+        } else if query.is_from(&self.fixture.network, &self.hosts[host].key) {
             // A liar may have had her relay an old query of her own, which is then no question of this process.
             if self.oracle.confirmations.askers.insert(digest, asker).is_none() {
                 self.hosts[host].process().observed.light.queries.insert(digest);
@@ -63,6 +63,7 @@ impl World {
             ensure!(self.holds_chain(host, id, false), "{name} confirmed {id:?} before it was durable");
             ensure!(self.can_prove(host, id), "{name} confirmed {id:?}, and could not pass it on");
             self.oracle.check_final(id, (*judgement).into())?;
+            self.oracle.receipts.insert((*id, host));
         }
 
         let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();

@@ -76,7 +76,11 @@ pub(crate) struct NodeLog {
     pub is_light: bool,
     pub crashes: Vec<f64>,
     pub disks_lost: Vec<f64>,
+    /// Those of them that left the disk empty.
+    pub wipes: Vec<f64>,
     pub reach: Vec<(f64, Reach)>,
+    /// Whether a path led to the ledger, from each time on.
+    pub ledger_paths: Vec<(f64, bool)>,
     /// False if the driver kept its neighbours in reach whenever it lost its disk.
     pub has_excuse: bool,
 }
@@ -120,7 +124,9 @@ impl Record {
                     is_light,
                     crashes: vec![],
                     disks_lost: vec![],
+                    wipes: vec![],
                     reach: vec![],
+                    ledger_paths: vec![],
                     has_excuse: true,
                 };
                 nodes.insert(entry.node.clone(), log);
@@ -134,7 +140,13 @@ impl Record {
                     let log = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {
                         Event::Crash => log.crashes.push(*t),
-                        Event::DiskLost { .. } => log.disks_lost.push(*t),
+                        Event::DiskLost { empty } => {
+                            log.disks_lost.push(*t);
+                            if *empty {
+                                log.wipes.push(*t);
+                            }
+                        }
+                        Event::LedgerPath { open } => log.ledger_paths.push((*t, *open)),
                         Event::Reach { reach } => log.reach.push((*t, *reach)),
                         Event::NoExcuse => log.has_excuse = false,
                         _ => {}
@@ -253,11 +265,24 @@ impl fmt::Display for Outcome {
 }
 
 impl NodeLog {
+    /// If a ledger lost both its disks just after `t`, with its uplinks cut, the length of that last spell. A checkpoint
+    /// that it signed then, or in the second before, may have reached no other disk. Only its own word on those is void.
+    pub fn unshared_spell(&self, t: f64) -> Option<f64> {
+        let is_at_once = |lost: &&[f64]| self.reaches(lost[0], lost[1]).all(|reach| reach == Reach::Down);
+        let lost = self.disks_lost.windows(2).filter(is_at_once).map(|lost| lost[0]).find(|lost| t <= *lost)?;
+        let (cut, _) =
+            self.reach.iter().rfind(|(at, reach)| *reach == Reach::Alone && (lost - 3.0..lost).contains(at))?;
+        if self.role == Role::Ledger && t >= cut - 1.0 { Some(lost - cut + 1.0) } else { None }
+    }
+
     /// Every reach that the node had from one time to another.
     pub fn reaches(&self, from: f64, to: f64) -> impl Iterator<Item = Reach> {
-        let (earlier, later) = self.reach.split_at(self.reach.partition_point(|(t, _)| *t <= from));
-        let first = earlier.last().map_or(Reach::All, |(_, reach)| *reach);
-        std::iter::once(first).chain(later.iter().take_while(move |(t, _)| *t <= to).map(|(_, reach)| *reach))
+        states_between(&self.reach, Reach::All, from, to)
+    }
+
+    /// Whether a path led to the ledger, for each spell from one time to another.
+    pub fn paths_to_ledger(&self, from: f64, to: f64) -> impl Iterator<Item = bool> {
+        states_between(&self.ledger_paths, true, from, to)
     }
 
     /// Whether the node could exchange nothing with anyone for this whole time.
@@ -271,10 +296,22 @@ impl NodeLog {
             && !self.crashes.iter().chain(&self.disks_lost).any(|crash| (earlier.0..later.1).contains(crash))
     }
 
+    /// The same, but only a lost disk counts. What a node has called final outlasts any crash.
+    pub fn keeps_disk(&self, earlier: (f64, f64), later: (f64, f64)) -> bool {
+        earlier.1 < later.0 && !self.disks_lost.iter().any(|lost| (earlier.0..later.1).contains(lost))
+    }
+
     /// How many disks the node had lost by this time.
     pub fn disk_at(&self, t: f64) -> usize {
         self.disks_lost.partition_point(|lost| *lost <= t)
     }
+}
+
+/// Every state that held from one time to another, given the first and the times of its changes.
+fn states_between<T: Copy>(changes: &[(f64, T)], first: T, from: f64, to: f64) -> impl Iterator<Item = T> {
+    let (earlier, later) = changes.split_at(changes.partition_point(|(t, _)| *t <= from));
+    let first = earlier.last().map_or(first, |(_, state)| *state);
+    std::iter::once(first).chain(later.iter().take_while(move |(t, _)| *t <= to).map(|(_, state)| *state))
 }
 
 /// An id's account and sequence number.
