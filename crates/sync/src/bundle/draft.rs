@@ -193,6 +193,25 @@ mod tests {
         assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
     }
 
+    /// No packer makes such a segment, so the test lengthens one.
+    #[test]
+    fn no_reader_takes_more_blocks_under_one_proof_than_it_could_pass_on() {
+        let fixture = Fixture::new(1);
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
+        let open = fixture.network.id(&fixture.open(0));
+        let block = Block::after(&open, kestrel_lattice::fixture::mint(1));
+        lattice.insert(&open, &fixture.open(0), None);
+        lattice.insert(&fixture.network.id(&block), &block, Some(&StoredProof::default()));
+        let longest = crate::bundle::LONGEST_SEGMENT;
+        for (len, result) in [(longest, Ok(())), (longest + 1, Err(crate::bundle::Error::TooLarge))] {
+            let missing = MissingSet { mark: 2, blocks: vec![Ref(1)], ..MissingSet::default() };
+            let mut draft = Draft::extract(&lattice, &missing);
+            draft.contents.bodies.segments[0].len = len;
+            draft.contents.bodies.entries.resize(len as usize, kestrel_coder::Entry::Mint { amount: 1 });
+            assert_eq!(crate::bundle::Decoded::decode(&draft.encode()).map(drop), result);
+        }
+    }
+
     /// A cheat's bundle may be as large as any reader allows, and take more than that once a relay has packed it.
     #[test]
     fn blocks_that_came_as_one_bundle_go_on_in_parts_if_they_must() {

@@ -100,6 +100,10 @@ impl<D: PieceStore> Sessions<D> {
         if session.has_timed_out(cx.clock, trigger.theirs.is_some_and(|status| status.busy)) {
             self.abort(cx, peer);
         }
+        // An honest peer keeps to the same limit, so it does this only while an earlier link of its is dying.
+        if matches!(self.links[&peer].session.phase, Phase::Invited(_)) && !self.key_may_reconcile(cx, peer, false) {
+            self.abort(cx, peer);
+        }
 
         let Link { session, trigger, .. } = &self.links[&peer];
         let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
@@ -144,12 +148,16 @@ impl<D: PieceStore> Sessions<D> {
     /// be open, and one key has a third of them. Those that this end leads are counted apart from those that it joins,
     /// or two devices could each wait for the other to join.
     fn has_room_to_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
-        let most_of_key = (RECONCILED_ACCOUNTS / cx.lattice.store().addresses().max(1)).max(1) as usize;
-        let open = || self.links.values().filter(|link| link.session.leads_reconciliation() == Some(leads));
-        let address = self.links[&peer].session.address;
+        let open = self.links.values().filter(|link| link.session.leads_reconciliation() == Some(leads));
         // The ledger has memory for all its gateways, and admission control besides.
-        (self.admission.is_some() || open().count() < 3 * most_of_key)
-            && open().filter(|link| link.session.address == address).count() < most_of_key
+        (self.admission.is_some() || open.count() < 3 * reconciliations_a_key(cx.lattice))
+            && self.key_may_reconcile(cx, peer, leads)
+    }
+
+    fn key_may_reconcile<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, leads: bool) -> bool {
+        let address = self.links[&peer].session.address;
+        let sessions = self.links.values().map(|link| &link.session).filter(|session| session.address == address);
+        sessions.filter(|it| it.leads_reconciliation() == Some(leads)).count() < reconciliations_a_key(cx.lattice)
     }
 
     /// Whether a session that is due had better start later.
@@ -262,6 +270,10 @@ impl Link {
     fn awaits_permit(&self) -> bool {
         matches!(&self.session.upload, Upload::Queued(offer, _) if offer.is_large)
     }
+}
+
+fn reconciliations_a_key(lattice: &Lattice<impl BlockStore>) -> usize {
+    (RECONCILED_ACCOUNTS / lattice.store().addresses().max(1)).max(1) as usize
 }
 
 fn digest<S: BlockStore>(lattice: &Lattice<S>) -> [u8; 8] {

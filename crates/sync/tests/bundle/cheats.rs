@@ -71,14 +71,6 @@ fn losers_whose_hashes_end_alike_do_not_hide_each_other() {
 }
 
 #[test]
-fn no_reader_takes_more_blocks_under_one_proof_than_it_could_pass_on() {
-    let world = World::new(1, 1);
-    let (mut packer, peer) = (world.enrolled(), world.enrolled());
-    run(&world, &mut packer, 0, LONGEST_SEGMENT + 1);
-    assert_eq!(Decoded::decode(&pack(&packer, &peer)).err(), Some(Error::TooLarge));
-}
-
-#[test]
 fn a_longer_chain_is_split_where_it_has_proofs() {
     let world = World::new(1, 1);
     let [mut packer, mut peer] = [(); 2].map(|()| world.enrolled());

@@ -304,7 +304,9 @@ fn only_cheating_may_change_a_verdict() {
             ("waiting again", &[("history", "", waiting)]),
         ],
     );
-    assert_eq!(judge(&[("history", "", waiting), ("history", "", "{'t':7,'node':'a','event':'crash'}")]).breaches, []);
+    // A crash excuses the change of verdict, but not the loss of finality.
+    let crashed = judge(&[("history", "", waiting), ("history", "", "{'t':7,'node':'a','event':'crash'}")]);
+    assert_eq!(Vec::from_iter(crashed.breaches.iter().map(|breach| breach.0)), [Promise::Finality]);
 }
 
 #[test]
