@@ -44,6 +44,8 @@ pub(super) enum Phase {
     Invited(Vec<reconcile::Message>),
     Reconciling {
         reconciliation: Box<Reconciliation>,
+        /// Whether this end started it. The session's number does not say, since a peer can choose any.
+        leads: bool,
         /// How many blocks we lack is known half a round trip before the outcome, and so a request can come early.
         has_counted: bool,
         early_request: Option<Request>,
@@ -124,7 +126,7 @@ impl Session {
     /// Whether it is reconciling, and if so whether this end started that.
     pub fn leads_reconciliation(&self) -> Option<bool> {
         match self.phase {
-            Phase::Reconciling { .. } => Some((self.id % 2 == 1) == self.is_odd),
+            Phase::Reconciling { leads, .. } => Some(leads),
             Phase::Idle | Phase::Invited(_) => None,
         }
     }
@@ -139,14 +141,14 @@ impl Session {
         let next = self.id.saturating_add(1);
         self.reset(next.saturating_add(u32::from((next % 2 == 1) != self.is_odd)));
         let (reconciliation, messages) = Reconciliation::lead(cx.lattice, mark, key, asker);
-        self.begin(cx, mark, reconciliation);
+        self.begin(cx, mark, reconciliation, true);
         messages.into_iter().for_each(|message| self.send(cx, Frame::Reconcile(message)));
     }
 
     /// Joins the session that the peer has started.
     pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Result<(), Unexpected> {
         let Phase::Invited(messages) = std::mem::take(&mut self.phase) else { return Ok(()) };
-        self.begin(cx, mark, Reconciliation::follow(mark));
+        self.begin(cx, mark, Reconciliation::follow(mark), false);
         messages.into_iter().try_for_each(|message| self.hear_reconcile(cx, message))
     }
 
@@ -197,7 +199,7 @@ impl Session {
                 early.push(message);
                 return Ok(());
             }
-            Phase::Reconciling { reconciliation, has_counted, early_request } => {
+            Phase::Reconciling { reconciliation, has_counted, early_request, .. } => {
                 (reconciliation, has_counted, *early_request)
             }
             Phase::Idle | Phase::Invited(_) => return Err(Unexpected),
@@ -299,11 +301,15 @@ impl Session {
         Some(if is_complete { Ending::Complete { caught_up: answered.caught_up } } else { Ending::Incomplete })
     }
 
-    fn begin<S: BlockStore>(&mut self, cx: &Context<S>, mark: u32, reconciliation: Reconciliation) {
+    fn begin<S: BlockStore>(&mut self, cx: &Context<S>, mark: u32, reconciliation: Reconciliation, leads: bool) {
         (self.known, self.mark) = (cx.lattice.len(), mark);
         self.vouches = cx.health.vouches && mark == cx.lattice.len();
-        self.phase =
-            Phase::Reconciling { reconciliation: reconciliation.into(), has_counted: false, early_request: None };
+        self.phase = Phase::Reconciling {
+            reconciliation: reconciliation.into(),
+            leads,
+            has_counted: false,
+            early_request: None,
+        };
     }
 
     fn send<S: BlockStore>(&self, cx: &mut Context<S>, frame: Frame) {
