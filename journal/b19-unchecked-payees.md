@@ -4,12 +4,24 @@
 
 **Cause.** The wallet asked about a payee only next to a full node, and only while answers were prompt.
 
-**Fix.** It asks along any route to a certified node, and signs nothing for 1 s and two round trips of 0.7 s a link, or more under congestion.
-A route that has brought no answer counts as two links, so a false claim holds a payment up for 3.8 s at most. A neighbour needs no look-up, since a link
+**Fix.** It asks along any route to a certified node, and signs nothing for up to 1.5 s. A neighbour needs no look-up, since a link
 needs an enrolled key. Where nobody answers it signs, or offline trade would end. The page then warns before Pay, the answer has `payee_unchecked`,
 and `kestrel pay` says so.
 
 **Tests.** `advice::a_payee_is_checked_along_any_route_...` in the device's `light` suite; `promises.py light_wallet_pays_nobody`; `last-inch.test.js` for the warning.
 
-**Cost.** The first payment to a stranger who is out of range takes one more round trip to the gateway, and gets 503 if that is over 2 s. The page asks
-while she reads the screen. No format changed.
+**A second try.** The first version waited 1 s and 1.4 s a link, and more under congestion, up to a minute. A relay decides both, so a liar could hold up every
+first payment to a stranger for that long, with 503 after 2 s. `routes::a_false_route_is_avoided_...` showed it. The wait is now fixed, and shorter than an
+order's 2 s. The wallet goes on asking after it, a late answer counts, and no other payment waits while one answer is overdue. The last three tests of `advice` cover that.
+
+**Cost.** Measured on virtual time, from the order to the signature, with links of 10 ms. No format changed.
+
+| The payee | Wait |
+|---|---|
+| is in range or known, or there is no route to a certified node | none |
+| is a stranger, and the ledger is 3, 11 or 41 links away | 0.05, 0.21 or 0.81 s: one round trip |
+| is a stranger, and the route is slower than that, or false | 1.5 s, and the payee is unchecked; then none until an answer comes, or for a minute |
+
+The page asks while she reads the screen, so she seldom waits. A program that calls the API does. The links of the `road` scenario take 25 ms, and a fifth of its
+payments may go to any village. By calculation, a first payment from 18 links out or more then misses the aim of 1 s to saved, and from 30 links out its payee is
+unchecked unless the page has asked first. So expect a p99 of up to 1.7 s in a minute in which the routes are long or congested. `road` was not run with this change.

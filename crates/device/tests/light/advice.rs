@@ -1,6 +1,10 @@
 //! When a stall may be told to hand over the goods, and when a payer is told that her payee is unchecked.
 
+use std::time::Duration;
+
+use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Hash};
+use kestrel_light::Message as Light;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Order, Refusal};
@@ -126,4 +130,53 @@ fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
     mesh.pay(PAYER, 11, 7);
     let [asked, neighbour, stranger] = [STALL, PAYER - 1, 11].map(|payee| mesh.address(payee));
     assert_eq!([asked, neighbour, stranger].map(|payee| mesh[PAYER].is_payee_checked(&payee)), [true, true, false]);
+}
+
+/// A road of light wallets from the gateway to the payer, who is the last device. Two more accounts have none.
+fn road(wallets: usize) -> (Mesh, usize) {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(wallets)));
+    let payer = wallets + 1;
+    mesh.chain(&Vec::from_iter(LEDGER..=payer));
+    mesh.wait(10);
+    (mesh, payer)
+}
+
+fn time_to_sign(mesh: &mut Mesh, payer: usize, payee: usize) -> Duration {
+    let began = mesh.now;
+    mesh.pay(payer, payee, 7);
+    mesh.now - began
+}
+
+#[test]
+fn a_first_payment_to_a_stranger_waits_one_round_trip_and_a_second_none() {
+    for wallets in [2, 10, 40] {
+        let (mut mesh, payer) = road(wallets);
+        let [first, second] = [(); 2].map(|()| time_to_sign(&mut mesh, payer, payer + 1));
+        println!("{} links: {first:?}", wallets + 1);
+        assert!(first <= Duration::from_millis(20 * (wallets as u64 + 1) + 100) && second.is_zero());
+        assert!(mesh[payer].is_payee_checked(&mesh.address(payer + 1)));
+    }
+}
+
+/// The route is long and has brought answers. Then a relay drops all that the payer asks.
+#[test]
+fn a_relay_that_drops_the_look_up_holds_up_one_payment_for_less_than_an_order_waits() {
+    let (mut mesh, payer) = road(20);
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Query { .. }) if from == payer - 1 => Vec::new(),
+        _ => vec![message],
+    });
+    assert!(time_to_sign(&mut mesh, payer, payer + 1) < Duration::from_millis(1600));
+    assert!(time_to_sign(&mut mesh, payer, STALL).is_zero());
+    assert!(!mesh[payer].is_payee_checked(&mesh.address(payer + 1)));
+}
+
+/// The page asks while she reads the screen. The round trip on this road takes longer than a payment waits.
+#[test]
+fn a_late_word_that_the_payee_is_not_enrolled_counts() {
+    let (mut mesh, payer) = road(90);
+    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    mesh.within(2, |mesh| mesh[payer].look_up_payee(nobody.to) == Some(true));
+    mesh.wait(3);
+    assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
 }
