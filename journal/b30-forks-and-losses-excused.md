@@ -26,6 +26,10 @@ ledger, 7 forget a proved block at a restart, 2 sign while a holder is in reach,
 Four new planted bugs undo the rule piece by piece, and each is caught: `lost-chain-not-noticed`, `restored-by-a-cut-off-node`,
 `later-block-forgotten-at-restart` and `first-answer-is-enough`. `testing/sim/src/check/tests.rs` doctors a record for each rule of `kestrel sim`.
 
+The `seeds` test then found two bugs, which are fixed. In seeds 153 and 330 a wiped full node waited minutes for the ledger, and then 120 s more for a
+forger's bundle that had long been overdue; a bundle now gets one wait. In seed 272 a restored light wallet read its claim of a payment to itself before the
+send, closed that entry without its payee and amount, and could not have recognised a retry.
+
 Seed 6800035470 was a fault of the check. A wallet's wait for a certified node begins when a route is claimed, and the check began its own clock
 only once a route was taken. It now starts at the claim too.
 

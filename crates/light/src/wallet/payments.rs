@@ -166,10 +166,12 @@ impl Payments {
     ///
     /// Reading her chain finds only the winners, so a loser whose entry a damaged log has dropped would never be listed again.
     pub fn list_own_send(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
-        if self.entries.contains_key(&send) {
+        // Her claim of a payment to herself may have listed it first, without its terms.
+        let old = self.get(&send).copied().unwrap_or_else(|| self.new_entry(send.seq));
+        if old.terms.is_some() {
             return None;
         }
-        let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
+        let entry = Entry { terms: Some(terms), ..old };
         self.store(send, entry);
         self.invalidate(send);
         Some(Record::Entry(send, entry))
@@ -540,7 +542,8 @@ impl Payments {
                 // One that she claimed on a lost disk, and has never been shown since, is not in her history. Only an
                 // anchored claim shows that it is settled: the leaf may cover a rival of the claim.
                 let is_anchored = held.is_anchored(&claim) || self.is_anchored_claim(&claim, send);
-                let is_settled_unseen = entry.terms.is_none() && is_anchored;
+                // A payment to herself is in her own chain, which she reads, and a retry must find it.
+                let is_settled_unseen = entry.terms.is_none() && is_anchored && send.account != self.owner;
                 covers(&claim) && leaf.is_some_and(is_absent) && (is_final || is_settled_unseen)
             }
             None if moved == 0 => is_final,
