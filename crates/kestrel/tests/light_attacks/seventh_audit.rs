@@ -98,7 +98,7 @@ fn seesaw_nor_does_it_make_a_restored_wallet_fork() {
         wallet
     });
     let is_branded = happens_within(40, || account(ledger, &head)["cheat"] == true);
-    assert_unless_listed(!is_branded, format!("she has signed a sequence number again: {}", page(&wallet, &id)));
+    assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 
 /// Takes a certified node that has been cut off to the end of the seven wallets. Says whether its owner's payment becomes final.
