@@ -5,13 +5,12 @@ use std::time::Duration;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, NodeCertificate, Proof, Ref, StoredProof};
 use kestrel_light::{Query, Report};
-use kestrel_node::GatewayMessage;
-use kestrel_node::{Action, Device, Message};
+use kestrel_node::{Action, Device, GatewayMessage, Message};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
-use kestrel_sync::{Peer, Run, session};
-use kestrel_wallet::Order;
+use kestrel_sync::{Peer, Run, Timer, session};
+use kestrel_wallet::{Order, Readiness};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -85,7 +84,11 @@ impl Pair {
         Self { upstream: Some(upstream), ..Self::of([victim, cheat], Duration::from_secs(12)) }
     }
 
-    fn of(devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
+    fn of(mut devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
+        // They are set up from bare keys, and no ledger runs.
+        for device in &mut devices {
+            device.overrule_wait().unwrap();
+        }
         let (heard, said, signed) = Default::default();
         let mut pair = Self { devices, upstream: None, signs_again: false, link: Peer(0), now, heard, said, signed };
         pair.relink();
@@ -115,6 +118,11 @@ impl Pair {
     }
 
     pub fn pay(&mut self, device: usize, request: u8) {
+        // Few inputs are long enough to sit out the listening after a start.
+        if self.devices[device].readiness() == Some(Readiness::Listening) {
+            self.now += Timer::HeadReplies.period();
+            self.run(1);
+        }
         // Some payments are to the other end of the link.
         let payee = if request < 0x80 { PEOPLE - 2 } else { [CHEAT, VICTIM][device] };
         let (to, amount) = (WORLD.people[payee].address(), Amount::try_from(1).unwrap());
