@@ -1,6 +1,7 @@
 // The wallet's main paths, as a resident and a stallholder take them.
 
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -386,6 +387,31 @@ describe("the wallet", { concurrency: 3 }, () => {
       assert.equal((await fetch(`http://${resident.at}/v1/status`, { headers: { Authorization } })).status, 401);
     }
     await until(async () => (await page.evaluate(() => localStorage.getItem("token"))) === resident.token);
+  });
+
+  // An open bug. The impostor's script has the page's origin, so no storage and no key can be kept from it.
+  test("expected to fail: a page that is reloaded from a program on the stopped node's port gives away no token", async (t) => {
+    const rig = new Rig(t);
+    rig.forge(GRANTS, [1]);
+    const resident = await rig.phone(1);
+    const page = await rig.open(resident.link);
+    await sees(page, ".total", "50.00");
+    await resident.stop();
+
+    const { hostname, port } = new URL(`http://${resident.at}`);
+    const squatter = createServer((_, response) => response.writeHead(404, { "Content-Type": "text/html" }).end("{}"));
+    await once(squatter.listen(port, hostname), "listening");
+    await page.reload();
+    const stolenKey = await page.evaluate(() => localStorage.getItem("renewal-key"));
+    await new Promise((closed) => squatter.close(closed).closeAllConnections());
+
+    await resident.start();
+    const status = (token) => fetch(`http://${resident.at}/v1/status`, { headers: { Authorization: `Bearer ${token}` } });
+    const challenge = (await status("none")).headers.get("Kestrel-Challenge");
+    const answer = (key) => challenge + createHmac("sha256", key).update(`${challenge}:${port}`).digest("hex").slice(0, 32);
+    assert.equal((await status(answer("guess"))).status, 401);
+    const theft = await status(answer(stolenKey ?? "nothing"));
+    assert.throws(() => assert.equal(theft.status, 401), "the bug is fixed: require the 401");
   });
 
   test("a link with a false token does not log the owner out, and a true one replaces a stale token", async (t) => {

@@ -11,3 +11,6 @@
 
 **Cost.** No new message: gossip's `Want` and `Runs` now also cross light wallets' links, for one `open` at a time. Any key in range can cause
 one such request a second. A restore beside a light wallet takes one more redial, of 4 s, and still needs a route to a full node.
+
+**Tried against it.** A restore through four light wallets in a row took 8 s. Four restores at once beside one light wallet all succeeded, 4 s apart.
+Keys with Arabic, outer spaces, a tab or 40,000 characters each paid once when they were sent twice.

@@ -4,9 +4,10 @@
 
 **Cause.** Every handshake was padded to 1,472 bytes, which allows for IPv4's headers alone, and may not be fragmented.
 
-**Fix.** A datagram has at most 1,232 bytes, which fits the least MTU that IPv6 allows. Finding each path's own size would add probes
+**Fix.** A datagram has at most 1,200 bytes, the least that QUIC allows. The first fix chose 1,232, which gave no link on IPv4 paths of 1,228 to 1,259 bytes.
+Each flight of a handshake still fits one datagram. A dialler whose peer answers probes but no handshake now logs a warning. Finding each path's own size would add probes
 and a state that loss can fool.
 
-**Tests.** `no_link_over_ipv6` in `regressions/surface.py`. The link's test rig now refuses any datagram that would not fit 1,280 bytes over IPv6.
+**Tests.** `no_link_over_ipv6`, `no_link_over_the_narrowest_path_that_quic_allows` and `a_path_too_narrow_for_quic_is_not_logged` in `regressions/surface.py`. The link's test rig now refuses any datagram that would not fit 1,280 bytes over IPv6.
 
-**Cost.** By calculation, headers take 4.1% of a full datagram in place of 3.4%. An IPv4 path below 1,260 bytes still gives no link.
+**Cost.** By calculation, headers take 4.2% of a full datagram in place of 3.4%. QUIC cannot link over an IPv4 path below 1,228 bytes.

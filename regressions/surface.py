@@ -179,6 +179,32 @@ def no_link_over_ipv6():
     return (took is None or largest > 1500) and f"packets of {largest} bytes; linked within 25 s: {took is not None}"
 
 
+def link_over_ipv4(mtu):
+    """Whether a phone links over a path with this MTU, and whether it logs that the handshake goes unanswered."""
+    with Market() as market:
+        way = market.relay(market.phone(2), lambda datagram, _: len(datagram) + 28 <= mtu)
+        phone = rig.Node(KESTREL, market.net, market.dir / "dialler", 1)
+        phone.flags += ["--peer", way]
+        market.callback(phone.kill)
+        phone.start()
+        rig.wait_for(phone.status, 30, "status")
+        is_linked = seconds_to_link(phone, 25) is not None
+        return is_linked, "MTU" in Path(f"{phone.data}.log").read_text()
+
+
+@case
+def no_link_over_the_narrowest_path_that_quic_allows():
+    """QUIC needs 1,200 bytes of payload, which is 1,228 with the headers of IPv4 and UDP."""
+    control(link_over_ipv4(1500)[0], "no link at 1,500 bytes")
+    return not link_over_ipv4(1228)[0] and "no link in 25 s at an MTU of 1,228 bytes"
+
+
+@case
+def a_path_too_narrow_for_quic_is_not_logged():
+    control(link_over_ipv4(1500) == (True, False), "no link at 1,500 bytes, or a false warning")
+    return link_over_ipv4(1000) == (False, False) and "no link in 25 s, and nothing in the log"
+
+
 @case
 def stranger_holds_every_handshake_place():
     """A key of another network, on one address, starts handshakes and never finishes them."""
@@ -230,6 +256,37 @@ def token_goes_to_whoever_has_the_port():
         token = next((line for line in heard.split("\r\n") if line.lower().startswith("authorization")), "X: none")
         status = steal(token)
         return paid_out(payer) and f"it heard the token from `kestrel balance`, and after the restart paid {paid_out(payer)} ({status})"
+
+
+@case
+def new_token_goes_to_the_old_port():
+    """Another program has taken a stopped node's port, so the node is started on another while a command looks for it."""
+
+    def is_token_heard(is_command_slow):
+        with Market() as market:
+            node, heard = market.phone(1), ""
+            node.stop()
+            squatter = market.enter_context(socket.create_server((rig.HOST, node.api_port)))
+            file, node.api_port = node.data / "api-address", rig.free_port()
+            old_address = file.read_text()
+            # A pipe holds the command up in the middle of reading that file.
+            file.unlink()
+            os.mkfifo(file)
+            with subprocess.Popen([KESTREL, "balance", "--data", node.data], stderr=subprocess.DEVNULL):
+                with open(file, "w") as pipe:
+                    file.unlink()
+                    pipe.write(old_address)
+                    if is_command_slow:
+                        market.start(node)
+                squatter.settimeout(30)
+                with squatter.accept()[0] as connection:
+                    heard = connection.recv(4096).decode()
+            if not is_command_slow:
+                market.start(node)
+            return (node.data / "api-token").read_text() in heard
+
+    control(not is_token_heard(False), "a command that ended before the start gave the new token away")
+    return is_token_heard(True) and "`kestrel balance` sent the running node's token to the program on its old port"
 
 
 @case

@@ -231,3 +231,48 @@ fn a_stranger_who_finishes_no_handshake_does_not_keep_a_peer_out() {
         assert!(rig.until(2.0, Rig::is_up).is_some());
     }
 }
+
+/// Every second, a stranger begins a handshake from each of the 100 hosts that `hosts(second)` numbers, and finishes none.
+fn links_beside_stranger(hosts: impl Fn(u16) -> std::ops::Range<u16>) -> bool {
+    let mut rig = Rig::new(CLEAN, 0);
+    for second in 0..40 {
+        let (now, listener) = (rig.clock(1), &mut rig.sides[1].hub);
+        for [high, low] in hosts(second).map(u16::to_be_bytes) {
+            let from = kestrel_link::Route { remote: ([127, 1, high, low], 1000).into(), local: None };
+            begin_handshake(listener, now, from);
+        }
+        // This stranger retakes the places that time out only at its next round, so the peer may not use that gap.
+        rig.ways[0].up = second % 10 != 0 && second % 10 != 9;
+        if rig.until(1.001, Rig::is_up).is_some() {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_stranger_with_more_addresses_than_there_are_places_does_not_keep_a_peer_out() {
+    assert!(links_beside_stranger(|_| 0..100));
+}
+
+#[test]
+#[should_panic(expected = "kept out")]
+fn a_stranger_with_a_new_address_for_every_handshake_does_not_keep_a_peer_out() {
+    assert!(links_beside_stranger(|_| 0..10));
+    assert!(links_beside_stranger(|second| 100 * second..100 * (second + 1)), "the peer is kept out");
+}
+
+/// The caller proves its address when it is asked to, and ignores the handshake itself.
+fn begin_handshake(listener: &mut kestrel_link::Hub, now: std::time::Instant, from: kestrel_link::Route) {
+    let (mut stranger, mut datagram) = (Side::new(STRANGER).hub, Vec::new());
+    let dial = stranger.dial(now);
+    stranger.resolved(dial, vec![route_to(1).remote]);
+    while stranger.transmit(now, &mut datagram).is_some() {
+        listener.receive(now, from, &datagram);
+        while listener.transmit(now, &mut datagram).is_some() {
+            if datagram.len() < 10 || datagram[0] & 0xf0 == 0xf0 {
+                stranger.receive(now, route_to(1), &datagram);
+            }
+        }
+    }
+}

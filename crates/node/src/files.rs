@@ -143,9 +143,13 @@ pub(crate) fn write_api_address(data: &Path, mut address: SocketAddr) -> Result<
 }
 
 /// The address and the token of the API of the node that last ran in this folder.
+///
+/// A start writes the address and then the token, and this reads them in the other order. So a token that works is never
+/// paired with a port that the node has left to another program.
 pub fn read_api(data: &Path) -> Result<(String, String), BadFile> {
     let read = |name| at(&data.join(name), || fs::read_to_string(data.join(name)));
-    Ok((read("api-address")?, read("api-token")?))
+    let token = read("api-token")?;
+    Ok((read("api-address")?, token))
 }
 
 /// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one. A symbolic link

@@ -135,10 +135,10 @@ impl Node {
         }
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(&device).blocks, "started");
 
-        // A client that can connect must find the token and the address written.
+        // A client that can connect must find the token and the address written. For their order, see `files::read_api`.
         let socket = bind(config.api).map_err(|error| Error::Api(config.api, error))?;
-        let token = files::write_token(&config.data, &identity.key, socket.local_addr()?.port())?;
         files::write_api_address(&config.data, socket.local_addr()?)?;
+        let token = files::write_token(&config.data, &identity.key, socket.local_addr()?.port())?;
         let listener =
             runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
         let (returning, look_ups) = restore::Returning::new();
