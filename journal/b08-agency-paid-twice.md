@@ -28,3 +28,17 @@ Four cases of `regressions/ledger.py`; `crates/agency/tests/payout.rs`; and in `
   know the new keys, so the agency's node must not be downgraded.
 - A victim who is paid, and only then turns out to have spent the bad money in a valley that was cut off, keeps the payment.
   No export can show a send that has not arrived. Her payee then needs a decision.
+
+## What was tried against the fix
+**Found: an old file paid the wrong person.** Each total was the higher of the file's and the node's. So a file that was exported before a
+valley was heard from paid a victim whom the node knew to have spent the money, and her payee was then refused. Forfeits did the same.
+Such a row is now the fault `moved`. Shown by the two `an_old_file_...` tests in `crates/agency/tests/payout.rs`. It costs a second export, or
+a short wait if the agency's node lags behind the one that exported.
+
+**Still open:** the victim who is paid before the valley is heard from. When the agency pays, that run and one in which she has kept the money
+have the same blocks, so no rule on an export can tell them apart. Holding the payment until she has signed a block that follows it, such as a
+claim of one cent, would work, but is a new procedure. `a_victim_who_has_spent_the_money_in_a_cut_off_valley_is_not_compensated` is expected to fail.
+
+**Held,** on real processes, for a mint, grants, losses and decisions: an old folder; an old wallet log beside a new block log; an old or empty folder
+while the ledger waits for gateways; an old folder while the ledger is down; and a folder, an export and a decision from the earlier version.
+`forged_blocks` does not hide the first block after the forged ones, and `create-network` never writes it.

@@ -5,8 +5,9 @@ A cheat's wages came from an account with over 20,000 blocks, which was all that
 search, so each block is replayed once, with 2 million steps beyond each cheat's own 20,000. It stops and resumes between turns.
 Shown by `a_long_history_makes_the_cap_zero` and `wages_from_an_account_with_a_long_history_count_towards_the_cap`.
 
-**Cost.** By calculation a search can now take about 100 MB. A past that is longer still lowers the cap, which the guide now says, and the
-loss then needs a decision. An earlier version's export with such a cap fails this audit.
+**Cost.** By calculation a search can now take about 100 MB. A past that is longer still lowers the cap, and the
+loss then needs a decision. At first nobody was told. Now the export, the audit and the console name that cheat
+(`a_cheat_whose_cap_may_be_too_low_for_want_of_steps_is_listed`). An earlier version's export with such a cap fails this audit.
 
 ## A true export failed its audit
 Compaction dropped a head's signature, in favour of a later block that the export did not include. Compaction now pauses while evidence

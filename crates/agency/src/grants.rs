@@ -77,6 +77,9 @@ pub enum Fault {
     /// The loss was paid when an earlier file gave it another victim or another cause.
     #[error("this loss has been paid already, to somebody who held it earlier or under another cheat or forfeit")]
     OverLoss,
+    /// The paying node knows of later payments than the file does, or has yet to hear of some.
+    #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
+    Moved,
     /// It names a cheat, and nothing bounds it.
     #[error("it has no cap, and is not a decision that the agency signed as it stands: see `kestrel approve-loss`")]
     Unapproved,
@@ -101,6 +104,7 @@ impl Fault {
             Self::Rejected => "rejected",
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
+            Self::Moved => "moved",
             Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }

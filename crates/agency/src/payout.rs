@@ -5,16 +5,17 @@
 //!
 //! 1. A victim is paid no more for one cause than her row says, and no more for all causes than she has lost.
 //! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
+//! 3. Nobody is paid for a loss that the paying node knows her to have passed on, however old the file is.
 //!
 //! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
 //! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Amount, BlockId, Hash};
 
-use crate::Losses;
 use crate::grants::{Fault, Grant, Purpose};
+use crate::{Fate, Losses};
 
 const CAPPED_BYTE: usize = 12;
 const VICTIM_BYTES: std::ops::Range<usize> = 13..24;
@@ -64,6 +65,8 @@ impl Compensation {
 pub struct Totals {
     by_victim: Sums<Address>,
     by_cause: Sums<Cause>,
+    /// The rows that ask for a loss which their victim has passed on.
+    moved: BTreeSet<(Cause, Address)>,
 }
 
 impl Totals {
@@ -86,6 +89,7 @@ impl Totals {
         }
         known.by_victim.raise_to(in_file.by_victim);
         known.by_cause.raise_to(in_file.by_cause);
+        known.moved = moved_rows(rows, losses);
         known
     }
 
@@ -93,6 +97,43 @@ impl Totals {
         self.by_victim.add(victim, cents);
         self.by_cause.add(cause, cents);
     }
+}
+
+/// A row that asks for more than the paying node finds may be older than the node's blocks, or newer. It is taken for older
+/// if the node has seen its victim spend that cheat's money, or knows of all that the send had forfeited.
+fn moved_rows(rows: &[Grant], losses: &Losses) -> BTreeSet<(Cause, Address)> {
+    let (mut lost, mut kept, mut spenders) = (Sums::default(), Sums::default(), BTreeSet::new());
+    for spend in &losses.double_spends {
+        let cause = Cause::cheat(&spend.account);
+        for flow in spend.flows.iter().filter(|flow| flow.fate == Fate::Taken) {
+            lost.add((cause, flow.to), flow.lost);
+            kept.add((cause, flow.to), flow.lost - flow.sent_on);
+            if flow.lost - flow.sent_on < flow.exposed {
+                spenders.insert((cause, flow.to));
+            }
+        }
+    }
+    let mut forfeited = Sums::default();
+    for forfeit in &losses.forfeits {
+        let cause = Cause::forfeit(&forfeit.send);
+        forfeited.add(cause, forfeit.cents);
+        for (account, cents) in forfeit.owed() {
+            kept.add((cause, account), cents);
+        }
+    }
+
+    let mut moved = BTreeSet::new();
+    for row in rows {
+        let Purpose::Compensation(Compensation { cause, cap, .. }) = row.purpose else { continue };
+        let loss = (cause, row.to);
+        let is_older = spenders.contains(&loss) || cap.is_some_and(|cap| (1..=forfeited.of(&cause)).contains(&cap));
+        // A person may decide to pay for money that was sent on and is not claimed.
+        let most = if cap.is_some() { kept.of(&loss) } else { lost.of(&loss) };
+        if is_older && row.amount.cents() > most {
+            moved.insert(loss);
+        }
+    }
+    moved
 }
 
 /// All the compensation that the agency has signed.
@@ -138,6 +179,9 @@ impl Payouts {
         }
         if rejected > 0 {
             return Err(Fault::Rejected);
+        }
+        if lost.moved.contains(&(row.cause, victim)) {
+            return Err(Fault::Moved);
         }
         let still_short = lost.by_victim.of(&victim).saturating_sub(self.all.by_victim.of(&victim));
         let amount = Amount::try_from(still_short.min(total.cents() - signed)).map_err(|_| Fault::OverLoss)?;

@@ -11,7 +11,8 @@ use kestrel_wallet::provenance::{Horizon, Learnt, Provenance};
 use crate::{DoubleSpend, Fate, Flow, Losses, losses};
 
 /// The steps for finding where the cheats' money came from. Each cheat has some of his own, so that another's long past
-/// cannot starve him, and then draws on those that all share. Money that is not traced by then does not raise his cap.
+/// cannot starve him, and then draws on those that all share. Money that is not traced by then does not raise his cap,
+/// and he is listed in [`Losses::untraced`].
 const OWN_STEPS: u32 = 20_000;
 const SHARED_STEPS: u32 = 2_000_000;
 
@@ -41,6 +42,7 @@ pub(crate) struct Found {
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
+    pub untraced: BTreeSet<Address>,
     pub agency: Address,
 }
 
@@ -68,6 +70,7 @@ struct Walk {
 
 /// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
 /// no more than reached him without passing through a cheat, so that a ring cannot count one sum for each member.
+#[derive(Default)]
 struct Cap {
     peak: u64,
     clean: u64,
@@ -76,6 +79,8 @@ struct Cap {
     /// What the first of those still needs to have traced.
     needed: Vec<Ref>,
     steps: u32,
+    /// Whether the steps ran out before some of his money was traced.
+    is_cut_short: bool,
 }
 
 impl LossSearch {
@@ -101,6 +106,9 @@ impl LossSearch {
                 if cap.is_known() {
                     self.shared_steps_used += cap.steps.saturating_sub(OWN_STEPS);
                     self.found.caps.insert(address, cap.clean.min(cap.peak));
+                    if cap.is_cut_short && cap.clean < cap.peak {
+                        self.found.untraced.insert(address);
+                    }
                     self.queue.pop_front();
                 } else {
                     self.cap = Some(cap);
@@ -116,7 +124,7 @@ impl LossSearch {
             if rivals.is_empty() {
                 let Walk { peak, income, .. } = std::mem::take(&mut self.walk);
                 if self.found.caps.contains_key(&address) {
-                    self.cap = Some(Cap { peak, clean: 0, income: income.into(), needed: Vec::new(), steps: 0 });
+                    self.cap = Some(Cap { peak, income: income.into(), ..Cap::default() });
                 } else {
                     self.queue.pop_front();
                 }
@@ -153,6 +161,7 @@ impl LossSearch {
             if !cap.needed.is_empty() && can_go_on_later {
                 break;
             }
+            cap.is_cut_short |= !cap.needed.is_empty();
             cap.needed.clear();
             cap.clean = cap.clean.saturating_add(provenance.of(source).clean);
             cap.income.pop_front();
@@ -257,5 +266,34 @@ fn believed_after(lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record, 
         (LocalBody::Mint { amount }, _) => before.saturating_add(amount.cents()),
         (_, Some(LocalBody::Send { to, amount, .. })) if to == record.account => before.saturating_add(amount.cents()),
         _ => before,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::town::Town;
+
+    use super::*;
+
+    #[test]
+    fn a_cheat_whose_cap_may_be_too_low_for_want_of_steps_is_listed() {
+        let (mut town, cheat) = (Town::new(&[0, 500, 0, 0]), 1);
+        for _ in 0..OWN_STEPS / 2 + 100 {
+            town.pay(2, 3, 1);
+            town.pay(3, 2, 1);
+        }
+        town.pay(2, cheat, 100);
+        let before = town.heads[cheat];
+        town.pay(cheat, 3, 100);
+        town.anchor();
+        town.heads[cheat] = before;
+        town.pay(cheat, 4, 100);
+        town.anchor();
+        for (shared_steps_used, cap, untraced) in [(0, 100, vec![]), (SHARED_STEPS, 0, vec![before.account])] {
+            let mut search = LossSearch { shared_steps_used, ..LossSearch::start(&town.lattice) };
+            while !search.step(&town.lattice, 5000) {}
+            let losses = search.finish();
+            assert_eq!((losses.claims[0].cap, Vec::from_iter(losses.untraced)), (cap, untraced));
+        }
     }
 }

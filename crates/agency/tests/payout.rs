@@ -167,3 +167,61 @@ fn a_row_with_no_cap_must_be_a_decision_that_the_agency_signed() {
         assert_eq!((rows.grants.len(), rows.faults), (0, vec![(2, Fault::Unapproved)]), "{file}");
     }
 }
+
+#[test]
+fn an_old_file_does_not_pay_a_victim_who_is_known_by_now_to_have_spent_the_money() {
+    for is_claimed in [true, false] {
+        let (mut town, mut agency) = (Town::new(&[200, 0, 0, 0]), Agency::default());
+        cheat(&mut town, 1, 2, 50);
+        town.pay(1, 4, 30);
+        town.anchor();
+        let (old, approved) = (losses_csv(&LossSearch::whole(&town.lattice).claims), decision(&town, 2, 1, 50, 0));
+        let source = town.send(2, 3, 50);
+        if is_claimed {
+            town.sign(3, Body::Receive { source });
+        }
+        town.anchor();
+        assert_eq!(agency.pay(&town, &old), [(2, Err(Fault::Moved)), (4, Ok(30))]);
+        if !is_claimed {
+            town.sign(3, Body::Receive { source });
+            town.anchor();
+        }
+        assert_eq!(agency.pay(&town, &approved), [(2, Err(Fault::Moved))]);
+        assert_eq!(agency.pay_losses(&town), [(3, Ok(50))]);
+    }
+}
+
+#[test]
+fn an_old_file_of_forfeits_does_not_pay_a_bearer_who_is_known_by_now_to_have_spent_the_money() {
+    let (mut town, mut agency) = (Town::new(&[50, 0, 0, 0]), Agency::default());
+    let late = claim_early(&mut town, 2, 1, 50);
+    town.pay(2, 3, 50);
+    town.anchor();
+    town.sign(1, late);
+    town.anchor();
+    let old = forfeits_csv(&LossSearch::whole(&town.lattice).forfeits);
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(agency.pay(&town, &old), [(3, Err(Fault::Moved))]);
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(50))]);
+}
+
+/// When the agency pays, this run and one in which the victim has kept the money have the same blocks.
+#[test]
+#[should_panic(expected = "paid for a loss that it had passed on")]
+fn a_victim_who_has_spent_the_money_in_a_cut_off_valley_is_not_compensated() {
+    let paid_to_victim = |is_cut_off: bool| {
+        let (mut town, mut agency, mut paid) = (Town::new(&[200, 0, 0]), Agency::default(), Vec::new());
+        cheat(&mut town, 1, 2, 50);
+        town.anchor();
+        if is_cut_off {
+            paid.extend(agency.pay_losses(&town));
+        }
+        town.pay(2, 3, 50);
+        town.anchor();
+        paid.extend(agency.pay_losses(&town));
+        paid.contains(&(2, Ok(50)))
+    };
+    assert!(!paid_to_victim(false));
+    assert!(!paid_to_victim(true), "account 2 was paid for a loss that it had passed on");
+}
