@@ -41,3 +41,14 @@ Thirty wallets in a tree make 150 payments in ten hours (`weeks/cost.rs`, one ru
 - A bundle that is never collected stays for 90 days, within the same 24 MB. Everybody who has met the walker may fetch it.
 - A false packer or reader can waste 16 MB a day on a link, where it was 1 MB.
 - No message changes. `bundles/` has one more file, which an older version deletes.
+
+## What was tried against it
+`weeks/signing.rs` combines walkers with [the rule for signing](../docs/protocol.md#when-an-owner-may-sign). These held, with light, full and certified phones: trade after a power cut of every phone
+every night, a new key's first grant, and a wiped phone that overrules beside a certified one. No saved payment was lost, and nobody forked.
+
+Two things are open, with tests that are expected to fail.
+- A wiped phone that has overruled still cannot sign if only light wallets ever reach it. A light wallet needs a certified node's answer and a full node's pages of its owner's sends,
+  and a carried bundle does not make a full node caught up. Both were so before. A cure needs walkers to carry questions and answers, and was not tried.
+- Of two accounts that have paid each other, a short contact delivers a send before its source (`a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other`).
+  The next contact settles both. Money is at risk only if the send is forced first: its payer has cheated, or the operator has set a deadline. A carrier gets one signature for
+  each page, so it cannot split a chain where the other account's blocks belong.

@@ -14,3 +14,6 @@ older version cannot read it. No message changes.
 
 **Still open.** The payee must meet a wallet that itself reaches a gateway. Passing errands on would need a new message, and every wallet of a large partition would then
 fetch everybody's leaf when it heals. That was not tried. `a_walker_brings_a_grant_to_a_payee_whom_she_never_meets` is expected to fail.
+
+**What was tried against it** (`crates/device/tests/weeks/hostile.rs`). One message of made-up offers displaced all of a walker's errands, so one neighbour's offers may now add only 16 a day.
+The blocks up to one leaf filled a report, and the errands after it were ended unanswered, so neighbours' leaves are now asked for first. Wallets that stay connected run no errands.

@@ -29,7 +29,7 @@ pub struct Builder<'a, P> {
     pub(crate) prover: &'a P,
     /// Whether the reader holds a block, and its chain back to a base.
     pub(crate) is_known: Box<dyn Fn(&BlockId) -> bool + 'a>,
-    keeps_signatures: bool,
+    kept_proofs: KeptProofs,
     most_bytes: usize,
     bytes: usize,
     bases: BTreeMap<BaseId, Shown>,
@@ -47,6 +47,14 @@ pub struct Builder<'a, P> {
     proved_anew: usize,
     /// All that has been added, in order, so that [`Builder::whole`] can take it back.
     added: Vec<Added>,
+}
+
+/// Which of the blocks' own proofs it takes, beyond the one that each page needs.
+#[derive(Clone, Copy)]
+enum KeptProofs {
+    OneAPage,
+    Aggregates,
+    All,
 }
 
 /// What a leaf's lists must show.
@@ -71,7 +79,7 @@ impl<'a, P: Prover> Builder<'a, P> {
         Self {
             prover,
             is_known: Box::new(|_| false),
-            keeps_signatures: false,
+            kept_proofs: KeptProofs::OneAPage,
             most_bytes,
             bytes: 0,
             bases: BTreeMap::new(),
@@ -99,7 +107,12 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     /// Keeps every block's own proof, as a wallet does on its disk. A message needs only one for each page.
     pub fn keeping_signatures(self) -> Self {
-        Self { keeps_signatures: true, ..self }
+        Self { kept_proofs: KeptProofs::All, ..self }
+    }
+
+    /// Keeps every aggregate signature, and otherwise one signature for each page.
+    pub fn keeping_aggregates(self) -> Self {
+        Self { kept_proofs: KeptProofs::Aggregates, ..self }
     }
 
     /// About how many bytes it has.
@@ -374,12 +387,20 @@ impl<'a, P: Prover> Builder<'a, P> {
             next = self.add_block(&next)?;
         }
         while last.seq - next.seq < Run::PAGE && self.lacks(first, &next) {
-            if self.keeps_signatures && self.prover.proof(&next).is_some() {
+            if self.keeps_proof_of(&next) {
                 break;
             }
             next = self.add_block(&next)?;
         }
         Ok(next)
+    }
+
+    fn keeps_proof_of(&self, id: &BlockId) -> bool {
+        match self.kept_proofs {
+            KeptProofs::OneAPage => false,
+            KeptProofs::Aggregates => matches!(self.prover.proof(id), Some((Proof::Aggregated(_), _))),
+            KeptProofs::All => self.prover.proof(id).is_some(),
+        }
     }
 
     /// Adds anchored blocks that have no signatures, with the leaf that vouches for them. Returns the block before them.

@@ -118,9 +118,11 @@ fn a_payment_with_a_large_proof(payer_gives_pages: bool) -> (Mesh, BlockId) {
     mesh.lose_disk(OTHER_PAYER);
 
     // The payee has not carried any of this, and hears only what goes with the request for a receipt.
-    mesh.meddle(move |_, _, message| match message {
+    let payer = mesh.address(PAYER);
+    let is_withheld = move |want: &kestrel_light::Want| !payer_gives_pages && want.item.account() != payer;
+    mesh.meddle(move |_, _, message| match &message {
         kestrel_device::Message::Light(kestrel_light::Message::Offer(_)) => Vec::new(),
-        kestrel_device::Message::Light(kestrel_light::Message::Want(_)) if !payer_gives_pages => Vec::new(),
+        kestrel_device::Message::Light(kestrel_light::Message::Want(want)) if is_withheld(want) => Vec::new(),
         _ => vec![message],
     });
     mesh.join(PAYER, WALLET);

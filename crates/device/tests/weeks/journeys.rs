@@ -126,6 +126,25 @@ fn a_witness_that_is_short_of_room_keeps_what_only_a_cut_off_certified_phone_has
     assert!(valley.mesh.is_final(LEDGER, &send));
 }
 
+/// Lets only so many more of the walker's messages with blocks through. Returns how many are left.
+fn allow_messages_with_blocks(valley: &mut Valley, count: usize) -> Rc<Cell<usize>> {
+    let left = Rc::new(Cell::new(count));
+    let allowance = left.clone();
+    valley.mesh.meddle(move |from, to, message| {
+        let has_blocks = match &message {
+            Message::Light(kestrel_light::Message::Supply(..)) => [from, to].contains(&WALKER),
+            Message::Light(kestrel_light::Message::Query { query, .. }) => !query.evidence.is_empty(),
+            _ => false,
+        };
+        if has_blocks && allowance.get() == 0 {
+            return Vec::new();
+        }
+        allowance.set(allowance.get() - usize::from(has_blocks));
+        vec![message]
+    });
+    left
+}
+
 /// Money goes down a line of wallets, each of which passes on all that it has. The walker then meets the last, and each
 /// of her contacts ends after so many messages with blocks.
 fn short_contacts(supplies: usize, deliveries: usize) {
@@ -143,20 +162,7 @@ fn short_contacts(supplies: usize, deliveries: usize) {
     }
     valley.mesh.wait(60);
 
-    let left = Rc::new(Cell::new(supplies));
-    let allowance = left.clone();
-    valley.mesh.meddle(move |from, to, message| {
-        let has_blocks = match &message {
-            Message::Light(kestrel_light::Message::Supply(..)) => [from, to].contains(&WALKER),
-            Message::Light(kestrel_light::Message::Query { query, .. }) => !query.evidence.is_empty(),
-            _ => false,
-        };
-        if has_blocks && allowance.get() == 0 {
-            return Vec::new();
-        }
-        allowance.set(allowance.get() - usize::from(has_blocks));
-        vec![message]
-    });
+    let left = allow_messages_with_blocks(&mut valley, supplies);
     valley.meet(WALKER, LINE.end - 1);
     valley.restart(WALKER);
     left.set(deliveries);
@@ -176,6 +182,44 @@ fn a_walker_who_cannot_take_all_takes_sources_first() {
 #[test]
 fn a_walker_who_cannot_deliver_all_delivers_sources_first() {
     short_contacts(usize::MAX, 1);
+}
+
+/// Alice and Bob have each spent what the other paid, so each chain has a source of the other. The walker's first contact
+/// with the gateway may end after one message with blocks. Returns how many blocks then wait at the ledger.
+fn two_accounts_have_paid_each_other(deliveries: usize) -> usize {
+    let mut valley = Valley::new("lll");
+    valley.mesh.join(ALICE, BOB);
+    valley.mesh.wait(10);
+    let mut sends = Vec::new();
+    for (payer, payee) in [(ALICE, BOB), (BOB, ALICE), (ALICE, BOB)] {
+        // A query has room for only one chain of this length.
+        (0..500).for_each(|_| _ = valley.mesh.pay(payer, GATEWAY, 1));
+        let send = valley.mesh.pay(payer, payee, valley.mesh.balance(payer));
+        valley.mesh.within(20, |mesh| mesh.is_claimed(payee, &send));
+        sends.push(send);
+    }
+    valley.meet(WALKER, BOB);
+
+    allow_messages_with_blocks(&mut valley, deliveries);
+    valley.meet(WALKER, GATEWAY);
+    let waiting = valley.mesh[LEDGER].lattice().waiting_sends().count();
+
+    valley.mesh.stop_meddling();
+    valley.pass_hours(24);
+    valley.meet(WALKER, GATEWAY);
+    assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)), "the next contact has not settled them");
+    waiting
+}
+
+#[test]
+#[should_panic(expected = "a send has reached the ledger before its source")]
+fn a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other() {
+    assert_eq!(two_accounts_have_paid_each_other(1), 0, "a send has reached the ledger before its source");
+}
+
+#[test]
+fn control_a_long_contact_delivers_both_of_two_accounts_that_have_paid_each_other() {
+    assert_eq!(two_accounts_have_paid_each_other(usize::MAX), 0);
 }
 
 /// The walker gets only the first piece of the stall's bundle, and the stall then loses the rest.

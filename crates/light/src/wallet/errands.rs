@@ -4,47 +4,58 @@
 //! who waits for a first grant, and a neighbour whose block is older than the walker's own leaf of that account.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Keyring};
+use kestrel_sync::{Clock, Meter};
 
 use super::{LightWallet, Record};
 use crate::{Destination, Exchange, Item, Want};
 
 /// So many errands are remembered. The oldest gives way.
 const MOST_ERRANDS: usize = 256;
-/// So many go in one query, so that the report has room for them all.
+/// So many go in one query, so that the report has room for their leaves.
 const ERRANDS_A_QUERY: usize = 8;
+/// One neighbour's offers may add so many at once, and as many in a day. An offer proves nothing, and may be made up.
+const ERRANDS_A_NEIGHBOUR: u32 = 16;
 
-/// Each is a block, of whose account the newest leaf is wanted. Unless it is an `open`, so are the blocks between the two.
-#[derive(Default)]
-pub(super) struct Errands(VecDeque<BlockId>);
+pub(super) struct Errands {
+    /// Of each block's account the newest leaf is wanted. Unless the block is an `open`, so are the blocks between the two.
+    open: VecDeque<BlockId>,
+    offered_by: Meter,
+}
 
 impl Errands {
+    pub fn new() -> Self {
+        let offered_by = Meter::new(ERRANDS_A_NEIGHBOUR, Duration::from_hours(24) / ERRANDS_A_NEIGHBOUR);
+        Self { open: VecDeque::new(), offered_by }
+    }
+
     /// Returns whether it is new.
     pub fn add(&mut self, id: BlockId) -> bool {
-        if self.0.contains(&id) {
+        if self.open.contains(&id) {
             return false;
         }
-        if self.0.len() == MOST_ERRANDS {
-            self.0.pop_front();
+        if self.open.len() == MOST_ERRANDS {
+            self.open.pop_front();
         }
-        self.0.push_back(id);
+        self.open.push_back(id);
         true
     }
 
     /// Returns whether there was such an errand.
     pub fn remove(&mut self, id: &BlockId) -> bool {
-        let Some(index) = self.0.iter().position(|errand| errand == id) else { return false };
-        self.0.remove(index);
+        let Some(index) = self.open.iter().position(|errand| errand == id) else { return false };
+        self.open.remove(index);
         true
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.open.is_empty()
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.0.iter().copied().map(Record::Errand)
+        self.open.iter().copied().map(Record::Errand)
     }
 }
 
@@ -54,8 +65,18 @@ impl LightWallet {
         self.add_errand(self.held().network().open_id(neighbour));
     }
 
+    /// A neighbour has offered a block that is older than the wallet's own leaf of that account.
+    pub(super) fn add_errand_for_offer(&mut self, clock: &Clock, from: Address, id: BlockId) {
+        if self.reaches_ledger() || self.errands.open.contains(&id) {
+            return;
+        }
+        if self.errands.offered_by.take(clock.now(), from) {
+            self.add_errand(id);
+        }
+    }
+
     /// Takes on an errand, unless the ledger is in reach. Then the neighbour can ask by itself.
-    pub(super) fn add_errand(&mut self, id: BlockId) {
+    fn add_errand(&mut self, id: BlockId) {
         if !self.reaches_ledger() && self.errands.add(id) {
             self.records.push(Record::Errand(id));
         }
@@ -78,7 +99,10 @@ impl LightWallet {
             return Vec::new();
         }
         let want = |id: &BlockId| Want { item: Item::Leaf(*id), known: if id.seq == 0 { None } else { Some(*id) } };
-        self.errands.0.iter().take(ERRANDS_A_QUERY).map(want).collect()
+        // The blocks up to a leaf can fill a report, and the node then leaves out the wants after them.
+        let mut errands = Vec::from_iter(&self.errands.open);
+        errands.sort_by_key(|id| id.seq > 0);
+        errands.into_iter().take(ERRANDS_A_QUERY).map(want).collect()
     }
 
     /// A query with these wants has been answered. If that was in vain, the next meeting brings the errand again.

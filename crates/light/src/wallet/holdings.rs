@@ -118,8 +118,9 @@ impl Holdings {
         // One payer's latest send comes first, since its proof serves for those before it.
         proofs.sort_by_key(|proof| Reverse(proof.send));
         // A proof is priced as it travels, with one signature a page. Honest blocks come one by one, each with its own, and
-        // to count those would leave a village a quarter of the blocks that a flood can have kept.
-        let mut builder = Builder::new(&self.held, usize::MAX);
+        // to count those would leave a village a quarter of the blocks that a flood can have kept. Every aggregate
+        // signature does count, since a payer can put one of 128 keys on each of her blocks.
+        let mut builder = Builder::new(&self.held, usize::MAX).keeping_aggregates();
         builder.skip_funds(&self.proved, &self.bases);
         let mut refused = BTreeSet::new();
         for ProofToKeep { payee, send, is_free, was_kept } in proofs {

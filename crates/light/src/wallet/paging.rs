@@ -22,19 +22,27 @@ use crate::{Exchange, Item};
 const PAGES_A_ROUND: usize = 8;
 /// A neighbour may have so many requests passed on at once, and then one in each [`Timer::LongestSourceSearch`].
 const PASSED_ON: u32 = 256;
+/// The kilobytes of pages that one neighbour is asked for, for one payer's payments: at once, and then in a day.
+const FETCHED_KB: (u32, u32) = (1 << 10, 1 << 10);
 
 pub(super) struct Paging {
     /// The payments that may be waiting for sources: when each is next searched for, and how often it has been.
     waiting: BTreeMap<BlockId, (Duration, u32)>,
     search: Option<Search>,
-    /// The accounts whose chains it has lately asked for on others' behalf: up to which sequence number, and when.
-    passed_on: BTreeMap<Address, (u32, Duration)>,
+    /// By payer and neighbour, so that those who lack the pages cannot use up the budget of one who has them.
+    fetched: Meter<(Address, Address)>,
+    /// The items that have lately been asked for or answered: for whose payment, and when. A long chain has many pages.
+    requested: BTreeMap<Item, (Address, Duration)>,
+    /// The blocks that it has lately asked for on others' behalf, and when. Any may be made up, so none stands for another.
+    passed_on: BTreeMap<BlockId, Duration>,
     passed_on_for: Meter,
 }
 
-/// The fetching of one payment's sources. Its payer's budget pays for every answer.
+/// The fetching of one payment's sources.
 struct Search {
     send: BlockId,
+    /// How many searches there have been for it before.
+    number: u32,
     since: Duration,
     tried: BTreeSet<(Peer, Item)>,
     /// The requests of the last round that have not been answered, and when that began.
@@ -45,7 +53,9 @@ struct Search {
 impl Paging {
     pub fn new() -> Self {
         let passed_on_for = Meter::new(PASSED_ON, Timer::LongestSourceSearch.period());
-        Self { waiting: BTreeMap::new(), search: None, passed_on: BTreeMap::new(), passed_on_for }
+        let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
+        let (waiting, requested, passed_on) = Default::default();
+        Self { waiting, search: None, fetched, requested, passed_on, passed_on_for }
     }
 
     /// A payment to the owner is waiting. A report, or the neighbours' offers, get a moment to bring its sources.
@@ -70,15 +80,18 @@ impl LightWallet {
             self.paging.search = Some(search);
             return;
         }
-        let has_budget = self.wasted.left(clock.now(), &search.send.account) > 0;
+        let has_budget = |neighbour| self.paging.fetched.left(clock.now(), &(search.send.account, neighbour)) > 0;
+        let links = Vec::from_iter(exchange.links().filter(|(_, neighbour)| has_budget(*neighbour)));
         let has_time = !clock.expired(Timer::LongestSourceSearch, search.since);
-        let is_of_use = has_budget && has_time && !self.reaches_ledger() && self.lacks_sources(&search.send);
-        let pages = if is_of_use { search.next_pages(self.held(), exchange) } else { Vec::new() };
+        let is_of_use = !links.is_empty() && has_time && !self.reaches_ledger() && self.lacks_sources(&search.send);
+        let pages = if is_of_use { search.next_pages(self.held(), links) } else { Vec::new() };
         if pages.is_empty() {
             return self.end_search(clock, search.send);
         }
         (search.unanswered, search.round_at) = (pages.iter().map(|(_, item)| *item).collect(), clock.now());
+        self.paging.requested.retain(|_, (_, at)| clock.now() < *at + Timer::LongestSourceSearch.period());
         for (peer, item) in pages {
+            self.paging.requested.insert(item, (search.send.account, clock.now()));
             exchange.fetch(peer, item);
             search.tried.insert((peer, item));
         }
@@ -93,32 +106,33 @@ impl LightWallet {
             return;
         }
         let (paging, now) = (&mut self.paging, clock.now());
-        paging.passed_on.retain(|_, (_, at)| now < *at + Timer::LongestSourceSearch.period());
-        let is_repeat = paging.passed_on.get(&id.account).is_some_and(|(seq, _)| id.seq <= *seq);
+        paging.passed_on.retain(|_, at| now < *at + Timer::LongestSourceSearch.period());
+        let is_repeat = paging.passed_on.contains_key(&id);
         if is_repeat || paging.passed_on.len() >= PASSED_ON as usize || !paging.passed_on_for.take(now, from) {
             return;
         }
-        paging.passed_on.insert(id.account, (id.seq, now));
+        paging.passed_on.insert(id, now);
         for (other, _) in Vec::from_iter(exchange.links().filter(|(other, _)| *other != peer)) {
             exchange.hear_offer(other, &[item]);
         }
     }
 
     /// Takes note of a neighbour's answer of so many bytes, if it is a page.
-    pub(super) fn hear_page(&mut self, clock: &Clock, item: &Item, bytes: usize) {
-        if let Some(search) = &mut self.paging.search
-            && search.unanswered.remove(item)
-        {
-            self.wasted.spend(clock.now(), search.send.account, kilobytes(bytes));
+    pub(super) fn hear_page(&mut self, clock: &Clock, from: Address, item: &Item, bytes: usize) {
+        let Some((payer, heard_at)) = self.paging.requested.get_mut(item) else { return };
+        *heard_at = clock.now();
+        self.paging.fetched.spend(clock.now(), (*payer, from), kilobytes(bytes));
+        if let Some(search) = &mut self.paging.search {
+            search.unanswered.remove(item);
         }
     }
 
     /// Of the payments that are due, the one that has been searched for least goes first.
     fn begin_search(&self, clock: &Clock) -> Option<Search> {
         let due = self.paging.waiting.iter().filter(|(_, (due_at, _))| clock.reached(*due_at));
-        let (&send, _) = due.min_by_key(|(_, (due_at, searches))| (*searches, *due_at))?;
+        let (&send, &(_, number)) = due.min_by_key(|(_, (due_at, searches))| (*searches, *due_at))?;
         let (tried, unanswered) = Default::default();
-        Some(Search { send, since: clock.now(), tried, unanswered, round_at: Duration::ZERO })
+        Some(Search { send, number, since: clock.now(), tried, unanswered, round_at: Duration::ZERO })
     }
 
     fn end_search(&mut self, clock: &Clock, send: BlockId) {
@@ -144,8 +158,10 @@ impl LightWallet {
 impl Search {
     /// One request for each of a few accounts. The payer is asked first, since she holds the whole proof. An account's
     /// latest send goes first, since its chain has the earlier ones.
-    fn next_pages(&self, held: &PartialLattice, exchange: &Exchange) -> Vec<(Peer, Item)> {
-        let mut links = Vec::from_iter(exchange.links());
+    fn next_pages(&self, held: &PartialLattice, mut links: Vec<(Peer, Address)>) -> Vec<(Peer, Item)> {
+        // The others take turns at being first, or one that is slow to answer would use up the time of every search.
+        let first = self.number as usize % links.len().max(1);
+        links.rotate_left(first);
         links.sort_by_key(|(_, address)| *address != self.send.account);
         let missing = missing_sources(held, self.send);
         let mut pages = BTreeMap::new();

@@ -1,0 +1,154 @@
+//! The rule for signing, in a hamlet that only a walker joins to the gateway.
+
+use kestrel_lattice::BlockId;
+
+use crate::rig::{BALANCE, LEDGER};
+use crate::valley::{GATEWAY, Valley, WALKER};
+
+const STALL: usize = 3;
+const ALICE: usize = 4;
+const BOB: usize = 5;
+const HAMLET: [usize; 3] = [STALL, ALICE, BOB];
+
+/// The three phones are of these kinds, and in range of each other.
+fn hamlet(kinds: &str) -> Valley {
+    let mut valley = Valley::new(kinds);
+    valley.mesh.chain(&[STALL, ALICE, BOB, STALL]);
+    valley.mesh.wait(10);
+    valley
+}
+
+/// Pays as soon as the payer may sign, and waits until the payment is saved and applied.
+#[track_caller]
+fn trade(valley: &mut Valley, payer: usize, payee: usize, cents: u64) -> BlockId {
+    valley.mesh.within(140, |mesh| mesh[payer].may_sign());
+    let send = valley.mesh.pay(payer, payee, cents);
+    valley.mesh.within(140, |mesh| mesh.is_saved(payer, &send) && mesh.is_applied(payee, &send));
+    send
+}
+
+#[track_caller]
+fn assert_all_settle(valley: &mut Valley, sends: &[BlockId]) {
+    (0..6).for_each(|_| valley.round_trip(&HAMLET, 12));
+    assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)));
+    valley.mesh.assert_nobody_cheated();
+}
+
+fn wipe_and_overrule(valley: &mut Valley, phone: usize) {
+    valley.mesh.lose_disk(phone);
+    HAMLET.into_iter().filter(|other| *other != phone).for_each(|other| valley.mesh.join(phone, other));
+    valley.mesh.throughout(150, |mesh| !mesh[phone].may_sign());
+    assert!(valley.mesh[phone].overrule_wait().unwrap());
+}
+
+#[test]
+fn a_hamlet_trades_every_morning_though_its_phones_lose_power_every_night() {
+    for kinds in ["lll", "Fll", "Gll", "GFl"] {
+        println!("the phones are {kinds}");
+        let (mut valley, mut sends) = (hamlet(kinds), Vec::new());
+        for _ in 0..5 {
+            valley.round_trip(&[BOB], 12);
+            [WALKER, STALL, ALICE, BOB].into_iter().for_each(|phone| valley.cut_power(phone));
+            for (payer, payee) in [(ALICE, STALL), (STALL, BOB), (BOB, ALICE)] {
+                sends.push(trade(&mut valley, payer, payee, 100));
+            }
+        }
+        assert_all_settle(&mut valley, &sends);
+    }
+}
+
+#[test]
+fn a_newcomer_gets_her_first_grant_by_walker_and_spends_it() {
+    for kinds in ["lll", "Fll", "Gll"] {
+        println!("the phones are {kinds}");
+        let mut valley = hamlet(kinds);
+        let town = &mut valley.mesh.town;
+        town.keys[BOB] = town.fixture.key(99);
+        town.heads[BOB] = town.fixture.network.open_id(town.keys[BOB].public().address());
+        valley.mesh.lose_disk(BOB);
+        valley.mesh[BOB].declare_new_key().unwrap();
+        valley.mesh.chain(&[ALICE, BOB, STALL]);
+        valley.mesh.wait(30);
+        valley.round_trip(&HAMLET, 12);
+        let grant = valley.mesh.pay(GATEWAY, BOB, 6000);
+        valley.round_trip(&HAMLET, 12);
+        valley.meet(WALKER, BOB);
+        assert!(valley.mesh.is_claimed(BOB, &grant));
+        let send = trade(&mut valley, BOB, STALL, 6000);
+        assert_all_settle(&mut valley, &[send]);
+    }
+}
+
+/// Alice has traded for some days, and her last payment is saved and not settled when her phone is wiped.
+fn a_wiped_phone_pays_again(kinds: &str, days: usize) {
+    println!("the phones are {kinds}, after {days} days");
+    let (mut valley, mut sends) = (hamlet(kinds), Vec::new());
+    for _ in 0..days {
+        sends.extend([(); 40].map(|()| trade(&mut valley, ALICE, BOB, 1)));
+        valley.round_trip(&HAMLET, 12);
+    }
+    sends.push(trade(&mut valley, ALICE, BOB, 100));
+    wipe_and_overrule(&mut valley, ALICE);
+    valley.mesh.wait(140);
+    assert!(valley.mesh[ALICE].may_sign(), "she has overruled, and still cannot pay");
+    assert_eq!(valley.mesh.balance(ALICE), BALANCE - 100 - 40 * days as u64);
+    sends.push(trade(&mut valley, ALICE, STALL, 100));
+    assert_all_settle(&mut valley, &sends);
+}
+
+#[test]
+fn a_wiped_wallet_beside_a_certified_phone_pays_again_and_loses_nothing() {
+    [0, 1, 2, 4].into_iter().for_each(|days| a_wiped_phone_pays_again("Gll", days));
+}
+
+#[test]
+fn a_wiped_full_phone_beside_another_pays_again_and_loses_nothing() {
+    [0, 4].into_iter().for_each(|days| a_wiped_phone_pays_again("FGl", days));
+}
+
+/// Bob is paid while the certified phone is away, and the payer's phone is then wiped.
+#[test]
+fn a_wiped_wallet_does_not_sign_over_a_payment_that_only_a_walker_and_its_payee_hold() {
+    let mut valley = hamlet("Gll");
+    valley.mesh.cut_off(STALL);
+    let first = trade(&mut valley, ALICE, BOB, 100);
+    valley.meet(WALKER, BOB);
+    valley.mesh.lose_disk(ALICE);
+    valley.meet(WALKER, GATEWAY);
+    valley.mesh.chain(&[STALL, ALICE, WALKER]);
+    valley.mesh.wait(30);
+    assert!(valley.mesh[ALICE].overrule_wait().unwrap());
+    valley.mesh.cut_off(WALKER);
+    (0..3).for_each(|_| valley.round_trip(&[STALL], 12));
+    let second = trade(&mut valley, ALICE, STALL, 100);
+    assert_all_settle(&mut valley, &[first, second]);
+}
+
+/// The wiped phone is the first of these. A walker comes every day, and the other two go on trading.
+fn a_wiped_phone_is_served_by_a_walker(kinds: &str) {
+    let mut valley = hamlet(kinds);
+    let send = trade(&mut valley, STALL, BOB, 100);
+    wipe_and_overrule(&mut valley, STALL);
+    [ALICE, BOB].into_iter().for_each(|phone| valley.cut_power(phone));
+    let of_others = trade(&mut valley, ALICE, BOB, 100);
+    assert_all_settle(&mut valley, &[send, of_others]);
+    valley.mesh.wait(140);
+    assert!(valley.mesh[STALL].may_sign(), "she has overruled, and still cannot pay");
+}
+
+#[test]
+#[should_panic(expected = "she has overruled, and still cannot pay")]
+fn a_wiped_wallet_with_no_certified_phone_in_reach_pays_again() {
+    a_wiped_phone_is_served_by_a_walker("lll");
+}
+
+#[test]
+#[should_panic(expected = "she has overruled, and still cannot pay")]
+fn a_wiped_full_phone_with_no_other_in_reach_pays_again() {
+    a_wiped_phone_is_served_by_a_walker("Gll");
+}
+
+#[test]
+fn control_a_wiped_phone_beside_a_certified_one_pays_again() {
+    a_wiped_phone_is_served_by_a_walker("lGl");
+}
