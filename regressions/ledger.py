@@ -491,9 +491,10 @@ def overrule_is_refused_once_the_drowned_gateway_has_shown_a_checkpoint(world, t
         rig.wait_for(lambda: ledger.status()["settlement"] == "behind", PATIENCE, "news of a later checkpoint")
         drowning.kill()
     time.sleep(20)
+    is_behind = ledger.status()["settlement"] == "behind"
     said = world.run("settlement", "overrule", "--data", "restored", must=False)
     if not said.returncode or ledger.status()["settlement"] == "signing":
-        return None
+        return is_behind and "it was overruled, though it holds a checkpoint that its database lacks"
     # To sign that number again would be an equivocation. The refusal must name the way on, and that must work.
     if "replace-ledger --even-if-incomplete" not in said.stderr:
         return said.stderr.strip()

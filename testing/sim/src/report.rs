@@ -41,6 +41,7 @@ struct Report {
     forked_accounts: usize,
     excused_forks: usize,
     excused_losses: usize,
+    renumbered: usize,
     crashes: usize,
     disks_lost: usize,
     payments: usize,
@@ -142,6 +143,7 @@ impl Report {
             forked_accounts: record.forked.len(),
             excused_forks: findings.excused_forks,
             excused_losses: findings.excused_losses,
+            renumbered: findings.renumbered,
             crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
             disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
             maybe_paid: record.pays().filter(|(_, pay)| pay.call.status == 409).count(),
@@ -282,6 +284,10 @@ impl fmt::Display for Report {
             let (forks, losses) = (self.excused_forks, self.excused_losses);
             write!(out, "{crashes} crashes, {disks_lost} lost disks. ")?;
             writeln!(out, "{forks} forks by wallets that could not know better cost {losses} saved payments.")?;
+        }
+        if self.renumbered > 0 {
+            let count = self.renumbered;
+            writeln!(out, "{count} anchors and balances were of checkpoints that no gateway ever got.")?;
         }
         if self.payments > 0 {
             let Self { payments, saved, refused, misses, in_range_misses, .. } = self;

@@ -120,7 +120,6 @@ fn final_stands(record: &Record, findings: &mut Findings) {
         // A loser can be final on a node before the ledger has heard of it.
         let may_be_underway = last.is_none() && status.verdict == Verdict::Lost && record.settled.is_none();
         let must_match = (status.is_final && !may_be_underway) || record.is_late(sent) && record.answers_for(node, id);
-        let must_match = must_match && record.nodes[node].unshared_spell(t).is_none();
         findings.require(!must_match || last.is_some_and(|last| last.is_as_told(status)), Promise::Finality, || {
             format!("{node} showed {id} as {status:?} at {t:.2} s, and it ended as {last:?}")
         });
@@ -147,18 +146,38 @@ fn final_needs_the_ledger(record: &Record, findings: &mut Findings) {
     }
 }
 
+/// Whether an account's settled balance passed through this amount, perhaps in the middle of a checkpoint.
+fn some_posting_leaves(record: &Record, address: &str, cents: i128) -> bool {
+    let mut balance = 0;
+    for posting in &record.postings {
+        if posting.account == address {
+            balance += i128::from(posting.change);
+        }
+        if record.ledger.get(&posting.id).is_some_and(|block| block.to.as_deref() == Some(address)) {
+            balance += i128::from(posting.late.unwrap_or(0));
+        }
+        if balance == cents {
+            return true;
+        }
+    }
+    false
+}
+
 fn account(record: &Record, balances: &Balances, entry: &Entry, asked: (&str, f64, Account), findings: &mut Findings) {
     let (address, sent, told) = asked;
+    let settled = || std::iter::once(0).chain(balances.get(address).into_iter().flat_map(|all| all.values().copied()));
+    let was_settled = settled().any(|balance| balance == i128::from(told.final_balance));
+    let was_renumbered = !was_settled
+        && record.nodes[&entry.node].unshared_spell(entry.t).is_some()
+        && some_posting_leaves(record, address, told.final_balance.into());
+    findings.renumbered += usize::from(was_renumbered);
     let mut require = |holds, promise, what: &str| {
         findings.require(holds, promise, || {
             format!("{} told {told:?} of {address} at {:.2} s, {what}", entry.node, entry.t)
         });
     };
     require(told.balance >= 0 && told.final_balance >= 0, Promise::Balances, "which is negative");
-    let settled = || std::iter::once(0).chain(balances.get(address).into_iter().flat_map(|all| all.values().copied()));
-    let was_settled = settled().any(|balance| balance == i128::from(told.final_balance));
-    let is_unshared = record.nodes[&entry.node].unshared_spell(entry.t).is_some();
-    require(was_settled || is_unshared, Promise::Finality, "and no checkpoint left that final balance");
+    require(was_settled || was_renumbered, Promise::Finality, "and no checkpoint left that final balance");
     let is_forked = record.forked.contains(address);
     require(!told.forked || is_forked || record.settled.is_none(), Promise::Agreement, "and it never forked");
     if record.is_late(sent) {

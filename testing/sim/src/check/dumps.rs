@@ -57,12 +57,15 @@ pub(super) fn check<'a>(
                 None
             }
         };
-        (held.map(|held| (*file, held)), found.breaches)
+        (held.map(|held| (*file, held)), found)
     };
     let files = Vec::from_iter(files);
     let parts = files.par_chunks(files.len().div_ceil(READERS).max(1));
-    let (held, breaches): (Vec<_>, Vec<_>) = parts.flat_map_iter(|part| part.iter().map(check_file)).unzip();
-    findings.breaches.extend(breaches.into_iter().flatten());
+    let (held, found): (Vec<_>, Vec<_>) = parts.flat_map_iter(|part| part.iter().map(check_file)).unzip();
+    for found in found {
+        findings.breaches.extend(found.breaches);
+        findings.renumbered += found.renumbered;
+    }
     held.into_iter().flatten().collect()
 }
 
@@ -77,9 +80,17 @@ fn fits_the_ledger(record: &Record, file: &str, dump: &Dump, last_of: &[&str], f
     });
     let last_number = dump.values().filter_map(|block| block.anchored).max().unwrap_or(0);
     let last_shared = last_number.saturating_sub(unshared.unwrap_or(0.0).ceil() as u64);
-    let is_shared = |block: &&Block| block.anchored <= Some(last_shared);
-    for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()).filter(is_shared) {
+    for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()) {
         let last = record.ledger.get(&block.id);
+        if let Some(last) = last
+            && block.anchored > Some(last_shared)
+            && last.anchored > Some(last_shared)
+            && last.anchored != block.anchored
+            && *last == (Block { anchored: last.anchored, ..block.clone() })
+        {
+            findings.renumbered += 1;
+            continue;
+        }
         // An anchored receive whose source is not final keeps its checkpoint, and may yet change its verdict.
         let is_same = |last: &Block| last == block || block.is_final == 0 && last.anchored == block.anchored;
         // In a run that did not settle, a loser may not have reached the ledger yet.

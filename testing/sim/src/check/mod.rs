@@ -77,6 +77,8 @@ pub struct Findings {
     pub excused_forks: usize,
     /// The saved payments that lost to those forks.
     pub excused_losses: usize,
+    /// The anchors and balances that only a ledger showed, of checkpoints that were destroyed with both its disks.
+    pub renumbered: usize,
 }
 
 impl Findings {

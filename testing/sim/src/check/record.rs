@@ -266,7 +266,8 @@ impl fmt::Display for Outcome {
 
 impl NodeLog {
     /// If a ledger lost both its disks just after `t`, with its uplinks cut, the length of that last spell. A checkpoint
-    /// that it signed then, or in the second before, may have reached no other disk. Only its own word on those is void.
+    /// that it signed then, or in the second before, may have reached no other disk. The same blocks may then be anchored
+    /// again under other numbers, with the same outcomes.
     pub fn unshared_spell(&self, t: f64) -> Option<f64> {
         let is_at_once = |lost: &&[f64]| self.reaches(lost[0], lost[1]).all(|reach| reach == Reach::Down);
         let lost = self.disks_lost.windows(2).filter(is_at_once).map(|lost| lost[0]).find(|lost| t <= *lost)?;

@@ -604,3 +604,27 @@ fn every_phone_must_be_seen_to_end_with_all_its_payments_final() {
     );
     assert_eq!(judge(&[LIGHT, no_grant]).breaches, []);
 }
+
+#[test]
+fn a_checkpoint_that_was_destroyed_with_both_disks_may_be_renumbered_and_no_more() {
+    let destroyed = [
+        "{'t':12,'node':'l','event':'reach','reach':'alone'}",
+        "{'t':12.5,'node':'l','event':'reach','reach':'down'}",
+        "{'t':12.6,'node':'l','event':'disk-lost'}",
+        "{'t':12.7,'node':'l','event':'disk-lost'}",
+        "{'t':13,'node':'l','event':'reach','reach':'all'}",
+        "{'t':30,'node':'l','event':'dump','file':'a.csv','last':false,'down_at':12.5}",
+    ]
+    .map(|line| ("history", "", line));
+    let only_the_ledger = ("history", "'file':'a.csv','last':true", "'file':'dump.csv','last':true");
+    let with = |edit: Edit| [&destroyed[..], &[only_the_ledger, edit]].concat();
+    let excused = judge(&with(("a.csv", "B.3.a,6,bad-source", "B.3.a,5,bad-source")));
+    assert_eq!((excused.breaches, excused.renumbered), (Vec::new(), 1));
+
+    let shared = with(("a.csv", "A.2.a,2,applied", "A.2.a,3,applied"));
+    breaks(Promise::Settlement, &[("a.csv has", &shared)]);
+    let verdict = "{'t':12.2,'node':'l','event':'payment','id':'C.2.a','sent':12.1,'status':200,'told':{'moved':100,'verdict':'applied','final':true}}";
+    let balance = "{'t':12.2,'node':'l','event':'account','address':'A','sent':12.1,'status':200,'told':{'balance':7,'final_balance':7,'forked':false}}";
+    let [verdict, balance] = [verdict, balance].map(|line| with(("history", "", line)));
+    breaks(Promise::Finality, &[("and it ended as", &verdict), ("no checkpoint left", &balance)]);
+}
