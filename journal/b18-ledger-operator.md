@@ -10,3 +10,6 @@
 `a_ledger_whose_commits_fail_is_unavailable_until_one_succeeds` in `ledger/tests/settlement.rs`.
 
 **Cost.** `restore` reads the whole history once more.
+
+**Attacks on the fix.** Of 400 flipped bits in a database, `restore` kept 22 that changed a posting, since SQLite has no checksums. It now checks the postings
+against the signed entries, and the balances against the postings (`a_restore_sets_aside_a_database_whose_postings_or_balances_have_rotted`).

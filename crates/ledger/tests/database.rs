@@ -254,3 +254,29 @@ fn an_entry_postings_and_notes_of_many_pieces_are_read_back_whole() {
         }
     }
 }
+
+/// SQLite has no checksums, so its own check passes a changed number.
+#[test]
+fn a_restore_sets_aside_a_database_whose_postings_or_balances_have_rotted() {
+    for rot in [
+        "SELECT 1",
+        "DROP TRIGGER postings_never_change; UPDATE postings SET change = change + 1 WHERE position = 2",
+        "UPDATE balances SET balance = balance + 1 WHERE account = 1",
+        "UPDATE balances SET height = height + 1 WHERE account = 1",
+    ] {
+        let (mut economy, saved) = (Economy::new(1), tempfile::tempdir().unwrap());
+        let place = Place::Sqlite(tempfile::tempdir().unwrap());
+        let Place::Sqlite(dir) = &place else { unreachable!() };
+        create(dir.path(), &economy.fixture.network).unwrap();
+        let process = settle(&mut economy, &mut *place.connect());
+        back_up(&mut *place.connect(), saved.path()).unwrap();
+        place.execute(rot).unwrap();
+
+        let mut backup = Sqlite::in_folder(saved.path()).unwrap();
+        restore_folder(dir.path(), &mut backup, Some(&[economy.fixture.address(1)])).unwrap();
+        let names = Vec::from_iter(dir.path().read_dir().unwrap().map(|file| file.unwrap().file_name()));
+        let is_set_aside = names.iter().any(|name| name.to_string_lossy().starts_with("corrupt-"));
+        assert_eq!(is_set_aside, rot != "SELECT 1", "{rot}");
+        audit(&mut *place.connect(), &process.lattice);
+    }
+}

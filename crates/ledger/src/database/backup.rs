@@ -61,7 +61,11 @@ pub fn restore_folder(
     backup: &mut Sqlite,
     newer: Option<&[Address]>,
 ) -> Result<Vec<Address>, DatabaseError> {
-    let opened = open_copy(dir, backup.network()).and_then(|mut database| database.verify().map(|()| database));
+    let opened = open_copy(dir, backup.network()).and_then(|mut database| {
+        database.verify()?;
+        database.verify_postings()?;
+        Ok(database)
+    });
     let error = match opened {
         Ok(mut database) => return restore(&mut database, Some(backup), newer),
         Err(error @ (DatabaseError::Missing(_) | DatabaseError::Corrupt(_))) => error,

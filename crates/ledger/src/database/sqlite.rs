@@ -1,5 +1,6 @@
 //! The database in one SQLite file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
@@ -77,6 +78,32 @@ impl Sqlite {
         }
         self.notes()?;
         (1..=self.tip()?.number).try_for_each(|number| self.entry(number).map(drop))
+    }
+
+    /// Checks the postings against the entries, and the balances against the postings. SQLite has no checksums.
+    pub(super) fn verify_postings(&mut self) -> Result<(), DatabaseError> {
+        let (mut posted, mut totals) = (0, BTreeMap::<Address, (u32, i64)>::new());
+        for number in 1..=self.tip()?.number {
+            let signed = Vec::from_iter(self.entry(number)?.postings(&self.network));
+            if self.postings(posted, signed.len() as u32)? != signed {
+                return Err(DatabaseError::Corrupt(format!("the postings of checkpoint {number} are not its own")));
+            }
+            posted += signed.len() as u64;
+            for Posting { id, change, late, .. } in signed {
+                let (height, balance) = totals.entry(id.account).or_default();
+                (*height, *balance) = (*height + 1, *balance + change);
+                if let Some(late) = late {
+                    totals.entry(late.payee).or_default().1 += late.cents as i64;
+                }
+            }
+        }
+        let mut select =
+            self.connection.prepare("SELECT address, height, balance FROM balances JOIN accounts ON id = account")?;
+        let rows = select.query_map([], |row| Ok((Address(row.get(0)?), (row.get(1)?, row.get(2)?))))?;
+        if rows.collect::<Result<BTreeMap<_, _>, _>>()? != totals {
+            return Err(DatabaseError::Corrupt("the balances are not those of the postings".into()));
+        }
+        Ok(())
     }
 }
 
@@ -191,10 +218,18 @@ fn tip(connection: &Connection) -> Result<Tip, DatabaseError> {
 
 impl From<rusqlite::Error> for DatabaseError {
     fn from(error: rusqlite::Error) -> Self {
-        use rusqlite::Error::{FromSqlConversionFailure, InvalidColumnType, QueryReturnedNoRows};
+        use rusqlite::Error::{
+            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, QueryReturnedNoRows,
+        };
         let is_corrupt =
             matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
-                || matches!(error, FromSqlConversionFailure(..) | InvalidColumnType(..) | QueryReturnedNoRows);
+                || matches!(
+                    error,
+                    FromSqlConversionFailure(..)
+                        | InvalidColumnType(..)
+                        | IntegralValueOutOfRange(..)
+                        | QueryReturnedNoRows
+                );
         if is_corrupt { Self::Corrupt(error.to_string()) } else { Self::Failed(error.to_string()) }
     }
 }
