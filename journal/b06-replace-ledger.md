@@ -10,7 +10,9 @@ last checkpoints. A database that contradicted the log beside it was also passed
 has becomes a side of its own, which also lets a mirror or a backup be one.
 
 A side that the operator does not bring cannot be read. The command now lists the old ledger's gateways so that they can be checked. A side that is missed all the same
-still needs the second `replace-ledger` that [ledger.md](../docs/ledger.md#after-an-equivocation) describes.
+still needs the second `replace-ledger` that [ledger.md](../docs/ledger.md#after-an-equivocation) describes. Until then a payment that only the old key vouches for is dropped there, since it looks
+just like a forgery by a thief of that key. `a_payment_stays_final_on_a_side_that_the_agency_has_missed` is expected to fail. The test beside it shows that the
+second `replace-ledger` brings the payment back, even from an archive. It also found that such a side's export still failed, since it included the dropped blocks. It now leaves them out.
 
 **Tests.** `regressions/ledger.py a_new_key_drops_what_only_postgresql_has`, and `a_new_key_keeps_the_checkpoints_that_only_a_database_has` in `kestrel/tests/ledger/equivocation.rs`.
 

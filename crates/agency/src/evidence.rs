@@ -67,7 +67,7 @@ impl Evidence {
         if let Some(index) = self.checkpoints.next() {
             return Piece::Checkpoint(lattice.store().checkpoint(index));
         }
-        let Some(at) = self.blocks.next().map(Ref) else { return Piece::End };
+        let Some(at) = self.blocks.by_ref().map(Ref).find(|at| !lattice.is_void(*at)) else { return Piece::End };
         let record = lattice.record(at);
         let needs_proof = record.seq >= self.anchored[record.account.0 as usize] || lattice.is_forked(record.account);
         let mut proof = needs_proof.then(|| lattice.proof(at)).flatten();

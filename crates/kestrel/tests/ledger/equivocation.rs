@@ -195,3 +195,66 @@ fn a_new_key_keeps_the_checkpoints_that_only_a_database_has() {
         |file: &str| BTreeSet::from_iter(file.lines().map(|row| row.split_once(',').unwrap().1.to_owned()));
     assert_eq!(unnumbered(&kept), unnumbered(&postings));
 }
+
+/// A gateway gets a payment once it is final, and so without its signature. The side that `replace-ledger` is given has
+/// neither. Returns the call that asks after that payment.
+fn miss_a_side(valley: &Valley) -> String {
+    settled(&[&valley.ledger(""), &valley.gateway(2)]);
+    valley.copy("net/all", "missed");
+    let ledger = valley.ledger("--wait-for-gateways 1");
+    settled(&[&ledger, &valley.gateway(1)]);
+    settled(&[&ledger, &missed_gateway(valley)]);
+    drop(ledger);
+    let (dump, payer) = (valley.output("dump --data missed").unwrap(), valley.address(1));
+    let send = dump.lines().find(|row| row.starts_with(&payer) && row.contains(",send,")).unwrap();
+    valley.output("replace-ledger new --network net/network.json --key net/keys/0.key --side net/s2").unwrap();
+    format!("GET /v1/payments/{}", send.split(',').next().unwrap())
+}
+
+fn missed_gateway(valley: &Valley) -> Node {
+    valley.start(&format!("node --segment-blocks 8 --ledger {}:9000", valley.host), "3", "missed", 9003)
+}
+
+/// Starts the ledger that `replace-ledger` made in this folder, and waits until the missed gateway follows it.
+fn follow(valley: &Valley, folder: &str) -> [Node; 2] {
+    fs::copy(valley.path(&format!("{folder}/ledger.key")), valley.path("net/keys/new.key")).unwrap();
+    let key = valley.output("key address --key net/keys/new.key").unwrap();
+    let (ledger, gateway) = (valley.start("ledger", "new", &format!("{folder}/ledger"), 9000), missed_gateway(valley));
+    let has_switched = |status: Value| status["ledger"] == key.trim() && status["switching_ledger"] == false;
+    PATIENCE.until(|| gateway.status().is_some_and(has_switched));
+    settled(&[&ledger, &gateway]);
+    [ledger, gateway]
+}
+
+/// What the old key alone vouches for looks just like a forgery by a thief of that key, so only the agency can accept it.
+#[test]
+#[should_panic(expected = "a final payment is gone")]
+fn a_payment_stays_final_on_a_side_that_the_agency_has_missed() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    let payment = miss_a_side(&valley);
+    let [_ledger, gateway] = follow(&valley, "new");
+    assert!(gateway.call(&payment, "").is_some_and(|it| it["final"] == true), "a final payment is gone");
+}
+
+#[test]
+fn a_missed_side_can_export_and_a_second_new_key_brings_its_payments_back_even_from_an_archive() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    let payment = miss_a_side(&valley);
+    let [ledger, gateway] = follow(&valley, "new");
+    for turn in 0..30 {
+        let order = json!({ "to": valley.address(2), "amount": 1 }).to_string();
+        let headers = format!("{}Idempotency-Key: turn-{turn}\r\n", gateway.token().unwrap());
+        PATIENCE
+            .until(|| gateway.request("POST /v1/payments", &headers, &order).is_some_and(|(status, _)| status < 300));
+    }
+    settled(&[&ledger, &gateway]);
+    valley.output("export exported --network net/network.json --data missed").unwrap();
+    valley.output("audit exported --network net/network.json").unwrap();
+    drop((ledger, gateway));
+
+    let replace = "replace-ledger newer --network net/network.json --key net/keys/0.key";
+    valley.output(&format!("{replace} --side new/ledger --side missed")).unwrap();
+    for node in follow(&valley, "newer") {
+        PATIENCE.until(|| node.call(&payment, "").is_some_and(|it| it["final"] == true && it["verdict"] == "applied"));
+    }
+}
