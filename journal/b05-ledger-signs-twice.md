@@ -27,14 +27,25 @@ process reads it from there. A refused `restore` no longer marks a sound databas
 - A snapshot from before a gateway first linked, if that gateway is cut off and no other has been linked since. The ledger and all that it can ask are
   then exactly as after a crash. Refusing a new gateway until an old one has recorded it would close this, except for the first gateway. It would
   also stop settlement whenever a new kiosk replaces a drowned one, so it was not done.
-- The gateways that held the lost checkpoints lose their disks too.
+- The gateways that held the lost checkpoints lose their disks too. They then answer just as after a plain crash of the ledger.
 - A whole old folder, database and log, that returns after a restored ledger has used its numbers again. That would need the ledger to withhold its
   checkpoints from every link until all gateways agree with them.
 
-**Tests.** `ledger/tests/listening.rs` (the first open case is expected to fail there), `kestrel/tests/ledger/backup.rs`, `kestrel/tests/ledger_faults.rs`, and
+**Tests.** `ledger/tests/listening.rs` (the first two open cases are expected to fail there), `kestrel/tests/ledger/backup.rs` (the third), `kestrel/tests/ledger_faults.rs`, and
 the B5 cases in `regressions/`. The deterministic simulation runs the default settings, and puts snapshots back unannounced with their old lists and old
 block logs. It counts the two open cases that it steps round, and each overrule of a hostile key. The scenario `ledger-backup` again destroys both disks while the ledger
-may have a checkpoint that no gateway has got. Its check excepts only what the ledger itself said of those last seconds.
+may have a checkpoint that no gateway has got. Its check lets the ledger anchor the blocks of those last seconds again under other numbers, and counts
+them. Their outcomes must not change, and every other node is held to the numbers too.
+
+**Attacks on the fix.** Four worked, and are fixed. Their tests are in `device/tests/light/gateways.rs` and `ledger/tests/listening.rs`.
+- A gateway passed checkpoints and state roots on before it had synced them. After a power cut it told a restored ledger a lower number than its
+  phones held. A full node that is linked to the ledger now syncs first, which costs it one sync for each checkpoint.
+- A liar named a future gateway with the highest version that the ledger would hear. Once that gateway had been given up and had linked, every honest
+  copy's entry for it was ignored. A heard version is now capped relative to the known one, and never ignored.
+- A liar's 4,096 invented addresses filled every gateway's copy of the list for good, so no later gateway was recorded there.
+- A liar added 4,096 notes to the database with every new link to a listening ledger.
+
+What held: numbers that a new ledger key has voided are not in a gateway's answer, and databases and backups from before the fix run on SQLite and PostgreSQL.
 
 **Cost.** One absent gateway stops settlement after any restart, until it returns or the operator overrules. A mirrored or replicated ledger now also pauses 6 s
 at each start. `kestrel restore` needs `--gateway` or `--no-new-gateways`, and reads both databases whole. There are three new messages, and one new file on a gateway,

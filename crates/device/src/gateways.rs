@@ -60,7 +60,7 @@ pub(crate) struct GatewayLink {
     told: GatewayList,
     asked_at: Option<Duration>,
     answer: Option<GatewayAnswer>,
-    /// At a gateway: the entries that are still to be saved, and an open question's `with_list`.
+    /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
 }
@@ -80,10 +80,12 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {
         let is_listening = self.settlement().is_some_and(|report| report.is_listening);
+        let is_full = self.cx.storage_full;
         let neighbour = self.cx.neighbour(peer);
         let (is_from_ledger, link) = (neighbour.key == *self.role.network().ledger(), &mut neighbour.gateway);
         match message {
-            GatewayMessage::List(entries) if is_from_ledger => merge(&mut link.unsaved, entries),
+            GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
+            GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
             GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
             GatewayMessage::Held { highest, list } if is_listening => {
                 let answer = link.answer.get_or_insert_default();
@@ -109,9 +111,8 @@ impl<D: Disk> Device<D> {
         for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
             let link = &mut neighbour.gateway;
             if link.told != report.gateways {
-                let is_news = |(address, version): &(Address, u32)| link.told.get(address) != Some(version);
-                let news = report.gateways.clone().into_iter().filter(is_news).take(MOST_GATEWAYS);
-                due.push((peer, GatewayMessage::List(news.collect())));
+                let news = news(&link.told, &report.gateways);
+                due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
                 link.told.clone_from(&report.gateways);
             }
             if !report.is_listening {
@@ -180,11 +181,35 @@ impl<D: Disk> Device<D> {
     }
 }
 
+fn is_given_up(version: u32) -> bool {
+    version % 2 == 1
+}
+
+/// What to send a gateway that was `told` an earlier list. A liar's inventions may have filled its copy, so those that
+/// are given up go first, and then all that there may have been no room for.
+fn news(told: &GatewayList, list: &GatewayList) -> Vec<(Address, u32)> {
+    let is_new = |(address, version): &(Address, u32)| told.get(address) != Some(version);
+    let (mut news, awaited): (Vec<_>, Vec<_>) =
+        list.clone().into_iter().partition(|(_, version)| is_given_up(*version));
+    news.retain(is_new);
+    let makes_room = !news.is_empty();
+    news.extend(awaited.into_iter().filter(|entry| makes_room || is_new(entry)));
+    news
+}
+
+/// A list that is full drops the gateways that have been given up.
 fn merge(list: &mut GatewayList, entries: impl IntoIterator<Item = (Address, u32)>) {
+    let mut added = Vec::new();
     for (address, version) in entries {
-        if list.len() < MOST_GATEWAYS || list.contains_key(&address) {
-            let known = list.entry(address).or_default();
-            *known = version.max(*known);
+        match list.get_mut(&address) {
+            Some(known) => *known = version.max(*known),
+            None => added.push((address, version)),
         }
     }
+    if list.len() + added.len() > MOST_GATEWAYS {
+        list.retain(|_, version| !is_given_up(*version));
+        added.retain(|(_, version)| !is_given_up(*version));
+    }
+    added.truncate(MOST_GATEWAYS.saturating_sub(list.len()));
+    list.extend(added);
 }

@@ -17,8 +17,8 @@ use crate::listening::Listening;
 use crate::request::{Done, Outcome, Task, insert_entries};
 use crate::{DatabaseError, Request, Response, Settings, Tip};
 
-/// A higher version of a gateway's note is not taken from another gateway, so that a liar cannot use the versions up.
-const MOST_HEARD_VERSION: u32 = 1 << 30;
+/// Another gateway's word raises the version of a gateway's note by at most this, so that a liar cannot use them up.
+const MOST_HEARD_VERSIONS: u64 = 1 << 10;
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
@@ -290,11 +290,17 @@ impl Settlement {
         for (gateway, answer) in &self.linked {
             self.notes.set(Note::Gateway(*gateway), awaited_version(&self.notes.notes, *gateway));
             let (Some(listening), Some(answer)) = (&mut self.listening, answer) else { continue };
+            let has_answered_before = listening.claim(gateway).is_some();
             listening.hear(*gateway, answer.highest);
+            // A liar could bring a new list on every link.
+            if has_answered_before {
+                continue;
+            }
             // A gateway's word can add to those that are waited for, and only the operator's can take one away.
             for (other, version) in &answer.list {
-                if !is_given_up(*version) && *version <= MOST_HEARD_VERSION {
-                    self.notes.raise(Note::Gateway(*other), (*version).into());
+                if !is_given_up(*version) {
+                    let most = awaited_version(&self.notes.notes, *other) + MOST_HEARD_VERSIONS;
+                    self.notes.raise(Note::Gateway(*other), most.min((*version).into()));
                 }
             }
         }

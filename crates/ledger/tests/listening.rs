@@ -143,3 +143,62 @@ fn a_snapshot_waits_for_a_gateway_that_no_other_has_heard_of() {
     valley.run([holding(valley.old, tip)]);
     assert_eq!(valley.tip(), tip, "it has signed a number again");
 }
+
+/// The gateway gave the later checkpoints to phones that are now cut off, and has since lost its disk. It answers just
+/// as it would after a plain crash of the ledger, and to wait for it to catch up would be a deadlock if all were wiped.
+#[test]
+#[should_panic(expected = "it has signed a number again")]
+fn a_snapshot_waits_for_the_phones_behind_a_gateway_that_has_lost_its_disk() {
+    let (mut valley, snapshot) = (Valley::new(), tempfile::tempdir().unwrap());
+    let tip = back_up(&mut valley.database, snapshot.path()).unwrap().number;
+    valley.run([holding(valley.old, tip)]);
+    let later = valley.tip();
+
+    valley.database = Sqlite::in_folder(snapshot.path()).unwrap();
+    valley.run([holding(valley.old, later)]);
+    assert!(later > tip && valley.tip() == tip, "the control: a gateway with its disk stops it");
+    valley.run([holding(valley.old, 0)]);
+    assert_eq!(valley.tip(), tip, "it has signed a number again");
+}
+
+/// So many made-up addresses, which differ with the `round`.
+fn invented(round: u8, count: u16) -> GatewayList {
+    let address = |index: u16| {
+        let mut address = Address::default();
+        address.0[..3].copy_from_slice(&[round, index.to_be_bytes()[0], index.to_be_bytes()[1]]);
+        address
+    };
+    (0..count).map(|index| (address(index), 0)).collect()
+}
+
+#[test]
+fn a_liar_that_links_again_and_again_adds_only_one_list_to_the_database() {
+    let mut valley = Valley::new();
+    let mut process = valley.run([]);
+    for round in 0..5 {
+        process.settlement.hear([(valley.new, Some(GatewayAnswer { highest: 0, list: invented(round, 100) }))]);
+        process.finish(&mut valley.database);
+    }
+    assert_eq!(gateways(&valley.database.notes().unwrap()).count(), 2 + 100);
+}
+
+/// The liar names a gateway that is yet to come. The operator gives it up, and then it links.
+#[test]
+fn a_liar_cannot_make_the_ledger_deaf_to_the_name_of_a_gateway() {
+    for version in [0, 1 << 30, u32::MAX - 1] {
+        let (mut valley, snapshot) = (Valley::new(), tempfile::tempdir().unwrap());
+        let new = valley.new;
+        back_up(&mut valley.database, snapshot.path()).unwrap();
+        let lie = valley.listing([(new, version)].into());
+        let mut process = valley.run([lie]);
+        _ = process.settlement.overrule();
+        process.finish(&mut valley.database);
+        process.settlement.hear([(new, None)]);
+        process.finish(&mut valley.database);
+
+        valley.database = Sqlite::in_folder(snapshot.path()).unwrap();
+        let (tip, honest) = (valley.tip(), valley.listing(process.settlement.report().gateways));
+        valley.run([honest]);
+        assert_eq!(valley.tip(), tip, "it has signed a number again, after a lie of version {version}");
+    }
+}

@@ -23,10 +23,10 @@ pub struct Restore {
     from: Option<PathBuf>,
     #[command(flatten)]
     place: Place,
-    /// Wait for this gateway too, since it first linked after the backup was made; may be repeated
+    /// Wait for this gateway too, since it has linked after the backup was made, which does not list it; may be repeated
     #[arg(long, value_name = "ADDRESS")]
     gateway: Vec<Address>,
-    /// Confirm that no gateway has first linked since then. Either this or --gateway is required
+    /// Confirm that no other gateway has linked since then. Either this or --gateway is required
     #[arg(long, env = "KESTREL_NO_NEW_GATEWAYS")]
     no_new_gateways: bool,
 }

@@ -204,3 +204,22 @@ fn a_block_log_from_before_a_restore_is_refused_and_raises_no_alarm() {
     fs::remove_file(valley.path("net/ledger/blocks.log")).unwrap();
     settled(&[&valley.ledger(""), &gateway, &valley.gateway(3)]);
 }
+
+/// The same, but the database comes back with the log. The ledger then agrees with itself, as after any crash.
+#[test]
+#[should_panic(expected = "the old folder has raised the alarm")]
+fn a_whole_folder_from_before_a_restore_raises_no_alarm() {
+    let valley = Valley::forge();
+    valley.copy("net/ledger", "empty");
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    valley.copy("net/ledger", "old");
+    valley.copy("empty", "net/ledger");
+    let gateway = valley.gateway(2);
+    settled(&[&valley.ledger(""), &gateway]);
+
+    valley.copy("old", "net/ledger");
+    let _ledger = valley.ledger("");
+    let has_alarm = || gateway.status().is_some_and(|status| status["equivocation"].is_u64());
+    PATIENCE.until(|| has_alarm() || valley.ledger_log().contains("from before a restore"));
+    assert!(!has_alarm(), "the old folder has raised the alarm");
+}

@@ -119,8 +119,8 @@ pub enum DatabaseError {
     NoGateways,
     /// A restored ledger would not know whether its list of gateways is whole.
     #[error(
-        "a gateway that first linked after this copy was made may hold later checkpoints, and the copy lists only {}; \
-         name each newer one with --gateway ADDRESS, or say that there is none with --no-new-gateways",
+        "a gateway that has linked since this copy was made may hold later checkpoints, and the copy lists only {}; \
+         name each other one with --gateway ADDRESS, or say that there is none with --no-new-gateways",
         .0.iter().map(Address::to_string).collect::<Vec<_>>().join(", ")
     )]
     UnconfirmedGateways(Vec<Address>),

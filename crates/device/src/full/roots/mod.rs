@@ -212,6 +212,11 @@ impl<F: File> Roots<F> {
         saved
     }
 
+    /// Makes durable every root that has been taken. After an error the caller must stop.
+    pub fn sync(&mut self) -> std::io::Result<()> {
+        self.log.sync()
+    }
+
     fn tree(&self) -> Option<(&State, StateRoot)> {
         let (state, (root, _)) = self.state.as_ref().zip(self.checked)?;
         if state.is_ready() && state.number() == root.number { Some((state, root)) } else { None }

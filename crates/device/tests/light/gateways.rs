@@ -1,0 +1,101 @@
+//! What gateways tell a ledger that listens.
+
+use kestrel_device::{GatewayAnswer, GatewayList, Message, SettlementReport, SettlementState};
+use kestrel_lattice::Address;
+
+use crate::ledger_key::replace_ledger;
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PHONE: usize = 2;
+
+/// The ledger starts to listen with an empty list, and this node links to it and answers.
+fn answer_of(mesh: &mut Mesh, node: usize) -> GatewayAnswer {
+    mesh.is_settling = false;
+    mesh.cut_off(LEDGER);
+    mesh[LEDGER].set_settlement(SettlementState::Listening);
+    mesh.join(LEDGER, node);
+    let answer = |mesh: &mut Mesh| mesh[LEDGER].linked_gateways().find_map(|(_, answer)| answer);
+    mesh.within(30, |mesh| answer(mesh).is_some());
+    answer(mesh).unwrap()
+}
+
+fn tell(mesh: &mut Mesh, gateways: &GatewayList) {
+    mesh[LEDGER].set_settlement(SettlementReport { gateways: gateways.clone(), ..SettlementState::Signing.into() });
+    mesh.wait(2);
+}
+
+/// A liar has named thousands, and the operator has given them up. The gateway may have been linked meanwhile, or not.
+#[test]
+fn addresses_that_were_given_up_do_not_crowd_a_new_gateway_out_of_a_copy_of_the_list() {
+    for (invented, was_linked) in [(10, true), (5000_u16, true), (5000, false)] {
+        let mut mesh = Mesh::new("LG");
+        let address = |index: u16| {
+            let mut address = Address::default();
+            address.0[1..3].copy_from_slice(&index.to_be_bytes());
+            address
+        };
+        let mut list: GatewayList = (0..invented).map(|index| (address(index), 0)).collect();
+        let (early, late) = (mesh.address(PHONE), mesh.address(0));
+        list.insert(early, 0);
+        if was_linked {
+            mesh.join(LEDGER, GATEWAY);
+            tell(&mut mesh, &list);
+        }
+        list.extend((0..invented).map(|index| (address(index), 1)));
+        tell(&mut mesh, &list);
+        list.insert(late, 0);
+        if !was_linked {
+            mesh.join(LEDGER, GATEWAY);
+        }
+        tell(&mut mesh, &list);
+        mesh.cut_power(GATEWAY);
+        let copy = answer_of(&mut mesh, GATEWAY).list;
+        assert_eq!([copy.get(&early), copy.get(&late)], [Some(&0); 2], "{invented}, {was_linked}");
+    }
+}
+
+/// Otherwise the new ledger would wait for ever for a number that nobody can bring.
+#[test]
+fn a_number_that_a_new_ledger_key_has_voided_is_not_in_the_answer() {
+    for kinds in ["LGl", "Lll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        for cents in 1..=5 {
+            let send = mesh.pay(GATEWAY, PHONE, cents);
+            mesh.within(30, |mesh| mesh.is_final(GATEWAY, &send));
+        }
+        let old = answer_of(&mut mesh, GATEWAY).highest;
+        replace_ledger(&mut mesh);
+        let new = mesh[LEDGER].lattice().last_checkpoint().0;
+        assert!(old > new && answer_of(&mut mesh, GATEWAY).highest <= new, "{kinds}");
+    }
+}
+
+/// One power cut may both stop the gateway and make the operator put the ledger's snapshot back.
+#[test]
+fn a_gateway_answers_after_a_power_cut_for_every_checkpoint_that_it_has_passed_on() {
+    for (kinds, gets_only_the_root) in [("LGl", true), ("LGl", false), ("LGF", false)] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.wait(30);
+        mesh.meddle(move |from, _, message| match message {
+            Message::Feed(_) | Message::Gossip(_) | Message::Session(_) if from == LEDGER && gets_only_the_root => {
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+        let held = |mesh: &mut Mesh| {
+            let counted = mesh[PHONE].lattice_if_full().map_or(0, |lattice| lattice.last_checkpoint().0);
+            counted.max(mesh[PHONE].state_root().map_or(0, |root| root.number))
+        };
+        let before = held(&mut mesh);
+        // Nobody in the valley has any part in this payment.
+        mesh.town.send(3, 0, 1);
+        mesh.publish_to(LEDGER);
+        mesh.within(600, |mesh| held(mesh) > before);
+        mesh.cut_power(GATEWAY);
+        mesh.lose_disk(LEDGER);
+        assert!(answer_of(&mut mesh, GATEWAY).highest >= held(&mut mesh), "{kinds}, {gets_only_the_root}");
+    }
+}
