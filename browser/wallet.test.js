@@ -302,10 +302,13 @@ describe("the wallet", { concurrency: 3 }, () => {
     await tap(purse, "Show older");
     await sees(purse, ".history li:last-child", "Relief agency");
     assert.equal(await purse.locator(".history li").count(), 26);
-    // The node cannot tell this from a retry of her forgotten 0.01, but the page knows that it is a first try.
+    // Neither the node nor this new browser can tell this from a retry of her forgotten 0.01. She is asked once.
     await found.ready();
     await toConfirm(purse, stall, "0.01");
     await purse.locator("button.sign").tap();
+    await sees(purse, "[role=alert]", "You may have paid this already");
+    assert.equal((await paymentsMade(found)).length, 25);
+    await tap(purse, "This is another");
     await sees(purse, ".banner", "Paid");
     assert.equal((await stall.call(`accounts/${found.address}`)).forked, false);
   });

@@ -19,3 +19,8 @@ and she compares its mark with the customer's phone. No format changed.
 
 **What is left.** The disk and the browser's storage are both lost, her receive reached nobody whom she has met since, and the payment comes again
 after she is ready, with a date that fits. The phone then holds exactly what it would hold if the payment were new. Only a send that names its request could cure that.
+`lost-records.test.js` has that case, which is expected to fail, and its control.
+
+**Tried against it.** A wait for the ledger, an overrule and a new token held, on both kinds of wallet. While she waits, every payment is pointed out as possibly old.
+Waiting for the code in `wallet.test.js` hid a new fault: a payment that came after her tap, but before a slow or stopped node had opened the request, was never
+shown, and the page said "Not paid yet". It is now pointed out, and `lost-records.test.js` covers both cases.

@@ -16,5 +16,10 @@ confirms that the first was made.
 **Tests.** `browser/last-inch.test.js`, from "a payment with no answer is not paid twice" to "the page asks again by itself".
 All but the two controls fail without the fix.
 
-**Cost.** One more local call for each retry. No format changed; the old slot is read once. If the browser's storage is lost too, only
-the ten-minute warning of a repeat is left.
+**Cost.** One more local call for each retry. No format changed; the old slot is read once.
+
+**Tried against it** (`browser/lost-records.test.js`). A retry after a restart, with its new token and its 503, held. These two paid twice, and are fixed.
+- The browser's storage was lost with the answer, as when the whole phone drowns. The page took the new order for a first try, and passed over the node's 409.
+  Now it asks first if the latest such payment has never been on this browser's screen. That costs one local call for each payment, and one more tap for each
+  payee and amount that she repeats from another browser or a command. A test in `wallet.test.js` required the old behaviour, and now requires the question and then the payment.
+- The second tap of a double tap on Pay could land on "This is another". That button is now disabled for 0.6 s, as Pay is.

@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { explain, money, t, when } from "../common/text.js";
 import { draft, forget, orderOf, outcome, submit, unanswered, update } from "./orders.js";
 import { amountForm, faceOf, heading, nameOf, person, to } from "./parts.js";
+import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
 // The second tap of a double tap on the screen before must not land on "Pay".
@@ -86,7 +87,7 @@ export function confirm({ key }, { watch, left }) {
     const old = alike().filter(({ time }) => Date.now() - time > RETRY_WITHIN_MS);
     const outcomes = await Promise.all(old.map(outcome));
     const notes = await warnings(order);
-    paidLongAgo = old.filter((_, at) => outcomes[at].id);
+    paidLongAgo = old.map((other, at) => ({ ...other, id: outcomes[at].id })).filter(({ id }) => id);
     joinRetry();
     const known = order.tries > 0 && (await outcome(order).catch(() => ({})));
     isUnpaid = known.isUnpaid;
@@ -106,8 +107,8 @@ export function confirm({ key }, { watch, left }) {
 
   const pay = async (distinctFrom) => {
     if (waitingFor.has("answer")) return;
-    joinRetry();
     wait("answer", true);
+    if (distinctFrom) noteShown(distinctFrom);
     const send = async (earlier) => {
       order = update(order, { tries: (orderOf(order.key) ?? order).tries + 1, time: Date.now(), isSeen: false });
       isUnpaid = false;
@@ -120,16 +121,22 @@ export function confirm({ key }, { watch, left }) {
       }
     };
     try {
+      // This browser may have lost its orders, so a first try may still be a retry of a payment that she has not seen.
+      const isKnownToHer = (id) => wasShown(id) || paidLongAgo.some((other) => other.id === id);
+      joinRetry();
+      const last = order.tries === 0 && (await lastAlike(order));
+      joinRetry();
+      if (order.tries === 0 && last && !isKnownToHer(last.id)) throw new Problem({ status: 409, earlier: last.id, paidAt: last.time });
       const before = order.tries > 0 && (await outcome(order));
       // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
-      const passOver = (error) => (error.earlier && order.tries === 0 ? send(error.earlier) : Promise.reject(error));
+      const passOver = (error) => (order.tries === 0 && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
       const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
-      for (const other of paidLongAgo) update(other, { isSeen: true });
+      for (const { key } of paidLongAgo) update({ key }, { isSeen: true });
       if (!left.aborted) location.replace(toOutcome(order, id, before.id));
     } catch (error) {
       button.hidden = advice.hidden = Boolean(error.earlier);
       const isSureUnpaid = order.tries === 0 || error.status === 422;
-      if (error.earlier) show(complaint, maybePaid(order, error.earlier, () => pay(error.earlier)));
+      if (error.earlier) show(complaint, maybePaid(order, error, () => pay(error.earlier)));
       else show(complaint, note("bad", "warning", error.code ? `${isSureUnpaid ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
       wait("answer", false);
     }
@@ -148,11 +155,24 @@ export function confirm({ key }, { watch, left }) {
   ];
 }
 
-const maybePaid = (order, earlier, payAnyway) => [
-  note("care", "warning", t("maybe-paid", { amount: money(order.amount) })),
-  h("a.button.main", { href: toOutcome(order, earlier, true) }, t("see-earlier")),
-  h("button", { onclick: payAnyway, "data-earlier": earlier }, t("pay-anyway", { amount: money(order.amount) })),
-];
+/** Her latest payment with an order's payee and amount, unless that was rejected. */
+async function lastAlike({ to: payee, amount: cents }) {
+  const { payments } = await call(`history?direction=out&${new URLSearchParams({ with: payee })}`);
+  const last = payments.find((payment) => payment.amount === cents);
+  return last?.stage === "rejected" ? null : last;
+}
+
+function maybePaid(order, { earlier, paidAt }, payAnyway) {
+  const values = { amount: money(order.amount), time: paidAt ? when(paidAt) : "" };
+  // It takes the place of "Pay", so the second tap of a double tap must not land on it either.
+  const another = h("button", { disabled: true, onclick: payAnyway, "data-earlier": earlier }, t("pay-anyway", values));
+  setTimeout(() => (another.disabled = false), ARM_MS);
+  return [
+    note("care", "warning", t(paidAt ? "maybe-paid-unseen" : "maybe-paid", values)),
+    h("a.button.main", { href: toOutcome(order, earlier, true) }, t("see-earlier")),
+    another,
+  ];
+}
 
 /** A notice for each unanswered order, which says what the node knows of it. */
 export function unansweredNotices({ watch, left }) {

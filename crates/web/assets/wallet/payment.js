@@ -29,7 +29,7 @@ export function payment({ id = "", asked, doubt, order, repeat }, { watch, left 
     if (state.trouble || left.aborted) return;
     canChange = now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
     show(live, now.direction === "in" ? received(now, request) : sent(now, repeat));
-    if (now.direction === "in") noteShown(now.id);
+    noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
     order = null;

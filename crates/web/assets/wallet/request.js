@@ -21,11 +21,16 @@ function open(amount) {
   location.replace(to("till", { amount, key: justOpened, at: Math.floor(Date.now() / 1000) }));
 }
 
-/** A payment that has been on the screen answers no further request. The node cannot know that once it has lost its disk. */
+/**
+ * A payment that has been on the screen answers no further request, and no order is a retry of it. The node cannot know
+ * that.
+ */
 export function noteShown(id) {
   const shown = recall("shown", []);
   if (!shown.includes(id)) remember("shown", [...shown, id].slice(-MOST_SHOWN));
 }
+
+export const wasShown = (id) => recall("shown", []).includes(id);
 
 export function request() {
   return [
@@ -46,12 +51,19 @@ export function till({ amount, key, at }, { watch, left }) {
   // A restart makes the node forget the request, and the customer may have paid before it was opened again.
   let [hasOpened, mayHaveMissed] = [false, key !== justOpened];
   justOpened = null;
+  const paymentsAtFirst = state.wallet.payments;
+  const loseTrack = () => {
+    mayHaveMissed ||= !hasOpened;
+    showPaid(false);
+  };
 
   const refresh = oneAtATime(async () => {
     // A tab that nobody is looking at must not take the payment that another is waiting for.
     if (document.hidden) return;
     const { was_open: wasOpen, node_started: started, arrivals } = await call(`${path}?with_earlier=${mayHaveMissed}`, { method: "PUT" });
-    if (hasOpened && !wasOpen) {
+    // A customer who has paid her before needs no code, and may be quicker than the node is to open the request.
+    const wasOvertaken = !mayHaveMissed && arrivals.length === 0 && state.wallet.payments > paymentsAtFirst;
+    if ((hasOpened && !wasOpen) || wasOvertaken) {
       mayHaveMissed = true;
       refresh();
     }
@@ -75,8 +87,8 @@ export function till({ amount, key, at }, { watch, left }) {
     show(others, mayMatter.slice(-2).reverse().map((payment) => h("a.plain", { href: judge(payment) }, other(payment))));
     showPaid(!state.trouble && !mayMatter.some(isAsked));
     if (!code.querySelector(".qr")) await draw(code, copy, amount);
-  }, left, () => showPaid(false));
-  watch(() => (state.trouble ? showPaid(false) : refresh()));
+  }, left, loseTrack);
+  watch(() => (state.trouble ? loseTrack() : refresh()));
   document.addEventListener("visibilitychange", refresh, { signal: left });
   return [
     heading(t("request")),

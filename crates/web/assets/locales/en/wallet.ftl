@@ -62,6 +62,7 @@ warn-paid-unanswered = Your earlier payment of { $amount } ({ $time }) got no an
 nothing-paid = Nothing was paid.
 try-again-safely = No answer came. Tap Pay again: it cannot pay twice.
 maybe-paid = You may have paid this already: you paid them { $amount } before this phone lost its records. Nothing was paid now.
+maybe-paid-unseen = You may have paid this already: you paid them { $amount } ({ $time }), and this page has not shown you that payment. Nothing was paid now.
 see-earlier = See that payment
 pay-anyway = This is another. Pay { $amount }
 
