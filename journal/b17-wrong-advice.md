@@ -19,3 +19,7 @@ where it was accepted at once. A wallet whose own link goes down waits for nothi
 **Not fixed.** `herald`: a bare state root still makes a cut-off village's proofs outdated. That advice is right, since nothing else defends against old proofs.
 A walker now brings the newer leaves of those whom she has met ([B29](b29-first-grant-by-walker.md)), so their payments are accepted (`advice::a_walker_who_brings_a_newer_root_...`).
 A stranger brings none. The test of that now runs, and is expected to fail.
+
+**Tried against it.** On an old disk, and before any peer had answered, a provisional payment that had since been rejected was "Hand it over" again.
+It is now "Wait" until the first peer's answer, which is what a restart costs (`advice::an_old_disk_accepts_no_provisional_payment_...`).
+The tests with many tabs relied on a stall with no peer, so they now give her one.

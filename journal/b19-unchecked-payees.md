@@ -12,7 +12,8 @@ and `kestrel pay` says so.
 
 **A second try.** The first version waited 1 s and 1.4 s a link, and more under congestion, up to a minute. A relay decides both, so a liar could hold up every
 first payment to a stranger for that long, with 503 after 2 s. `routes::a_false_route_is_avoided_...` showed it. The wait is now fixed, and shorter than an
-order's 2 s. The wallet goes on asking after it, a late answer counts, and no other payment waits while one answer is overdue. The last three tests of `advice` cover that.
+order's 2 s. The wallet goes on asking after it, a late answer counts, and no other payment waits while one answer is overdue. Three tests in `advice` cover that.
+Also, the ledger's key links without being enrolled, so a wallet next to the ledger paid its address unasked (`advice::a_link_to_the_ledger_...`).
 
 **Cost.** Measured on virtual time, from the order to the signature, with links of 10 ms. No format changed.
 

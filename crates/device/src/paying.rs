@@ -12,7 +12,7 @@ use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Vi
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
-use crate::{Action, Device};
+use crate::{Action, Context, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
 const CLAIMS_A_FLUSH: usize = 64;
@@ -53,6 +53,13 @@ impl<F: File> Account<F> {
     }
 }
 
+impl<D> Context<D> {
+    /// A link needs an enrolled key, or else the ledger's.
+    pub(crate) fn is_enrolled_neighbour(&self, network: &Network, address: &Address) -> bool {
+        *address != network.ledger().address() && self.neighbours.values().any(|it| it.address == *address)
+    }
+}
+
 /// What a client can ask for.
 impl<D: Disk> Device<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
@@ -85,7 +92,7 @@ impl<D: Disk> Device<D> {
         match &self.role {
             AnyRole::Full(_) => self.lattice().enrolled(payee).is_some(),
             AnyRole::Light(light) => {
-                self.cx.neighbours.values().any(|it| it.address == *payee) || light.wallet.knows_payee(payee)
+                self.cx.is_enrolled_neighbour(self.network(), payee) || light.wallet.knows_payee(payee)
             }
         }
     }

@@ -134,6 +134,8 @@ impl<'a> Page<'a> {
         match context.advise(state, trace.funds.origin, trace.check) {
             // Only what is counted uses up her limit, so two payments that are not could each be accepted within it.
             Advice::Accept if !is_counted && !state.status.is_final => (trace, Advice::Wait),
+            // The disk may be an old one, from before this payment was rejected.
+            Advice::Accept if !self.owner.has_met_peer() && !state.status.is_final => (trace, Advice::Wait),
             advice => (trace, advice),
         }
     }

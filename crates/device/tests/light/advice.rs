@@ -15,7 +15,7 @@ const GATEWAY: usize = 1;
 const STALL: usize = 2;
 
 fn advice(mesh: &mut Mesh, send: &BlockId) -> Option<Advice> {
-    assert!(mesh[STALL].review_history());
+    while !mesh[STALL].review_history() {}
     let page = mesh[STALL].page(Limit { cents: 10_000, written_off: 0 });
     Some(page.row(page.number_of(send)?).advice?.1)
 }
@@ -179,4 +179,38 @@ fn a_late_word_that_the_payee_is_not_enrolled_counts() {
     mesh.within(2, |mesh| mesh[payer].look_up_payee(nobody.to) == Some(true));
     mesh.wait(3);
     assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
+}
+
+#[test]
+fn an_old_disk_accepts_no_provisional_payment_until_a_peer_has_answered() {
+    const CHEAT: usize = 3;
+    for kinds in ["LGF", "LGl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(GATEWAY, STALL);
+        let send = mesh.town.send(CHEAT, STALL, 500);
+        mesh.publish_to(GATEWAY);
+        mesh.within(30, |mesh| mesh.is_claimed(STALL, &send) && advice(mesh, &send) == Some(Advice::Accept));
+        mesh.wait(5);
+        let old_disk = mesh.backup(STALL);
+        // A restart alone costs only the time that a neighbour takes to answer.
+        mesh.cut_power(STALL);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
+
+        mesh.town.fork(CHEAT, &send, true);
+        mesh.publish_to(GATEWAY);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(60, |mesh| advice(mesh, &send) == Some(Advice::Refuse));
+        mesh.start_from(STALL, old_disk);
+        mesh.throughout(5, |mesh| advice(mesh, &send) == Some(Advice::Wait));
+    }
+}
+
+#[test]
+fn a_link_to_the_ledger_does_not_show_that_its_address_is_enrolled() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.join(LEDGER, STALL);
+    mesh.wait(5);
+    let order = Order { to: mesh[LEDGER].identity().address(), ..mesh.order(GATEWAY, 7) };
+    assert_eq!(mesh.submit(STALL, &order), Err(Refusal::UnknownPayee));
 }

@@ -260,7 +260,7 @@ fn silent_links_that_come_and_go_do_not_stop_her_for_good() {
         mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
         let order = mesh.order(KIOSK, 8);
         let churn = |mesh: &mut Mesh| {
-            if mesh.now.as_millis() % 1500 == 0 {
+            if mesh.now.as_millis().is_multiple_of(1500) {
                 mesh.cut(RELAY, OWNER);
                 mesh.join(RELAY, OWNER);
             }
@@ -271,7 +271,7 @@ fn silent_links_that_come_and_go_do_not_stop_her_for_good() {
         });
         mesh.within(30, |mesh| {
             churn(mesh);
-            mesh.now.as_millis() % 1500 == 0
+            mesh.now.as_millis().is_multiple_of(1500)
         });
         mesh.within(4, |mesh| {
             churn(mesh);
