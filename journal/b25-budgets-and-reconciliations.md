@@ -9,3 +9,5 @@
 **Tests.** In `kestrel/tests/full_node_attacks.rs`: `a_checkpoint_that_names_...`, `repeating_a_payment_...` and `stalled_reconciliations_...`.
 
 **Cost.** Three keys that stall can make an honest neighbour wait for its turn until their sessions time out.
+
+**Review.** "A distinct send" rests on the refusal of a bundle that lists a block twice. That check [had a hole](b21-hidden-signature.md), which is closed.

@@ -170,6 +170,7 @@ mod tests {
     use kestrel_lattice::{Block, BlockId, Body, Hash, MemoryStore, StoredProof};
 
     use super::*;
+    use crate::bundle::contents::{Place, Pointer};
 
     #[test]
     fn a_packer_cuts_what_a_reader_has_no_memory_for() {
@@ -209,6 +210,37 @@ mod tests {
             draft.contents.bodies.segments[0].len = len;
             draft.contents.bodies.entries.resize(len as usize, kestrel_coder::Entry::Mint { amount: 1 });
             assert_eq!(crate::bundle::Decoded::decode(&draft.encode()).map(drop), result);
+        }
+    }
+
+    /// No packer names an account twice, so the test gives the second of two segments a name of its own. Two different
+    /// blocks are the control.
+    #[test]
+    fn a_second_name_for_an_account_does_not_let_a_bundle_list_a_block_twice() {
+        for (second_cents, result) in [(2, Ok(2)), (1, Err(crate::bundle::Error::Corrupt))] {
+            let fixture = Fixture::new(1);
+            let open = fixture.network.id(&fixture.open(1));
+            let mut reader = Lattice::new(fixture.network.clone(), MemoryStore::default());
+            reader.insert(&open, &fixture.open(1), None);
+            let mut packer = Lattice::new(fixture.network.clone(), reader.store().clone());
+            let payment = |cents| Block::after(&open, kestrel_lattice::fixture::send(open.account, cents));
+            let proof = |cents| StoredProof::Signed(fixture.key(1).sign_block(&fixture.network.id(&payment(cents))));
+            for cents in [1, 2] {
+                packer.insert(&fixture.network.id(&payment(cents)), &payment(cents), Some(&proof(cents)));
+            }
+            packer.update();
+            let missing = MissingSet { mark: 3, blocks: vec![Ref(1), Ref(2)], ..MissingSet::default() };
+            let mut draft = Draft::extract(&packer, &missing);
+
+            let Contents { table, bodies, bases, proofs, .. } = &mut draft.contents;
+            table.full.push(open.account);
+            (bodies.accounts, bodies.segments[1].account) = (2, 1);
+            bases[1] = Pointer::First(Place { account: 1, seq: 0 });
+            for (index, cents) in [1, second_cents].into_iter().enumerate() {
+                let kestrel_coder::Entry::Send { amount, .. } = &mut bodies.entries[index] else { panic!("a send") };
+                (*amount, proofs[index]) = (cents, proof(cents));
+            }
+            assert_eq!(crate::bundle::admit_small(&mut reader, &draft.encode(), 9).map(|new| new.blocks), result);
         }
     }
 

@@ -8,7 +8,7 @@ use crate::parallel::*;
 use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
 
 use super::contents::unanchored_heads;
-use super::graph::{Hashed, Target};
+use super::graph::{Cursor, Hashed, Target};
 use super::{Error, Resolved, Unrepaired};
 use crate::budget::Load;
 
@@ -123,10 +123,14 @@ impl Verified {
 /// The copy without a proof could go in first, and so hide the other's. Where two segments overlap, one of them starts
 /// with a block that is listed twice.
 fn lists_a_block_twice(hashed: &Hashed) -> bool {
-    hashed.segments.chunk_by(|a, b| a.account == b.account).filter(|of_account| of_account.len() > 1).any(|segments| {
+    // A hostile account table may name an account more than once.
+    let address = |segment: &Cursor| &hashed.graph.accounts[segment.account as usize].address;
+    let mut segments = Vec::from_iter(&hashed.segments);
+    segments.sort_by_key(|segment| address(segment));
+    segments.chunk_by(|a, b| address(a) == address(b)).filter(|of_account| of_account.len() > 1).any(|segments| {
         let firsts: BTreeSet<&Hash> = segments.iter().map(|segment| &hashed.hashes[segment.start as usize]).collect();
-        let entries = &hashed.hashes[segments[0].start as usize..segments[segments.len() - 1].end as usize];
-        entries.iter().filter(|hash| firsts.contains(hash)).count() > firsts.len()
+        let entries = segments.iter().flat_map(|segment| &hashed.hashes[segment.start as usize..segment.end as usize]);
+        entries.filter(|hash| firsts.contains(hash)).count() > firsts.len()
     })
 }
 

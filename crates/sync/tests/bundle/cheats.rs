@@ -71,6 +71,22 @@ fn losers_whose_hashes_end_alike_do_not_hide_each_other() {
 }
 
 #[test]
+fn a_stretch_that_no_reader_would_take_is_left_out_and_spoils_nothing_else() {
+    let world = World::new(1, 3);
+    let [mut packer, mut peer] = [(); 2].map(|()| world.enrolled());
+    let payment = world.next(&packer, 0, send(world.opens[1].account, 1));
+    let source = packer.network().id(&payment);
+    packer.insert(&source, &payment, None);
+    packer.update();
+    run(&world, &mut packer, 0, LONGEST_SEGMENT);
+    let claim = world.next(&packer, 1, Body::Receive { source });
+    let other = world.next(&packer, 2, send(world.opens[1].account, 1));
+    let honest = [claim, other].map(|block| world.hear(&mut packer, &block));
+    unpack(&pack(&packer, &peer), &mut peer).unwrap();
+    assert!(honest.iter().all(|id| peer.find(id).is_some()) && peer.find(&source).is_none());
+}
+
+#[test]
 fn a_longer_chain_is_split_where_it_has_proofs() {
     let world = World::new(1, 1);
     let [mut packer, mut peer] = [(); 2].map(|()| world.enrolled());
