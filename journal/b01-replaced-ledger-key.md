@@ -26,5 +26,12 @@ simulation now forges with the old key after each change of key.
 by calculation 8 KB after a month at full load. A node that has heard of the handover and is behind cannot serve the checkpoints after its last
 milestone. A light wallet cannot prove funds to another with an old leaf. Dropping blocks replays the log once more.
 
-**What remains.** A device that has not heard of the handover cannot tell the thief from the ledger. A light wallet keeps a forged payment in its
-history if it had closed that as final under a number before the handover, though its balance is corrected.
+**Review.** Each part of the fix was switched off in turn, and a test failed each time. These attacks found nothing: a forged block that is archived before
+or after the handover, with restarts from a snapshot and without one; its genuine copy arriving later; and a saved payment that only a void checkpoint had
+anchored, on full and light witnesses. One did: a light wallet kept a forged payment as final in its history, if it had closed that under a number before
+the handover. It now reopens a payment that its owner's new leaf contradicts (`Payments::reopen_contradicted`).
+
+**What remains.** A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block
+and then signs, even a claim, her signature makes the block hers. The wallet cannot refuse a block just because its log lacks it. An anchored block travels
+without its signature, so two runs look the same: the block is forged, or she signed it and her disk is an old one. In the second she must go on from it.
+A cure needs every node to keep each account's last signature, and leaves to carry it. The test of this is expected to fail.

@@ -15,7 +15,7 @@ use kestrel_proof::{Evidence, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::gossip::{self, Answer, Name};
-use kestrel_sync::{MissingSet, Peer, session};
+use kestrel_sync::{Config, MissingSet, Peer, session};
 use rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
@@ -59,13 +59,17 @@ struct Forgery {
 
 /// The checkpoint follows the true one before it, if there is one.
 fn forge(mesh: &Mesh, key: &SecretKey, number: u64, victim: usize) -> Forgery {
+    forge_to(mesh, key, number, victim, THIEF)
+}
+
+fn forge_to(mesh: &Mesh, key: &SecretKey, number: u64, victim: usize, payee: usize) -> Forgery {
     let (town, network) = (&mesh.town.lattice, mesh.town.fixture.network.clone());
     let mut lattice = Lattice::new(network.clone(), MemoryStore::default());
     let shared = mesh[GATEWAY].lattice();
     for at in shared.refs(0..shared.len()) {
         lattice.insert(&shared.id(at), &shared.block(at), None);
     }
-    let block = Block::after(&mesh.town.heads[victim], send(mesh.address(THIEF), BALANCE));
+    let block = Block::after(&mesh.town.heads[victim], send(mesh.address(payee), BALANCE));
     let id = network.id(&block);
     let at = lattice.insert(&id, &block, None);
     let prev = town.checkpoints_numbered(number - 1).next().map_or(Hash::default(), |prev| prev.hash(&network));
@@ -296,4 +300,138 @@ fn the_old_key_is_no_neighbour() {
     let old = replace_ledger(&mut mesh, &[]);
     mesh[LEDGER].link_up(Peer(1 << 20), old.public());
     assert_eq!(mesh[LEDGER].peers().len(), 0);
+}
+
+/// The phone's segments are so short that the forged block, the handover and the genuine copy are all archived.
+#[test]
+fn a_void_block_stays_void_through_compaction_snapshots_and_replays() {
+    for is_archived_first in [false, true] {
+        let mut mesh = Mesh::new("LGF");
+        mesh.configure(PHONE, Config::DEFAULT.with_segments_of(8));
+        let old = replace_ledger(&mut mesh, &[]);
+        let forgery = forge(&mesh, &old, 2, VICTIM);
+        tell(&mut mesh, PHONE, forgery.as_forks());
+        if is_archived_first {
+            // The thief anchors honest payments too. They are saved nowhere else.
+            let mut last = forgery.checkpoint.clone();
+            for _ in 0..40 {
+                let send = mesh.pay(PHONE, THIEF, 1);
+                let network = mesh.town.fixture.network.clone();
+                last = Checkpoint::sign(&network, &old, last.number + 1, last.hash(&network), vec![send]);
+                tell(&mut mesh, PHONE, vec![checkpoints(&last)]);
+            }
+            assert!(mesh[PHONE].lattice().evicted() > 0);
+        }
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        for round in 0..6 {
+            mesh.within(120, |mesh| agree(mesh, PHONE) && mesh[GATEWAY].may_sign());
+            for _ in 0..10 {
+                let send = mesh.pay(GATEWAY, VICTIM, 1);
+                mesh.within(30, |mesh| mesh.is_final(PHONE, &send));
+            }
+            mesh.wait(5);
+            if round % 2 == 0 { mesh[PHONE].close() } else { mesh[PHONE].sync() }.unwrap();
+            let mut disk = mesh.backup(PHONE);
+            if round % 3 == 0 {
+                kestrel_store::Disk::remove(&mut disk, "lattice.snapshot");
+            }
+            mesh.start_from(PHONE, disk);
+            assert!(agree(&mut mesh, PHONE), "round {round}");
+            assert_eq!(mesh[PHONE].lattice().find(&forgery.id).is_some(), round > 2);
+            assert_eq!(mesh.balance(PHONE), BALANCE - 40 * u64::from(is_archived_first));
+            if round == 2 {
+                let signed = Run::of_block(forgery.block.clone(), mesh.town.keys[VICTIM].sign_block(&forgery.id));
+                tell(&mut mesh, GATEWAY, vec![runs(forgery.id, signed)]);
+            }
+            mesh.join(GATEWAY, PHONE);
+        }
+        assert!(mesh[PHONE].lattice().evicted() > 0);
+    }
+}
+
+/// The old ledger anchors a saved payment, and its checkpoint is void. The payer is never seen again.
+#[test]
+fn a_witness_delivers_a_payment_that_a_void_checkpoint_had_anchored() {
+    const WITNESS: usize = 3;
+    for kinds in ["LGlF", "LGll", "LGFF", "LGFl"] {
+        for segment_blocks in [4, 1000] {
+            let mut mesh = Mesh::new(kinds);
+            mesh.configure(WITNESS, Config::DEFAULT.with_segments_of(segment_blocks));
+            mesh.join(PHONE, WITNESS);
+            let saved = mesh.pay(PHONE, GATEWAY, 700);
+            mesh.within(3, |mesh| mesh.is_saved(PHONE, &saved));
+            mesh.cut_off(PHONE);
+            mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
+            mesh.within(30, |mesh| mesh.is_final(GATEWAY, &saved));
+            for _ in 0..20 {
+                mesh.pay(GATEWAY, THIEF, 1);
+                mesh.wait(2);
+            }
+            replace_ledger(&mut mesh, &[]);
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(120);
+            assert!(mesh.is_final(LEDGER, &saved) && agree(&mut mesh, GATEWAY), "{kinds}, {segment_blocks}");
+        }
+    }
+}
+
+/// The thief runs the old ledger, and forges a payment there that the phone takes for final.
+fn forge_on_the_old_ledger(kinds: &str, victim: usize, payee: usize) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(kinds);
+    let forgery = forge_to(&mesh, &mesh.town.fixture.ledger, 2, victim, payee);
+    tell(&mut mesh, LEDGER, forgery.as_forks());
+    mesh.join(LEDGER, PHONE);
+    mesh.within(130, |mesh| mesh.is_final(PHONE, &forgery.id));
+    mesh.wait(130);
+    (mesh, forgery.id)
+}
+
+/// Says whether a light wallet shows a forged payment as applied, after the handover and after a restart. The forged
+/// checkpoint is void, unless the true ledger has signed some that the wallet has not heard of. Those may anchor the
+/// victim's own blocks.
+fn shows_forged_payment(victim: usize, payee: usize, unheard: usize, victim_pays: bool) -> [bool; 2] {
+    let (mut mesh, forged) = forge_on_the_old_ledger("LGl", victim, payee);
+    for _ in 0..unheard {
+        mesh.town.send(if victim_pays { victim } else { GATEWAY }, THIEF, 1);
+        mesh.town.anchor();
+    }
+    replace_ledger(&mut mesh, &[]);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.wait(260);
+    assert_eq!(mesh.balance(PHONE), BALANCE);
+    let is_shown = mesh.is_applied(PHONE, &forged);
+    mesh[PHONE].sync().unwrap();
+    mesh.cut_power(PHONE);
+    [is_shown, mesh.is_applied(PHONE, &forged)]
+}
+
+#[test]
+fn a_light_wallet_stops_showing_a_forged_payment_of_its_owner_s() {
+    assert_eq!([0, 6].map(|unheard| shows_forged_payment(PHONE, THIEF, unheard, false)), [[false; 2]; 2]);
+}
+
+#[test]
+fn control_a_light_wallet_stops_showing_a_forged_payment_to_its_owner_whose_checkpoint_is_void() {
+    assert_eq!(shows_forged_payment(VICTIM, PHONE, 0, false), [false; 2]);
+}
+
+#[test]
+fn a_light_wallet_stops_showing_a_forged_payment_to_its_owner() {
+    assert_eq!([false, true].map(|victim_pays| shows_forged_payment(VICTIM, PHONE, 6, victim_pays)), [[false; 2]; 2]);
+}
+
+/// An anchored block travels without its signature. So the forged one looks just like a block of her own that an old disk
+/// has forgotten, and she must go on from that.
+#[test]
+#[should_panic(expected = "her own signature has made the forged payment hers")]
+fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_amount() {
+    let (mut mesh, forged) = forge_on_the_old_ledger("LGF", PHONE, THIEF);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| mesh.is_final(GATEWAY, &forged));
+    let gift = mesh.pay(GATEWAY, PHONE, 1);
+    mesh.within(30, |mesh| mesh.is_claimed(PHONE, &gift));
+    replace_ledger(&mut mesh, &[]);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.within(120, |mesh| agree(mesh, PHONE));
+    assert!(!mesh.is_applied(LEDGER, &forged), "her own signature has made the forged payment hers");
 }

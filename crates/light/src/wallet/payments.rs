@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, Hash, Keyring, Verdict};
 use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
 use kestrel_sync::Config;
 use kestrel_wallet::Listing;
@@ -61,6 +61,8 @@ pub(super) struct Payments {
     unlisted: BTreeSet<u32>,
     /// Whether an entry has been forgotten or reopened since it was last told.
     is_reset: bool,
+    /// The number of the last leaf that [`Payments::reopen_contradicted`] has looked at.
+    compared_leaf: u64,
 }
 
 impl Entry {
@@ -97,6 +99,7 @@ impl Payments {
             stale: BTreeSet::new(),
             unlisted: BTreeSet::new(),
             is_reset: false,
+            compared_leaf: 0,
         }
     }
 
@@ -235,6 +238,37 @@ impl Payments {
         self.anchored.clear();
     }
 
+    /// Reopens the payments that were closed on the word of a replaced ledger key, and that the owner's leaf under the
+    /// present key contradicts. A thief of the old key has forged those. Returns them.
+    fn reopen_contradicted(&mut self, held: &PartialLattice) -> Vec<BlockId> {
+        let is_old = |root| held.network().is_before_handover(root);
+        let Some(proof) = held.leaves(&self.owner).next() else { return Vec::new() };
+        if held.network().handover().is_none() || is_old(proof.number) || self.compared_leaf == proof.number {
+            return Vec::new();
+        }
+        self.compared_leaf = proof.number;
+        let leaf = &proof.leaf;
+        let rejected: BTreeSet<(u32, Hash)> = leaf.rejected.items().map(|it| (it.seq, it.hash)).collect();
+        let waiting: BTreeSet<BlockId> = leaf.waiting.items().map(|it| it.source).collect();
+        let is_undone = |id: BlockId| {
+            let is_beyond_head = id.seq >= leaf.head.seq && id != leaf.head;
+            id.account == self.owner && (is_beyond_head || rejected.contains(&(id.seq, id.hash)))
+        };
+        let is_contradicted = |send: &BlockId, entry: &Entry| {
+            // After a lost disk, a leaf's head may stand in for a claim that she does not know.
+            let is_claim_undone = entry.is_first_claim && entry.claim.is_some_and(is_undone);
+            is_undone(*send) || is_claim_undone || waiting.contains(send)
+        };
+        let applied = self.entries().filter(|(_, entry)| entry.judgement.verdict == Verdict::Applied);
+        let closed = applied.filter(|(_, entry)| entry.closed_at.is_some_and(is_old));
+        let sends = Vec::from_iter(closed.filter(|(send, entry)| is_contradicted(send, entry)).map(|(send, _)| *send));
+        for &send in &sends {
+            self.store(send, Entry { judgement: Judgement::WAITING, closed_at: None, ..self.entries[&send] });
+            self.invalidate(send);
+        }
+        sends
+    }
+
     /// Brings the entries up to date with the evidence. Returns the records of what has changed.
     ///
     /// A provisional entry says what the evidence says, or else `waiting`. It leaves `waiting`, or rises in amount, only once
@@ -243,6 +277,7 @@ impl Payments {
     pub fn review(&mut self, holdings: &mut Holdings, config: &Config, is_starting: bool) -> Vec<Record> {
         let (remembered, gap) = ((self.memory.read_to, self.memory.since), self.memory.gap);
         let mut changed = self.read_own_chain(&holdings.held, config.light_tail_blocks);
+        changed.extend(self.reopen_contradicted(&holdings.held));
 
         let mut reviewed = self.judge_stale(&holdings.held);
         let refused = holdings.keep_proofs(self.proofs_to_keep(&holdings.held, &reviewed, is_starting), config);
