@@ -16,3 +16,12 @@ that the next start's sync is a real one; and every folder that a start creates 
 
 **Cost.** The wallet log is a third larger. Files that are set aside take room until somebody deletes them. A full node in a busy mesh nearly always
 holds a provisional send, so it can seldom become a light wallet in the same folder. Old folders open as before.
+
+**Review.** The tests fail with the check of roles, the salvage of a damaged log, the rule for stray files or the fourth copy switched off.
+
+The new records and sync marks had been added under format 5. The build before them cut a witness's log from 5,421 bytes to 1,440, and the payment that it
+kept was gone. The format is now 6, and a folder of format 5 is [marked](../docs/disk-format.md#versions) at its first start, which replays the whole log once. This was checked
+with that build on real processes, in both directions: a ledger, a gateway, a full and a light payer, and a full and a light witness.
+
+One bad page at the very end of the wallet log still takes its newest records, and a test that is expected to fail shows that. The blocks are also in the role's
+log, but their idempotency keys are lost. The file only grows, so a cure costs a page of padding or a second file's sync for every payment. It was not built.

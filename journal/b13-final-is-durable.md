@@ -12,4 +12,9 @@ simulation requires at each start of a full node all that was final when its pag
 
 **Cost.** Up to one more sync for each checkpoint on a node that is being asked, and none on one that is not.
 
-**What remains.** If the disk is full, the checkpoint that could not be written is still reported, and a crash before there is room takes it back.
+**A full disk.** A review found that a checkpoint or leaf which could not be written was still reported, and that a crash then took it back.
+`keep_final` now says whether it succeeded. If not, the API answers 507 in place of a balance, a final verdict or the page's data. A retry of a
+final payment gets 503, since a client takes 507 to mean that nothing was signed. The tests are `a_full_disk_does_not_let_a_power_cut_take_back_final`
+and the two cases of B13 in `regressions/disks.py`. The cost is that the page shows only "This phone is full" until there is room or the node restarts.
+A light wallet goes on taking leaves while its disk is full, so it soon gets there. We rejected showing such payments as provisional,
+because the device does not record which of them it has already shown as final.

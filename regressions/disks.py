@@ -12,6 +12,7 @@ import http.client
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import struct
@@ -107,7 +108,9 @@ class Phone(rig.Node):
             address = peer.address if isinstance(peer, rig.Link) else f"{rig.HOST}:{peer.port}"
             command += ["--ledger" if node.role == "ledger" else "--peer", address]
         with open(f"{self.data}.log", "a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, **(env or {})})
+            # It inherits that SIGXFSZ is ignored, so a limit on the size of its files is a full disk to it.
+            env = {**os.environ, **(env or {})}
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, restore_signals=False)
         rig.wait_for(lambda: self.status() or self.process.poll() is not None, 60, "start")
         said = Path(f"{self.data}.log").read_text().strip()
         if self.process.poll() is not None and not may_stop:
@@ -520,6 +523,42 @@ def damaged_light_log_passes_for_whole(binary, trigger):
             return (f"balance {account['balance']} of {GRANT + 1000}, a final payment gets {stall.ask(f'payments/{payment}')[0]}; "
                     f"{size - before} bytes were cut, with caught_up={told['caught_up']}, dropped_bytes={told['dropped_bytes']}, "
                     f"{said.count('WARN') + said.count('ERROR')} warnings")
+
+
+def final_on_full_disk(binary, trigger, light):
+    with Mesh(binary) as mesh:
+        ledger = mesh.ledger()
+        gateway = mesh.node(1, "all").start(ledger)
+        phone = mesh.node(3, None if light else "all").start(gateway, light=light)
+        phone.await_final(phone.pay(mesh.stranger, 1, "first"))
+        time.sleep(3)
+        ledger.process.send_signal(signal.SIGSTOP)
+        payment = phone.pay(mesh.stranger, 2, "second")
+        time.sleep(1)
+        if trigger:
+            resource.prlimit(phone.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+        ledger.process.send_signal(signal.SIGCONT)
+        gateway.await_final(payment)
+        time.sleep(5)
+        status, retry = phone.ask("payments", {"to": mesh.stranger, "amount": 2}, "second")
+        if status not in (201, 503):
+            return f"the retry of a paid order got {status}"
+        told = [retry.get("final"), phone.ask(f"payments/{payment}")[1].get("final")]
+        told.append(phone.ask(f"history/{payment}")[1].get("can_flip") is False)
+        phone.kill()
+        if any(told) and not phone.start(light=light).look(payment).get("final"):
+            return f"a retry, a look-up and the history called it final: {told}; after a crash it is not"
+
+
+@case
+def full_node_calls_final_what_its_full_disk_lacks(binary, trigger):
+    """Trigger: the disk fills just before the checkpoint comes."""
+    return final_on_full_disk(binary, trigger, light=False)
+
+
+@case
+def light_wallet_calls_final_what_its_full_disk_lacks(binary, trigger):
+    return final_on_full_disk(binary, trigger, light=True)
 
 
 # ---------------------------------------------------------------------------------------------------- witnesses

@@ -1,4 +1,5 @@
-//! What a witness has signed a receipt for outlasts a change of role and a damaged log.
+//! What a witness has signed a receipt for outlasts a change of role, a damaged log and a new format. What a device has
+//! called final outlasts a full disk.
 #![allow(clippy::unwrap_used)]
 
 #[allow(dead_code)]
@@ -8,7 +9,7 @@ mod rig;
 use kestrel_device::Device;
 use kestrel_lattice::BlockId;
 use kestrel_lattice::fixture::Fixture;
-use kestrel_store::{Disk, Error};
+use kestrel_store::{Disk, Error, File, MemoryDisk, UPGRADE_MARKER};
 use kestrel_wallet::Identity;
 use rig::{LEDGER, Mesh};
 
@@ -76,4 +77,59 @@ fn a_wallet_log_of_another_network_is_refused() {
     disk.remove(&format!("light-{}.log", mesh.address(PAYER)));
     let identity = Identity { enrolment: Some(other.vouch(&key)), key };
     assert!(matches!(Device::open(disk, &other.network, identity, [0; 32]), Err(Error::OtherNetworkWalletLog)));
+}
+
+/// Says whether a client would be told that a payment is final.
+fn is_told_final(mesh: &mut Mesh, node: usize, send: &BlockId) -> bool {
+    mesh[node].keep_final() && mesh.is_final(node, send)
+}
+
+#[test]
+fn a_full_disk_does_not_let_a_power_cut_take_back_final() {
+    for kinds in ["LGll", "LGFl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        let send = mesh.pay(PAYER, WITNESS, 700);
+        mesh.wait(5);
+        mesh.disk(PAYER).set_room(Some(0));
+        assert!(mesh[PAYER].keep_final(), "a full disk alone keeps nothing from being shown");
+        mesh.is_settling = true;
+        mesh.within(30, |mesh| mesh.is_final(PAYER, &send));
+
+        let (is_told, disk) = (is_told_final(&mut mesh, PAYER, &send), mesh.backup(PAYER));
+        mesh.disk(PAYER).set_room(None);
+        assert!(is_told_final(&mut mesh, PAYER, &send), "there is room again");
+        let with_room = mesh.backup(PAYER);
+        mesh.start_from(PAYER, disk);
+        assert_eq!(is_told, mesh.is_final(PAYER, &send), "{kinds}");
+        with_room.set_room(Some(0));
+        mesh.start_from(PAYER, with_room);
+        assert!(is_told_final(&mut mesh, PAYER, &send), "what the disk holds is shown though it is full");
+    }
+}
+
+/// Gives a light log the header of format 5.
+fn backdate_light_log(disk: &MemoryDisk) {
+    disk.tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            // The first record's length, its CRC, and the version.
+            bytes[..9].copy_from_slice(&hex::decode("01000000021b68a205").unwrap());
+        }
+    });
+}
+
+#[test]
+fn a_witness_whose_log_has_the_older_format_marks_its_folder_and_delivers() {
+    let has_marker = |disk: &MemoryDisk| disk.names().unwrap().iter().any(|name| name == UPGRADE_MARKER);
+    let mut mesh = Mesh::new("LGll");
+    let saved = save_on_witness(&mut mesh);
+    let disk = mesh.backup(WITNESS);
+    assert!(!has_marker(&disk));
+    backdate_light_log(&disk);
+    mesh.start_from(WITNESS, disk);
+    assert!(!mesh.backup(WITNESS).open(UPGRADE_MARKER).unwrap().bytes().is_empty());
+
+    mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
+    mesh.within(30, |mesh| mesh.is_final(LEDGER, &saved));
 }

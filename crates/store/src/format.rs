@@ -6,7 +6,13 @@ use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref};
 use serde::{Deserialize, Serialize};
 
 /// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
+/// The oldest version that is still read. Every record of it means the same in [`FORMAT`], which has only added others.
+pub const OLDEST_FORMAT: u32 = 5;
+
+/// Marks a folder that has files of an older version, and has been used by this one. It is named and framed as a wallet
+/// log, since every version checks the format of those before it changes anything.
+pub const UPGRADE_MARKER: &str = "wallet-format.log";
 
 /// The message of a read that finds a bad parity byte.
 pub const CORRUPTED: &str = "the data folder was corrupted while in use; start again, and it is repaired";
@@ -22,6 +28,11 @@ pub const DRAFT: &str = "compaction.tmp";
 
 /// An empty file. It is there from before a damaged log is cut until the log says that it has not caught up.
 pub const CUT_MARKER: &str = "log.cut";
+
+/// Whether files of this version can be read.
+pub fn is_readable(format: u32) -> bool {
+    (OLDEST_FORMAT..=FORMAT).contains(&format)
+}
 
 /// The name of a closed segment that has not been compacted.
 pub fn log_name(id: u32) -> String {

@@ -27,11 +27,11 @@ pub use compaction::Compactor;
 pub use disk::{Disk, File};
 #[cfg(feature = "folder")]
 pub use folder::{Folder, MappedFile};
-pub use format::FORMAT;
+pub use format::{FORMAT, OLDEST_FORMAT, UPGRADE_MARKER};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
 pub use record_log::{RecordLog, Records, ReplaceError};
-pub use wallet_log::{WalletLog, check_format};
+pub use wallet_log::{WalletLog, check_format, mark_upgraded};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -64,8 +64,8 @@ pub enum Error {
     NoLog,
     /// One of its files has that other format.
     #[error(
-        "the data folder was written in format {0}, and this version reads only format {FORMAT}; nothing in it was \
-         changed. Run the version that wrote it, or start with an empty folder and let peers fill it"
+        "the data folder was written in format {0}, and this version reads only formats {OLDEST_FORMAT} to {FORMAT}; \
+         nothing in it was changed. Run the version that wrote it, or start with an empty folder and let peers fill it"
     )]
     OtherFormat(u32),
     /// A read, a write or a sync failed.

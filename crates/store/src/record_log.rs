@@ -8,6 +8,7 @@ use std::io;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::format::is_readable;
 use crate::{Disk, Error, FORMAT, File, set_aside};
 
 /// It has the frame of an empty record.
@@ -73,6 +74,11 @@ impl<F: File> RecordLog<F> {
         self.is_damaged
     }
 
+    /// The version that began the file.
+    pub fn format(&self) -> u32 {
+        unframe(self.file.bytes()).map_or(FORMAT, |(format, _)| format)
+    }
+
     /// Adds records. After an error none was added.
     pub fn append(&mut self, records: &[impl Serialize]) -> io::Result<()> {
         if records.is_empty() { Ok(()) } else { self.file.append(&frames(self.file.bytes().is_empty(), records)) }
@@ -133,7 +139,7 @@ fn write_draft(disk: &mut impl Disk, name: &str, records: &[impl Serialize]) -> 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<Records<T>, Error> {
     let (mut rest, mut sound) = (bytes, Vec::new());
     if let Some((format, after)) = unframe::<u32>(rest) {
-        rest = if format == FORMAT { after } else { return Err(Error::OtherFormat(format)) };
+        rest = if is_readable(format) { after } else { return Err(Error::OtherFormat(format)) };
         loop {
             if let Some(after) = rest.strip_prefix(SYNC_MARK) {
                 rest = after;

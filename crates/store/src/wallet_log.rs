@@ -15,6 +15,7 @@ use kestrel_lattice::Address;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{UPGRADE_MARKER, is_readable};
 use crate::{Disk, Error, FORMAT, File};
 
 const PREFIX: &str = "wallet-";
@@ -88,9 +89,7 @@ impl<F: File> WalletLog<F> {
     /// Adds an entry. After an error it was not added, and never will be.
     pub fn write(&mut self, entry: &impl Serialize) -> io::Result<()> {
         let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, entry };
-        let bytes = postcard::to_stdvec(&record).map_err(io::Error::other)?;
-        let len = u16::try_from(bytes.len()).map_err(io::Error::other)?;
-        let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat();
+        let frame = frame(&record)?;
         let start = self.file.bytes().len();
         self.file.append(&frame.repeat(COPIES))?;
         self.on_one_page.push_back((self.written, start..start + frame.len()));
@@ -117,24 +116,57 @@ impl<F: File> WalletLog<F> {
     }
 }
 
-/// Refuses a folder with a wallet log of another format, which its first sound record shows.
+/// Refuses a folder with a wallet log of a format that cannot be read.
 pub fn check_format(disk: &mut impl Disk, names: &[String]) -> Result<(), Error> {
-    for name in names.iter().filter(|name| name.starts_with(PREFIX) && name.ends_with(".log")) {
-        let file = disk.open(name)?;
-        let format_at = |bytes| match unframe(bytes, MARK) {
-            Some((record, _)) => Some(postcard::from_bytes(record).unwrap_or(0)),
-            None => unframe(bytes, UNVERSIONED_MARK).map(|_| 2),
-        };
-        match (0..file.bytes().len()).find_map(|at| format_at(&file.bytes()[at..])) {
-            None | Some(FORMAT) => {}
-            Some(other) => return Err(Error::OtherFormat(other)),
+    for name in names.iter().filter(|name| is_wallet_log(name)) {
+        if let Some(format) = format_of(disk.open(name)?.bytes())
+            && !is_readable(format)
+        {
+            return Err(Error::OtherFormat(format));
         }
     }
     Ok(())
 }
 
+/// Makes an older version refuse a folder that it began, since it would cut off the records that it does not know. Call
+/// this before adding any. `log_format` is the version of the role's own log.
+pub fn mark_upgraded(disk: &mut impl Disk, log_format: u32) -> io::Result<()> {
+    let mut oldest = log_format;
+    for name in disk.names()?.iter().filter(|name| is_wallet_log(name)) {
+        oldest = oldest.min(format_of(disk.open(name)?.bytes()).unwrap_or(FORMAT));
+    }
+    if oldest == FORMAT {
+        return Ok(());
+    }
+    let mut marker = disk.open(UPGRADE_MARKER)?;
+    if format_of(marker.bytes()) != Some(FORMAT) {
+        marker.truncate(0)?;
+        marker.append(&frame(&FORMAT)?.repeat(COPIES))?;
+    }
+    // A killed process may have written it and not synced it.
+    marker.sync()
+}
+
+fn is_wallet_log(name: &str) -> bool {
+    name.starts_with(PREFIX) && name.ends_with(".log")
+}
+
+/// The version of the first sound record.
+fn format_of(bytes: &[u8]) -> Option<u32> {
+    (0..bytes.len()).find_map(|at| match unframe(&bytes[at..], MARK) {
+        Some((record, _)) => Some(postcard::from_bytes(record).unwrap_or(0)),
+        None => unframe(&bytes[at..], UNVERSIONED_MARK).map(|_| 2),
+    })
+}
+
 fn is_on_later_page(offset: usize, copy: &Range<usize>) -> bool {
     offset / PAGE > (copy.end - 1) / PAGE
+}
+
+fn frame(record: &impl Serialize) -> io::Result<Vec<u8>> {
+    let bytes = postcard::to_stdvec(record).map_err(io::Error::other)?;
+    let len = u16::try_from(bytes.len()).map_err(io::Error::other)?;
+    Ok([&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat())
 }
 
 fn unframe(bytes: &[u8], mark: [u8; 2]) -> Option<(&[u8], &[u8])> {

@@ -160,8 +160,8 @@ fn a_real_folder_serves_one_process_and_one_network() {
     assert_eq!(Some(&open(&mut folder, &fixture).digest()), digests.last());
 }
 
-#[test]
-fn a_wallet_log_loses_nothing_to_one_bad_page_before_its_last() {
+/// Returns the pages of a wallet log that it cannot lose without losing a record, and how many it has.
+fn indispensable_pages() -> (Vec<usize>, usize) {
     let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
     let (mut log, _) = WalletLog::open::<Vec<u8>>(&mut disk, &owner).unwrap();
     let notes = Vec::from_iter((0..60).map(|note| vec![note; 200]));
@@ -169,11 +169,25 @@ fn a_wallet_log_loses_nothing_to_one_bad_page_before_its_last() {
         log.write(note).unwrap();
         log.sync().unwrap();
     }
-    for page in 0..size(&disk) / 4096 - 1 {
+    let loses_a_record = |page: &usize| {
         let mut damaged = disk.copy();
-        damaged.tamper(|_, bytes, _| bytes[page * 4096..][..4096].fill(0));
-        assert!(WalletLog::open::<Vec<u8>>(&mut damaged, &owner).unwrap().1 == notes, "page {page}");
-    }
+        damaged.tamper(|_, bytes, _| bytes.chunks_mut(4096).nth(*page).unwrap().fill(0));
+        WalletLog::open::<Vec<u8>>(&mut damaged, &owner).unwrap().1 != notes
+    };
+    let pages = size(&disk).div_ceil(4096);
+    ((0..pages).filter(loses_a_record).collect(), pages)
+}
+
+#[test]
+fn a_wallet_log_loses_nothing_to_one_bad_page_before_its_last() {
+    let (indispensable, pages) = indispensable_pages();
+    assert!(indispensable.iter().all(|page| *page == pages - 1), "{indispensable:?} of {pages}");
+}
+
+#[test]
+#[should_panic(expected = "the newest records were on one page")]
+fn a_wallet_log_loses_nothing_to_its_last_page() {
+    assert!(indispensable_pages().0.is_empty(), "the newest records were on one page");
 }
 
 #[test]

@@ -193,7 +193,8 @@ fn catch_up(database: &mut dyn Database, lattice: &mut Stored, network: &Network
 /// Every node writes a token when it starts, and all but the ledger keep a wallet log.
 fn is_of_a_ledger(folder: &mut Folder) -> Result<bool> {
     let names = folder.names()?;
-    Ok(names.iter().any(|name| name == "api-token") && !names.iter().any(|name| name.starts_with("wallet-")))
+    let is_wallet_log = |name: &String| name.starts_with("wallet-") && name != kestrel_store::UPGRADE_MARKER;
+    Ok(names.iter().any(|name| name == "api-token") && !names.iter().any(is_wallet_log))
 }
 
 /// An anchored block needs no proof, since its checkpoint is kept or repeated.

@@ -79,20 +79,21 @@ pub async fn pay(
     let pay = move |device: &mut Device<Folder>| {
         let is_repeat = device.already_paid(&order)?.is_some();
         let id = device.pay_distinct(&order, earlier)?;
-        let payment = describe(device, &id);
+        let payment = describe(device, &id).ok_or_else(Problem::paid_and_not_durable);
         // A restart forgets whom the wallet has asked about, so a repeat of the order says nothing of that.
         Ok((id, payment, is_repeat || device.is_payee_checked(&order.to)))
     };
     let began = Instant::now();
-    let (id, mut payment, is_checked) = loop {
+    let (id, payment, is_checked) = loop {
         match handle.with(pay).await? {
             Err(Refusal::Checking) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
             paid => break paid?,
         }
     };
+    let mut payment = payment?;
     if payment.saved != Some(true) {
         await_witness(saved, id).await;
-        payment = handle.with(move |device| describe(device, &id)).await?;
+        payment = handle.with(move |device| describe(device, &id)).await?.ok_or_else(Problem::paid_and_not_durable)?;
     }
     if !is_checked {
         payment.payee_unchecked = Some(true);
@@ -120,7 +121,7 @@ pub async fn find_order(
     let (order, _) = order(&headers, &body)?;
     let find = move |device: &mut Device<Folder>| {
         if let Some(id) = device.already_paid(&order)? {
-            return Ok(Json(describe(device, &id)));
+            return describe(device, &id).map(Json).ok_or_else(Problem::paid_and_not_durable);
         }
         match device.maybe_paid(&order)? {
             Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
@@ -136,11 +137,14 @@ pub async fn find_order(
     (status = 404, description = "It is not held here"),
     (status = 422, description = "That is no block id"),
     (status = 503, description = "It is not final here, and this node has not caught up since it started"),
+    (status = 507, description = "The disk is full, and its verdict might not outlast a crash"),
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| match device.payment(&id) {
-        Some(judgement) if judgement.is_final || device.has_met_peer() => Ok(describe(device, &id)),
+        Some(judgement) if judgement.is_final || device.has_met_peer() => {
+            describe(device, &id).ok_or_else(Problem::not_durable)
+        }
         None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
         _ => Err(Problem::not_caught_up()),
     });
@@ -181,10 +185,14 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
     Ok((order, request.distinct_from.map(|id| id.parse()).transpose()?))
 }
 
-fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
+/// None if it is final, and a full disk keeps that from being durable.
+fn describe(device: &mut Device<Folder>, id: &BlockId) -> Option<Payment> {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let Judgement { verdict, is_final, moved } = device.payment(id).unwrap_or(Judgement::WAITING);
-    Payment {
+    if is_final && !device.keep_final() {
+        return None;
+    }
+    Some(Payment {
         id: id.to_string(),
         saved: device.is_saved(id),
         verdict: verdict.name(),
@@ -192,5 +200,5 @@ fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
         is_final,
         moved,
         payee_unchecked: None,
-    }
+    })
 }

@@ -41,6 +41,17 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
     }
 
+    /// In place of a final verdict or a balance, while [`crate::Device::keep_final`] finds no room to make that durable.
+    pub fn not_durable() -> Self {
+        let detail = "the disk is full, so this device cannot record what has become final; free some room";
+        Self::new(StatusCode::INSUFFICIENT_STORAGE, detail).code("storage-full")
+    }
+
+    /// The same in answer to an order that is paid. A client takes a 507 to mean that nothing was signed.
+    pub(super) fn paid_and_not_durable() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, Self::not_durable().detail).code("not-ready")
+    }
+
     /// Names the cause, so that a page can say it in another language.
     pub fn code(self, code: &'static str) -> Self {
         Self { code: Some(code), ..self }

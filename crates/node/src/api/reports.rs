@@ -221,6 +221,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     (status = 404, description = "No such account is known here"),
     (status = 422, description = "That is no address"),
     (status = 503, description = "This node has not caught up since it started"),
+    (status = 507, description = "The disk is full, and the final balance might not outlast a crash"),
 ))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
     let address: Address = address.parse()?;
@@ -230,6 +231,9 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
         let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
         if !may_answer {
             return Err(Problem::not_caught_up());
+        }
+        if !device.keep_final() {
+            return Err(Problem::not_durable());
         }
         match device.light_wallet() {
             Some(light) => own_account(&light.view(), is_owners),

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{self, parity};
-use crate::format::{CORRUPTED, DRAFT, FORMAT, Header, List};
+use crate::format::{CORRUPTED, DRAFT, FORMAT, Header, List, is_readable};
 use crate::{Disk, Error, File};
 
 const VERSION: usize = size_of::<u32>();
@@ -43,7 +43,7 @@ impl<F: File> Archive<F> {
         file.close();
         let content = checksum::content(file.bytes());
         let version = content.first_chunk().map_or(0, |version| u32::from_le_bytes(*version));
-        let footer = content.split_last_chunk().filter(|_| version == FORMAT).and_then(|(rest, len)| {
+        let footer = content.split_last_chunk().filter(|_| is_readable(version)).and_then(|(rest, len)| {
             postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
         });
         let (footer, tables) = footer.ok_or(Error::OtherFormat(version))?;

@@ -161,6 +161,11 @@ impl<F: File> Log<F> {
         self.active.set_caught_up(caught_up);
     }
 
+    /// The version that began the active segment.
+    pub fn format(&self) -> u32 {
+        self.active.format()
+    }
+
     /// How many bytes recovery would not believe.
     pub fn dropped(&self) -> usize {
         self.damage.dropped_bytes

@@ -9,7 +9,7 @@ use std::io;
 use serde::Serialize;
 
 use super::entry::{self, Entry, Tag, UNIT};
-use crate::format::{CORRUPTED, FORMAT, Header, List, Numbers};
+use crate::format::{CORRUPTED, FORMAT, Header, List, Numbers, is_readable};
 use crate::{Error, File};
 
 /// How a commit ends, if it is whole and if it is partial.
@@ -85,6 +85,11 @@ impl<F: File> Segment<F> {
         entry::write_value(&mut self.tail, Tag::Start, &(FORMAT, header));
         self.header = header;
         self.close_group(false);
+    }
+
+    /// The version that began it.
+    pub fn format(&self) -> u32 {
+        Entry::at(self.bytes_from(0)).and_then(|start| start.value()).unwrap_or(FORMAT)
     }
 
     /// The header of the segment that would follow this one now.
@@ -225,7 +230,7 @@ fn read_header(bytes: &[u8]) -> Result<Option<Header>, Error> {
     };
     let Some(start) = Entry::at(bytes).filter(is_committed) else { return Ok(None) };
     match start.value() {
-        Some((FORMAT, header)) => Ok(Some(header)),
+        Some((format, header)) if is_readable(format) => Ok(Some(header)),
         _ => Err(Error::OtherFormat(start.value().unwrap_or(0))),
     }
 }

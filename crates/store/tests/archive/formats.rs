@@ -1,13 +1,13 @@
 //! The bytes on disk change only on purpose, and a folder in another format is refused and left as it was.
 //!
-//! If a golden file has to change, raise `FORMAT`, and keep the old file here as one more to be refused. A change to
-//! `lattice.snapshot` alone needs only a new `VERSION` in the lattice.
+//! If a golden file has to change, raise `FORMAT`, and keep the old file here as one more to be read or refused. A
+//! change to `lattice.snapshot` alone needs only a new `VERSION` in the lattice.
 
 use std::fmt::Write;
 
 use expect_test::expect_file;
 use kestrel_lattice::fixture::Fixture;
-use kestrel_store::{Disk, Error, FORMAT, File, Log, MemoryDisk, WalletLog};
+use kestrel_store::{Disk, Error, FORMAT, File, Log, MemoryDisk, UPGRADE_MARKER, WalletLog, mark_upgraded};
 
 use crate::world::*;
 
@@ -45,6 +45,29 @@ fn golden_folder() {
     assert_eq!(assert_holds_a_prefix(&fixture, &lattice, &items), items.len());
     assert!(lattice.evicted() > 0 && lattice.store().dropped() == 0);
     assert_eq!(WalletLog::open::<u64>(&mut disk, &fixture.address(1)).unwrap().1, [70_000]);
+}
+
+#[test]
+fn a_folder_of_format_5_is_read_and_marked_so_that_its_version_refuses_it() {
+    let fixture = Fixture::new(1);
+    let items = history(&fixture, 1, STEPS);
+    for fuse in 0..5 {
+        let mut disk = from_text(include_str!("../golden/format-5.txt"));
+        let format = open(&mut disk, &fixture).store().format();
+        disk.set_fuse(Some(fuse));
+        _ = mark_upgraded(&mut disk, format);
+        disk.set_fuse(None);
+        mark_upgraded(&mut disk, format).unwrap();
+        disk.tamper(|name, bytes, synced| assert!(name != UPGRADE_MARKER || synced == bytes.len()));
+        // A wallet log's record: its mark, length and CRC, and then the version.
+        let marker = disk.open(UPGRADE_MARKER).unwrap();
+        assert_eq!(hex::encode(&marker.bytes()[..9]), "d1580100b84a613b06");
+
+        let lattice = open(&mut disk, &fixture);
+        assert_eq!((format, lattice.store().dropped()), (5, 0));
+        assert_eq!(assert_holds_a_prefix(&fixture, &lattice, &items), items.len());
+        assert_eq!(WalletLog::open::<u64>(&mut disk, &fixture.address(1)).unwrap().1, [70_000]);
+    }
 }
 
 #[test]

@@ -77,7 +77,10 @@ impl Wallet {
         F: FnOnce(View<'_>) -> T + Send + 'static,
     {
         let limit = self.limit.get();
-        self.reviewed(move |device| read(View::of(device, limit))).await
+        let read = move |device: &mut Device<Folder>| {
+            if device.keep_final() { Ok(read(View::of(device, limit))) } else { Err(Problem::not_durable()) }
+        };
+        self.reviewed(read).await?
     }
 
     /// Brings the history up to date, a slice at a time, and then at once does `work`.
