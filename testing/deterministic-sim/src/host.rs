@@ -35,8 +35,6 @@ pub struct Host {
     pub memory: Memory,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
-    /// Those that a fault has destroyed.
-    pub lost_witnessed: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
     pub page: LightHistory,
     /// For a light wallet, the payments that a fault has taken from its history.
@@ -93,7 +91,6 @@ impl Host {
             forgotten: BTreeSet::new(),
             memory: Memory::default(),
             witnessed: BTreeSet::new(),
-            lost_witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             lost_payments: BTreeSet::new(),
             shown_final: Vec::new(),

@@ -8,11 +8,11 @@ const GATEWAY: usize = 1;
 const OWNER: usize = 2;
 
 /// The owner starts with an empty disk beside a gateway. Other people's blocks are slow to come, as a month of them is.
-fn pays_during_the_download(kinds: &str) -> bool {
+fn pays(kinds: &str, is_download_held_up: bool) -> bool {
     let mut mesh = Mesh::new(kinds);
     mesh.lose_disk(OWNER);
-    mesh.meddle(|_, to, message| match message {
-        Message::Session(_) | Message::Gossip(_) if to == OWNER => Vec::new(),
+    mesh.meddle(move |_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) if to == OWNER && is_download_held_up => Vec::new(),
         _ => vec![message],
     });
     mesh.chain(&[LEDGER, GATEWAY, OWNER]);
@@ -24,10 +24,15 @@ fn pays_during_the_download(kinds: &str) -> bool {
 #[test]
 #[should_panic(expected = "the owner cannot pay")]
 fn a_full_node_that_is_far_behind_serves_its_owner() {
-    assert!(pays_during_the_download("LGF"), "the owner cannot pay");
+    assert!(pays("LGF", true), "the owner cannot pay");
 }
 
 #[test]
 fn control_a_light_wallet_does() {
-    assert!(pays_during_the_download("LGl"));
+    assert!(pays("LGl", true));
+}
+
+#[test]
+fn control_a_full_node_does_once_it_has_the_blocks() {
+    assert!(pays("LGF", false));
 }

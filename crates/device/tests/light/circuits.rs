@@ -122,7 +122,7 @@ fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over
 
 /// The same search, with the salts of 300 other starts of the node (B26).
 #[test]
-#[should_panic(expected = "it did not happen within 3600 s")]
+#[should_panic(expected = "the search took over an hour")]
 fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
     for starts in 1..=300 {
         let mut mesh = mesh('l');
@@ -135,7 +135,11 @@ fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
         mesh.join(LIAR, GATEWAY);
         ROAD[3..].iter().for_each(|wallet| mesh.join(LIAR, *wallet));
         mesh.wait(2);
-        settles_within(&mut mesh, 3600);
+        let (began, send) = (mesh.now, mesh.pay(NODE, GATEWAY, 7));
+        // The search must end, or this would fail as expected for a fault of another kind.
+        mesh.within(24 * 3600, |mesh| mesh.is_final(NODE, &send));
+        let seconds = (mesh.now - began).as_secs();
+        assert!(seconds <= 3600, "the search took over an hour: {seconds} s after {starts} starts");
     }
 }
 

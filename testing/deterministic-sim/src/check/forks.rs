@@ -301,7 +301,12 @@ impl World {
     pub(super) fn check_fork(&mut self, host: usize, id: BlockId, rival: BlockId) -> Checked {
         self.check_unknowable(host, id, rival)?;
         let is_in_reach = self.hosts[host].process().observed.contacts.in_reach.contains_key(&rival);
-        let is_held = (0..self.plan.honest()).any(|other| other != host && self.holds_chain(other, &rival, false));
+        let is_held = self.oracle.is_anchored(&rival)
+            || (0..self.plan.honest()).any(|other| other != host && self.holds_chain(other, &rival, false));
+        if !is_held && self.oracle.saved.contains(&rival) {
+            let is_explained = self.failed_witness(host, &rival).is_some();
+            ensure!(is_explained, "{id:?} forks from {rival:?}, which was saved, and which one fault has lost");
+        }
         let case = if is_in_reach {
             Event::ForkJustInReach
         } else if !is_held {
@@ -363,6 +368,7 @@ impl World {
             // It needs only one answer, and may have replaced the queries of the others.
             let reported = light.least_reported;
             ensure!(reported.is_some(), "{name} lost its disk, and signed {id:?} before a certified node answered");
+            ensure!(reported <= Some(id.seq), "{name} signed {id:?}, though every certified node knew a later block");
             self.coverage.note(Event::LightRestored);
         }
         Ok(())

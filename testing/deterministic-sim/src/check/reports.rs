@@ -6,6 +6,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Query, Report, Standing};
 use kestrel_wallet::{Check, View};
 
+use super::durable::Receipt;
 use super::forks::Answer;
 use super::light::wallet;
 use crate::world::World;
@@ -63,7 +64,7 @@ impl World {
             ensure!(self.holds_chain(host, id, false), "{name} confirmed {id:?} before it was durable");
             ensure!(self.can_prove(host, id), "{name} confirmed {id:?}, and could not pass it on");
             self.oracle.check_final(id, (*judgement).into())?;
-            self.oracle.receipts.insert((*id, host));
+            self.oracle.receipts.insert((*id, host), Receipt::Stands);
         }
 
         let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();
