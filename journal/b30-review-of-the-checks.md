@@ -1,0 +1,76 @@
+# B30 and B31: an independent review of the changed checks
+
+Every change to a checker or an existing test since 30086d5 was read by somebody who did not write it. No limit was raised and no seed
+was swapped. The ledger's allowances (E5, E11, and `unshared_spell` in `kestrel sim`) are only listed here, and were reviewed with B5.
+
+## The excuses
+Counts are uses in the seeds 0 to 999.
+
+| | What it allowed | State |
+|---|---|---|
+| E1 | An honest fork | Narrowed and counted: 135 of a block that no other disk held, and 3 whose holders were, or had just been, out of reach |
+| E1b | A saved payment that ends `lost` | Narrowed to those forks, and counted: 3 |
+| E2 | One key on two branches; two keys for one block | Narrowed to those forks, and counted: 11 and 0 |
+| E3 | A restart takes back *final* | Removed, in both simulations |
+| E4 | Restarting or skipping a wallet that cannot sign | Narrowed to a stranded wallet, which must pay once overruled, and counted: 4 |
+| E5 | Every restore is announced, and one gateway keeps the last checkpoint | Narrowed and counted: 130 snapshots unannounced, 153 where the operator must name a gateway, 382 faults left out |
+| E5b, E5c | Old ledger disks, and some restores, were never drawn | Removed |
+| E6 | Moving the ledger's clock past the deadline | Removed. The agency forces a send whose money no honest disk has: 289 |
+| E7 | A saved payment vanishes after any two faults | Narrowed and counted: 121 with both disks lost, 11 with a hostile witness |
+| E8 | "Saved" with one copy | Narrowed and counted: 36 with a lost witness, 79 with a hostile one |
+| E9 | Faults that are never drawn | Still there, but for a stolen ledger key that has been replaced |
+| E10 | Gaps in a light wallet's history | Narrowed to payments to its owner. Not counted |
+| E11 | Overruling a ledger that waits for a hostile key | Still there, and counted. It now applies at every start: 185 |
+| E12 | A rotted disk holds blocks that it cannot prove | Still there. Not counted |
+| E13 | 300 s to settle, and limits on liars | Still there |
+| E14 | `kestrel sim` spares neighbours and spaces out lost disks | Still there. Those runs allow no fork at all |
+| E15 | `kestrel sim` is lenient about anchors and witnesses after a lost disk | Still there. Not counted |
+
+## What had been changed to fit
+
+| Commits | State |
+|---|---|
+| 159c42f, four hours for one | Removed. A test that is expected to fail shows a search of 6,328 s |
+| 2405b0c, b915f00, a fault left out | Removed |
+| 4a21d01, a restored ledger does not wait for the ends of circuits | Still there: it waits for the nodes that have linked to it directly |
+| bee85c3; 51941fc, 3f062be, 2a68706; 4d02458 | Narrowed: see E4; E8 and E2; E10 |
+| 09cf7c6, `herald` ignored | It runs, and is expected to fail |
+| c24a1d1, 720acf7, 30086d5, limits written down | Restoring from a cut-off node is fixed. The slow circuit and the liars are still there (B26) |
+| 9edc3c0, claims dropped from the README | "Provisional for ever" is fixed (B16). The run at ten payments a second has not been repeated |
+| Weaker wording of promise 7, and of a light wallet's history | Still there. Forfeits can now be paid out (B12) |
+| 2550576, `refetch` watches for 20 s and not 35 | Still there |
+| 70a2006, `ledger-backup` | Removed, but the check gained `unshared_spell` |
+| 987a8b1, 66df98f, `power-cuts-bulk` and four weaker checks | Still there |
+| a591505 and others; 5651272 and others | Sound, or restored already |
+
+## Forks of a block that no other honest disk held
+That allowance is a label, given only after the fork has passed every rule on what the wallet could have known. Of its 135 uses, 99 were of
+blocks that had never been saved. The other 36 were saved, and each of their witnesses had lost the block or was hostile.
+
+## Tightened
+- **A witness counted as failed if it had ever lacked any block of that chain.** A host that starts from a bare key has "forgotten" every `open`,
+  so with such a witness one lost disk excused a lost payment. One failed witness also excused all the others. Now a fault must have taken the chain
+  *after* the receipt, from *every* honest witness. A fork of a saved block that nobody holds must meet the same test.
+- A check had been dropped: that a restored light wallet does not sign below the head that every certified node has reported. It is back.
+- `regressions/run` passed a case that printed nothing, and could take a failed rig for a listed bug if its message had several lines.
+- The expected failure of the circuit search would also have passed if the search never ended. That of the full node's download had no control with a full node.
+- The page's test of a bounce required only that the ledger was not signing, which is so for 6 s after any start. It now requires the wait for that gateway.
+
+## Still weaker than it could be
+- Any damage to a wiped wallet's disk, even one flipped bit, ends the check that it waits for the ledger.
+- The time that a holder may be in reach before a fork fails the run is 3 s, and 3 s more for each link. That is a bound on the wait, and not a case with no cure.
+- A wallet that has forgotten nothing skips its 6 s of listening in 80% of starts. It has nothing to fork from, so that hides no fork, but faults strike less often in that state.
+- New draws in the plan gave every seed another meaning. The three seeds in which a lying relay kept a long line behind (B26) no longer replay that.
+- The fuzz targets overrule every device at its start, so no fuzzed input reaches a wallet that waits for the ledger.
+- `endless_proofs…` reads its first verdict from the page, where a payment that is not listed also counts as not applied. It was as lenient before.
+- The attacks of `seventh_audit.rs` that are listed as expected failures have no controls, so they would fail as expected for any cause.
+- `a_stolen_key_can_be_stopped_from_spending` has no step that tries to stop the thief, since none exists. It will not notice a cure.
+
+## Fresh seeds
+Six of 8,000 seeds from 9100000 failed at cd232a4, none of them in a check that was tightened here.
+
+| Seeds | What failed |
+|---|---|
+| 9103925, 9107877, 9104837, 9107716 | After a new ledger key a node has made some blocks void (B1). The checks take every stored block for a held one, and so report a block without its predecessor or its proof |
+| 9106699 | A forger keeps the ledger from saying that it has caught up, and so from answering a wiped wallet, for nearly five minutes. Each new merge starts the ledger's wait afresh |
+| 9106620 | A light witness with no route does not offer a block on one link within 4 s |
