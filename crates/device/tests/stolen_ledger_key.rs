@@ -11,6 +11,7 @@ use kestrel_lattice::{
     Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
     Successor, Verdict,
 };
+use kestrel_light::{Item, Want};
 use kestrel_proof::{Evidence, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
@@ -287,6 +288,58 @@ fn a_light_wallet_signs_nothing_after_a_block_that_only_the_old_key_vouched_for(
         let held = mesh[PHONE].light_wallet().unwrap().held();
         let roots = vec![StateRoot::sign(held.network(), &old, 1, Hash::MAX, 0)];
         assert_eq!(held.verify(Evidence { roots, ..Evidence::default() }).unwrap().roots(), []);
+    }
+}
+
+/// The thief anchors 3,000 payments that the wallet's owner never signed, under a number that stands. Returns the last.
+fn show_forged_chain(mesh: &mut Mesh, withholds_gap: bool) -> BlockId {
+    let (network, mut head) = (mesh.town.fixture.network.clone(), mesh.town.heads[PHONE]);
+    let (body, key) = (send(mesh.address(VICTIM), 1), mesh.town.fixture.ledger.clone());
+    mesh[LEDGER].admit(|lattice| {
+        for _ in 0..3000 {
+            let block = Block::after(&head, body.clone());
+            head = network.id(&block);
+            lattice.insert(&head, &block, None);
+        }
+        let (number, prev) = lattice.last_checkpoint();
+        lattice.insert_checkpoint(&Checkpoint::sign(&network, &key, number + 1, prev, vec![head]));
+    });
+    mesh.wait(2);
+    mesh.meddle(move |_, _, message| {
+        let Message::Light(kestrel_light::Message::Query { query, .. }) = &message else { return vec![message] };
+        let is_of_gap = |want: &Want| matches!(want.item, Item::Tail(last, _) if last.seq < head.seq);
+        if withholds_gap && query.question.wants.iter().any(is_of_gap) { Vec::new() } else { vec![message] }
+    });
+    mesh.join(LEDGER, PHONE);
+    mesh.within(130, |mesh| mesh.is_final(PHONE, &head));
+    mesh.wait(5);
+    assert_eq!(mesh[PHONE].light_wallet().unwrap().gap().is_some(), withholds_gap);
+    mesh.stop_meddling();
+    head
+}
+
+#[test]
+fn a_light_wallet_forgets_a_long_chain_that_only_the_old_key_vouched_for() {
+    for withholds_gap in [true, false] {
+        println!("the thief withholds the gap: {withholds_gap}");
+        let mut mesh = Mesh::new("LGl");
+        let forged = show_forged_chain(&mut mesh, withholds_gap);
+        for _ in 0..3 {
+            mesh.town.send(GATEWAY, VICTIM, 1);
+            mesh.town.anchor();
+        }
+        replace_ledger(&mut mesh, &[]);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.wait(1);
+        for cents in [2, 3] {
+            mesh.within(60, |mesh| mesh[PHONE].may_sign());
+            let next = mesh.pay(PHONE, GATEWAY, cents);
+            mesh.within(30, |mesh| mesh.is_final(PHONE, &next));
+            assert!(!mesh.is_applied(PHONE, &forged));
+            mesh.cut_power(PHONE);
+            mesh.join(GATEWAY, PHONE);
+        }
+        assert_eq!(mesh.balance(PHONE), BALANCE - 5);
     }
 }
 

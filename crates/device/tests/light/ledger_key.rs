@@ -244,3 +244,33 @@ fn the_page_keeps_its_history_and_its_provisional_money_over_a_new_ledger_key() 
     assert_eq!(*mesh[PAYEE].network().ledger(), mesh.town.fixture.ledger.public());
     assert_eq!(look(&mut mesh).1, Some(700));
 }
+
+/// The repair keeps the leaves that came after the damage, and not the record of their root.
+#[test]
+fn a_new_ledger_key_takes_back_finality_from_a_wallet_whose_log_was_damaged() {
+    for is_damaged in [false, true] {
+        let mut mesh = Mesh::new("LGll");
+        assert!(mesh[PAYEE].keep_all());
+        let (name, mut len) = (format!("light-{}.log", mesh.address(PAYEE)), 0);
+        mesh.backup(PAYEE).tamper(|file, bytes, _| len += if file == name { bytes.len() } else { 0 });
+        mesh.chain(&[LEDGER, GATEWAY, PAYEE]);
+        let send = mesh.pay(GATEWAY, PAYEE, 700);
+        mesh.within(10, |mesh| mesh[PAYEE].view().unwrap().balance().settled == BALANCE + 700);
+        assert!(mesh[PAYEE].keep_all());
+        let disk = mesh.backup(PAYEE);
+        disk.tamper(|file, bytes, _| {
+            if is_damaged && file == name {
+                bytes[len - 1] ^= 1;
+            }
+        });
+        mesh.start_from(PAYEE, disk);
+        assert!(mesh.is_final(PAYEE, &send));
+
+        mesh.is_settling = false;
+        replace_ledger(&mut mesh);
+        mesh.chain(&[GATEWAY, LEDGER, PAYEE]);
+        mesh.within(60, |mesh| mesh[PAYEE].may_sign() && mesh.is_applied(LEDGER, &send));
+        assert!(!mesh.is_final(LEDGER, &send));
+        assert!(!mesh.is_final(PAYEE, &send), "damaged: {is_damaged}");
+    }
+}

@@ -159,3 +159,23 @@ fn a_payment_that_she_has_just_claimed_is_still_accepted_after_a_power_cut() {
     mesh.join(CHEAT, STALL);
     mesh.within(30, |mesh| advice(mesh, &send, 0) == Some(Advice::Accept));
 }
+
+/// Her disk and all that she is shown are the same as if she had never had the payment, and a new one must be accepted.
+#[test]
+#[should_panic(expected = "she took an old payment for a new one")]
+fn an_old_disk_does_not_accept_a_payment_whose_claim_nobody_in_reach_has() {
+    let is_accepted = |met: usize| {
+        let mut mesh = Mesh::new("LGlll");
+        let sale = sell(&mut mesh);
+        mesh.start_from(STALL, sale.old_disk);
+        let started_at = mesh.now;
+        mesh.join(STALL, met);
+        mesh.within(60, |mesh| mesh[STALL].may_sign());
+        let from = mesh[STALL].view().unwrap().next_number();
+        show(&mut mesh, started_at, sale.send, &sale.payment);
+        mesh.wait(20);
+        advice(&mut mesh, &sale.send, from) == Some(Advice::Accept)
+    };
+    assert!(!is_accepted(GATEWAY), "the control");
+    assert!(!is_accepted(NEIGHBOUR), "she took an old payment for a new one");
+}

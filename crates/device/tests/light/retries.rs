@@ -196,3 +196,20 @@ fn a_payment_on_an_old_disk_is_lost_if_the_gap_has_its_rival() {
     mesh.within(60, |mesh| mesh.is_final(WALLET, &rival));
     mesh.within(60, |mesh| mesh[WALLET].payment(&loser).is_some_and(|it| it.verdict == Verdict::Lost && it.is_final));
 }
+
+/// Her receive is among the blocks that she gets back, and names the send before the gap has told her what that says.
+#[test]
+fn a_retry_of_a_payment_to_herself_is_recognised() {
+    for later_blocks in [62, 63, 64] {
+        println!("{later_blocks} later blocks");
+        let mut mesh = Mesh::new("LGl");
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        let order = mesh.order(WALLET, 5000);
+        let send = mesh.submit(WALLET, &order).unwrap();
+        mesh.within(10, |mesh| mesh.is_claimed(WALLET, &send));
+        go_on(&mut mesh, later_blocks);
+        mesh.lose_disk(WALLET);
+        mesh.join(GATEWAY, WALLET);
+        assert_retry_is_recognised(&mut mesh, &order, send);
+    }
+}

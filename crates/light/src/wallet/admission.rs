@@ -95,7 +95,7 @@ impl LightWallet {
 
     /// Holds what is rooted of some authentic evidence, and brings up to date all that this bears on.
     pub(super) fn insert_verified(&mut self, clock: &Clock, verified: &Verified) -> Changes {
-        let changes = self.holdings.insert(verified);
+        let changes = self.hold(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
         self.note_unrooted_own(clock, verified);
         if changes.accounts.is_empty() {
@@ -128,6 +128,27 @@ impl LightWallet {
         }
         self.spreading.note_changes(&self.holdings.held, &changes);
         changes
+    }
+
+    /// Holds what is rooted of some evidence, whether it is new or is read back from the log.
+    ///
+    /// If that drops a leaf of the owner's, a thief of a replaced ledger key has made the leaf up. Her history may have his
+    /// blocks, or be waiting for more of them, so her chain is read again.
+    pub(super) fn hold(&mut self, verified: &Verified) -> Changes {
+        let before = self.oldest_own_leaf();
+        let changes = self.holdings.insert(verified);
+        if let Some(number) = before
+            && self.oldest_own_leaf() > before
+        {
+            self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
+            self.dead_tips.clear();
+        }
+        changes
+    }
+
+    /// The number of its root.
+    fn oldest_own_leaf(&self) -> Option<u64> {
+        self.held().leaves(&self.me).next_back().map(|proof| proof.number)
     }
 
     /// Looks at every payment and account, after the evidence has been read back or rebuilt.

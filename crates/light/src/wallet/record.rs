@@ -122,6 +122,7 @@ impl LightWallet {
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
         log.extend(network.handover().cloned().map(Record::Handover));
+        log.extend(self.root.map(Record::Root));
         log.extend(held);
         log.extend(self.cheats.records());
         log.extend(self.errands.records());
@@ -129,7 +130,6 @@ impl LightWallet {
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
-        log.extend(self.root.map(Record::Root));
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
         if self.is_restored {
             log.push(Record::Restored);
@@ -145,7 +145,7 @@ impl LightWallet {
             Record::EvidencePart(part) => evidence.append(part),
             Record::Evidence(last) => {
                 evidence.append(last);
-                self.holdings.insert(&std::mem::take(evidence).trusted(self.held().network()));
+                self.hold(&std::mem::take(evidence).trusted(self.held().network()));
             }
             Record::Entry(send, entry) => self.payments.store(send, entry),
             Record::Memory(read_to, since) => {
