@@ -16,3 +16,9 @@ An owner cannot overrule this wait. It would pay retries twice, and any full nod
 
 **Cost.** A restored wallet signs nothing, claims included, until it has read the gap: one round trip and at most 37 KB for each 512 blocks. By calculation, each send of hers takes about
 150 bytes of the log and 500 of heap for good. The log has two new records, `Gap` and `Anchored`. No message has changed.
+
+**Attacked.** 2,400 random runs, of which `mixed_faults.rs` is a shorter form, mixed orders and retries with old and empty disks, power cuts, a damaged log, changes of role, overrules and a new ledger key, with a tail and a page of a few blocks.
+After each, the wallet had to sign again, no order could have two winning sends, and every verdict had to be the ledger's. They found one fault, and reading found another.
+- A retry of a payment to herself was signed again if her receive was in the tail and the send in the gap (`a_retry_of_a_payment_to_herself…`).
+- A thief of the old ledger key could show her a leaf at the end of a long made-up chain, and withhold its pages. The new key's leaf dropped his, but the gap stayed, so she could never sign again and could not overrule.
+  Her chain is now read again whenever a leaf of hers is dropped (`a_light_wallet_forgets_a_long_chain…` in `stolen_ledger_key.rs`). The made-up sends that she had read stay `waiting` until she signs those sequence numbers.

@@ -11,3 +11,6 @@ go to a full node a page at a time, are shown to their payer when she asks for h
 `device/tests/witness.rs` now also bounds the receipt of a witness that is denied the payer's sources: it comes within 5 s, and the payment is durable and provable there.
 
 **Cost.** Until they are released, those chains are in memory twice at most, within the 2 MB for witnessing. The log has a new record, `Unrooted`.
+
+**Attacked.** If the new key voided nothing, a wallet kept its owner's leaf of the old key for up to an hour, since its digest had not changed. Others ignore such a leaf, so once she was cut off her payments were
+neither saved nor applied. She now asks for it again (`a_wallet_that_may_sign_again_after_a_new_ledger_key…`).

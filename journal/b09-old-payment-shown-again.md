@@ -14,3 +14,5 @@ since the blocks that she lacks may claim it.
 **Cost.** After a restore, the payments that she had claimed are marked as possibly old, which they are. No format has changed.
 
 **What remains.** An old disk that is shown the payment without her receive, and meets nobody who has that, cannot tell it from a new one.
+No cure is possible: her disk and every message are the same as in a run in which the payment is new, and refusing that would end offline trade.
+`an_old_disk_does_not_accept_a_payment_whose_claim_nobody_in_reach_has` is expected to fail.

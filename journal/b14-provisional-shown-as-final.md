@@ -9,3 +9,6 @@
 **Tests.** `the_page_keeps_its_history…` in `device/tests/light/ledger_key.rs`, and `has_no_room` in `device/tests/light_beliefs.rs`.
 
 **Cost.** Each look at the page walks the owner's unanchored blocks once more. No format has changed.
+
+**Attacked.** The repair of a damaged log kept later leaves and dropped the record of their root. A new ledger key then reopened nothing, and a payment stayed final on a void checkpoint. The wallet now also goes
+by the roots of the leaves that it holds, and a compacted log has the root before the entries that rest on it (`a_new_ledger_key_takes_back_finality…`).

@@ -12,5 +12,12 @@
 
 **Cost.** A full node's index of unclaimed sends has the final ones too, at 8 bytes each and the tree's overhead. No message has changed.
 
-**What remains.** After a lost disk the history lacks the settled payments *to* her, since her receive does not say what it claimed. The balance is right.
-A dead branch that forks further back, and that only her wallet log has, is lost on her page and is not delivered.
+**Settled payments to her, after a lost disk.** Each receive in the gap now leaves a closed entry with no terms, while the history has room, and the wallet fetches those sends when it is idle (`light/src/wallet/old_payments.rs`).
+That costs one query for each 16 payments, for at most 7,168 of them. No message or record has changed. An old payment that has such an entry can no longer be shown to her as an undecided one.
+
+**What remains.** Each has a test in `device/tests/light/history.rs` that is expected to fail. None loses money.
+- A settled payment to her is not found after 8,192 later ones. That limit keeps a payer from filling her memory, so the cure is to ask a full node on demand, which is not built.
+- A dead branch that forks over 64 anchored blocks back, and that only her wallet log has, is lost on her page and is not delivered. It could go as a witness's baseless runs do. That is not built: the wallet
+  would have to keep its whole wallet log in memory until the gap shows where the branch forks.
+- A payment that she cannot tell from an old one, and so was told is risky, is not found once it has lost and its payer has signed over 2,000 blocks since. It should be `lost`. Only the payer's blocks in between prove that,
+  and the payer chooses how many those are, so fetching them in pages would only move the limit.

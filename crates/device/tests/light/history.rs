@@ -8,7 +8,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof};
 use kestrel_proof::{Evidence, Judgement};
 use kestrel_sync::{Config, Peer};
-use kestrel_wallet::HeadReply;
+use kestrel_wallet::{Check, HeadReply};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -88,10 +88,13 @@ fn a_forgotten_payment_that_is_shown_again_becomes_final_though_its_payer_has_si
     let own = (0..70).map(|_| mesh.pay(WALLET, GATEWAY, 1)).last().unwrap();
     let payers = (0..300).map(|_| mesh.pay(PAYER, GATEWAY, 1)).last().unwrap();
     mesh.within(30, |mesh| mesh.is_final(WALLET, &own) && mesh.is_final(PAYER, &payers));
+    // Her history has no room to take the payment back.
+    mesh.configure(WALLET, Config { proof_bytes: 4096, light_history: 0, ..Config::DEFAULT });
     mesh.lose_disk(WALLET);
     let started_at = mesh.now;
     mesh.join(GATEWAY, WALLET);
     mesh.within(30, |mesh| mesh[WALLET].may_sign());
+    mesh.configure(WALLET, Config { proof_bytes: 4096, ..Config::DEFAULT });
     assert_eq!(mesh.verdict(WALLET, &income), None);
 
     let (peer, peer_key, now) = (Peer(1 << 20), mesh.town.keys[PAYER].public(), mesh.now - started_at);
@@ -159,4 +162,93 @@ fn they_end_as_lost_however_long_ago_the_fork_was() {
         mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
         mesh.within(90, |mesh| losers.iter().all(|send| mesh[WALLET].payment(send) == Some(Judgement::DEAD)));
     }
+}
+
+/// The stranger's 200 payments to her are settled, and she has claimed them all.
+fn settle_incomes(mesh: &mut Mesh) -> Vec<BlockId> {
+    let sends = Vec::from_iter((1..=200).map(|cents| mesh.town.pay(STRANGER, WALLET, 1 + cents % 7)));
+    mesh.town.anchor();
+    mesh.publish();
+    sends
+}
+
+#[test]
+fn a_wallet_that_has_lost_its_disk_gets_back_the_settled_payments_to_its_owner() {
+    for restarts in [false, true] {
+        let mut mesh = Mesh::new("LGll");
+        let sends = settle_incomes(&mut mesh);
+        mesh.lose_disk(WALLET);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+        if restarts {
+            mesh.within(60, |mesh| mesh[WALLET].is_caught_up() && mesh[WALLET].light_wallet().unwrap().gap().is_none());
+            assert!(mesh[WALLET].keep_all());
+            mesh.cut_power(WALLET);
+            mesh.join(PAYER, WALLET);
+        }
+        mesh.within(60, |mesh| sends.iter().all(|send| mesh.is_final(WALLET, send) && mesh.is_claimed(WALLET, send)));
+        assert!(sends.iter().all(|send| mesh.check(WALLET, send) == Check::MaybeClaimed), "none may pass for new");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a settled payment is not found")]
+fn a_wallet_finds_a_settled_payment_however_many_have_come_since() {
+    let finds_all = |light_history| {
+        let mut mesh = Mesh::new("LGll");
+        mesh.configure(WALLET, Config { light_history, ..Config::DEFAULT });
+        let sends = Vec::from_iter((0..20).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+        mesh.publish();
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        mesh.wait(120);
+        sends.iter().all(|send| mesh.is_final(WALLET, send))
+    };
+    assert!(finds_all(32), "the control");
+    assert!(finds_all(8), "a settled payment is not found");
+}
+
+#[test]
+#[should_panic(expected = "the losers have not reached the ledger")]
+fn losers_that_only_the_wallet_log_has_reach_the_ledger_however_long_ago_the_fork_was() {
+    let reach_ledger = |winners| {
+        let (mut mesh, losers) = lose_light_log_after_a_fork(winners);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+        mesh.wait(300);
+        losers.iter().all(|send| mesh[LEDGER].payment(send) == Some(Judgement::DEAD))
+    };
+    assert!(reach_ledger(40), "the control");
+    assert!(reach_ledger(100), "the losers have not reached the ledger");
+}
+
+/// A restored wallet is paid on a proof from before it was restored, so it cannot tell the payment from an old one. The
+/// ledger anchors a rival, and so many blocks after that. Returns what the wallet then says of the payment.
+fn doubtful_payment_loses(later_blocks: usize) -> Option<Judgement> {
+    let mut mesh = Mesh::new("LGll");
+    (0..100).for_each(|_| _ = mesh.town.send(WALLET, STRANGER, 1));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.lose_disk(WALLET);
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(60, |mesh| mesh[WALLET].may_sign());
+    mesh.cut_off(WALLET);
+
+    mesh.join(PAYER, WALLET);
+    let doubtful = mesh.pay(PAYER, WALLET, 700);
+    mesh.within(10, |mesh| mesh.is_applied(WALLET, &doubtful));
+    assert_eq!(mesh.check(WALLET, &doubtful), Check::MaybeClaimed);
+    mesh.cut_off(WALLET);
+
+    (0..=later_blocks).for_each(|_| _ = mesh.town.send(PAYER, STRANGER, 1));
+    mesh.publish();
+    mesh.wait(5);
+    mesh.join(GATEWAY, WALLET);
+    mesh.wait(600);
+    assert_eq!(mesh.balance(WALLET), BALANCE - 100);
+    mesh[WALLET].payment(&doubtful)
+}
+
+#[test]
+#[should_panic(expected = "a payment that was shown is not found")]
+fn a_doubtful_payment_ends_as_lost_however_much_its_payer_has_signed_since() {
+    assert_eq!(doubtful_payment_loses(300), Some(Judgement::DEAD), "the control");
+    assert_eq!(doubtful_payment_loses(3000), Some(Judgement::DEAD), "a payment that was shown is not found");
 }

@@ -274,3 +274,21 @@ fn a_new_ledger_key_takes_back_finality_from_a_wallet_whose_log_was_damaged() {
         assert!(!mesh.is_final(PAYEE, &send), "damaged: {is_damaged}");
     }
 }
+
+/// Nothing is void, but nobody who knows of the new key believes the old key's leaves.
+#[test]
+fn a_wallet_that_may_sign_again_after_a_new_ledger_key_can_pay_a_stranger_offline() {
+    let mut mesh = Mesh::new("LGll");
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(10);
+    for wallet in [PAYER, PAYEE] {
+        mesh.join(GATEWAY, wallet);
+        mesh.within(5, |mesh| mesh[wallet].network().handover().is_some());
+        mesh.within(30, |mesh| mesh[wallet].may_sign());
+        mesh.cut_off(wallet);
+    }
+    mesh.join(PAYER, PAYEE);
+    let send = mesh.pay(PAYER, PAYEE, 700);
+    mesh.within(30, |mesh| mesh.is_saved(PAYER, &send) && mesh.is_applied(PAYEE, &send));
+}

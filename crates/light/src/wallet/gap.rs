@@ -46,7 +46,7 @@ impl LightWallet {
         }
     }
 
-    fn ends_at(&self, run: &Run, id: &BlockId) -> bool {
+    pub(super) fn ends_at(&self, run: &Run, id: &BlockId) -> bool {
         let is_as_long = run.seq > 0 && u64::from(run.seq) + run.bodies.len() as u64 == u64::from(id.seq) + 1;
         run.account == id.account && is_as_long && run.last_id(self.held().network()).is_ok_and(|last| last == *id)
     }
@@ -59,7 +59,7 @@ impl LightWallet {
                 Body::Receive { source } => source,
                 _ => id,
             };
-            self.records.extend(self.payments.list_anchored(id, &block.body));
+            self.records.extend(self.payments.list_anchored(&self.holdings.held, &self.config, id, &block.body));
             if undecided.contains(&id.seq) || self.open_entry(&send).is_some() {
                 self.records.push(Record::Anchored(id, block.body.clone()));
                 self.payments.note_anchored(id, block.body);

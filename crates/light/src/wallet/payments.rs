@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, Body, Hash, Verdict};
 use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
 use kestrel_sync::Config;
 use kestrel_wallet::Listing;
@@ -54,6 +54,8 @@ pub(super) struct Payments {
     worthless: BTreeSet<BlockId>,
     /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
     unproved_claims: BTreeSet<BlockId>,
+    /// The closed ones of which she has only her anchored receive, and whose sends are still to be asked for in this run.
+    pub unseen: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
@@ -93,6 +95,7 @@ impl Payments {
             forgettable: BTreeSet::new(),
             worthless: BTreeSet::new(),
             unproved_claims: BTreeSet::new(),
+            unseen: BTreeSet::new(),
             next_number: 0,
             stale: BTreeSet::new(),
             unlisted: BTreeSet::new(),
@@ -162,15 +165,16 @@ impl Payments {
         self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))
     }
 
-    /// Lists a send of the owner's, if it has no entry, or only the one that her own receive of it has made.
+    /// Lists a send of the owner's, if it has no entry.
     ///
     /// Reading her chain finds only the winners, so a loser whose entry a damaged log has dropped would never be listed again.
     pub fn list_own_send(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
+        // Her claim of a payment to herself may have listed it first, without its terms.
         let old = self.get(&send).copied().unwrap_or_else(|| self.new_entry(send.seq));
         if old.terms.is_some() {
             return None;
         }
-        let entry = Entry { terms: Some(terms), closed_at: None, ..old };
+        let entry = Entry { terms: Some(terms), ..old };
         self.store(send, entry);
         self.invalidate(send);
         Some(Record::Entry(send, entry))
@@ -184,10 +188,17 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
-    /// Takes in a block from a gap. A receive does not say what it claims, so it lists no payment that is not listed already.
-    pub fn list_anchored(&mut self, id: BlockId, body: &Body) -> Option<Record> {
+    /// Takes in a block from a gap.
+    pub fn list_anchored(
+        &mut self,
+        held: &PartialLattice,
+        config: &Config,
+        id: BlockId,
+        body: &Body,
+    ) -> Option<Record> {
         match *body {
             Body::Send { to, amount, minute } => self.list_own_send(id, Terms { to, amount, minute }),
+            Body::Receive { source } if self.get(&source).is_none() => self.note_unseen(held, config, id, source),
             Body::Receive { source } => {
                 let entry = self.get(&source).filter(|entry| entry.claim != Some(id))?.with_earlier_claim(id);
                 self.store(source, entry);
@@ -195,6 +206,27 @@ impl Payments {
             }
             Body::Open(_) | Body::Mint { .. } => None,
         }
+    }
+
+    /// Gives a settled payment from another account an entry with only her anchored receive of it, if the history has room.
+    fn note_unseen(&mut self, held: &PartialLattice, config: &Config, claim: BlockId, send: BlockId) -> Option<Record> {
+        let has_room = self.forgettable.len() < config.light_history - config.light_history / 8;
+        let is_settled = held.judge_by_anchored_claim(&claim, &send, Amount::MIN).is_some();
+        if !has_room || !is_settled || send.account == self.owner {
+            return None;
+        }
+        let entry = Entry { claim: Some(claim), closed_at: Some(held.last_root()), ..self.new_entry(claim.seq) };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
+    }
+
+    /// Fills in such an entry with what its send says.
+    pub fn list_unseen(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
+        let old = *self.get(&send).filter(|_| terms.to == self.owner)?;
+        let judgement = held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?;
+        let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..old };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
     }
 
     /// Has the next review look at a send.
@@ -354,6 +386,8 @@ impl Payments {
             && entry.judgement.verdict != Verdict::Applied
             && !entry.judgement.is_final;
         put(&mut self.unproved_claims, send, entry.closed_at.is_none() && is_unproved_claim);
+        let is_unseen = entry.terms.is_none() && entry.claim.is_some() && !entry.judgement.is_final;
+        put(&mut self.unseen, send, entry.closed_at.is_some() && is_incoming && is_unseen);
         put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && is_incoming && !is_loss);
     }
 
@@ -541,7 +575,8 @@ impl Payments {
                 // One that she claimed on a lost disk, and has never been shown since, is not in her history. Only an
                 // anchored claim shows that it is settled: the leaf may cover a rival of the claim.
                 let is_anchored = held.is_anchored(&claim) || self.is_anchored_claim(&claim, send);
-                let is_settled_unseen = entry.terms.is_none() && is_anchored;
+                // A payment to herself is in her own chain, which she reads, and a retry must find it.
+                let is_settled_unseen = entry.terms.is_none() && is_anchored && send.account != self.owner;
                 covers(&claim) && leaf.is_some_and(is_absent) && (is_final || is_settled_unseen)
             }
             None if moved == 0 => is_final,
@@ -582,6 +617,7 @@ impl Payments {
                 self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
             }
             self.unlisted.remove(&entry.number);
+            self.unseen.remove(&send);
             self.is_reset = true;
         }
     }
