@@ -22,3 +22,4 @@ After each, the wallet had to sign again, no order could have two winning sends,
 - A retry of a payment to herself was signed again if her receive was in the tail and the send in the gap (`a_retry_of_a_payment_to_herself…`).
 - A thief of the old ledger key could show her a leaf at the end of a long made-up chain, and withhold its pages. The new key's leaf dropped his, but the gap stayed, so she could never sign again and could not overrule.
   Her chain is now read again whenever a leaf of hers is dropped (`a_light_wallet_forgets_a_long_chain…` in `stolen_ledger_key.rs`). The made-up sends that she had read stay `waiting` until she signs those sequence numbers.
+- The pages of a gap took their turn behind the proofs of old payments, so a wallet with 9,000 receives had read under two thirds after four minutes and 37 MB. The page now goes first in each query (`pages_of_the_gap_do_not_wait…`).

@@ -213,3 +213,15 @@ fn a_retry_of_a_payment_to_herself_is_recognised() {
         assert_retry_is_recognised(&mut mesh, &order, send);
     }
 }
+
+/// Her first receives come back before her leaf does, and each of those has her ask for a proof.
+#[test]
+fn pages_of_the_gap_do_not_wait_behind_the_proofs_of_old_payments() {
+    let (mut mesh, relay, owner) = (Mesh::new("LGll"), 2, 3);
+    (0..9000).for_each(|_| _ = mesh.town.pay(CUSTOMER, owner, 1));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.lose_disk(owner);
+    mesh.chain(&[LEDGER, GATEWAY, relay, owner]);
+    mesh.within(60, |mesh| mesh[owner].may_sign());
+}

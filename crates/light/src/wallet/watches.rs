@@ -58,6 +58,15 @@ impl Watch {
     }
 }
 
+impl Batch {
+    /// Makes a due block the most urgent, in place of the least urgent if there is no room.
+    pub fn put_first(&mut self, id: BlockId) {
+        self.due.retain(|other| *other != id);
+        self.due.insert(0, id);
+        self.due.truncate(MOST_BLOCKS);
+    }
+}
+
 impl Watches {
     pub fn ids(&self) -> impl Iterator<Item = BlockId> {
         self.watches.keys().copied()
@@ -80,6 +89,10 @@ impl Watches {
     /// The watched blocks that are due, in order of urgency.
     pub fn due(&self, now: Duration) -> impl Iterator<Item = BlockId> {
         self.schedule.iter().take_while(move |(due_at, _)| *due_at <= now).map(|(_, id)| *id)
+    }
+
+    pub fn is_due(&self, now: Duration, id: &BlockId) -> bool {
+        self.get(id).is_some_and(|watch| watch.due_at <= now)
     }
 
     pub fn get(&self, id: &BlockId) -> Option<&Watch> {
