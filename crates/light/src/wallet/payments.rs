@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Body, Hash, Keyring, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, Body, Hash, Keyring, Verdict};
 use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
 use kestrel_sync::Config;
 use kestrel_wallet::Listing;
@@ -54,6 +54,8 @@ pub(super) struct Payments {
     worthless: BTreeSet<BlockId>,
     /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
     unproved_claims: BTreeSet<BlockId>,
+    /// The closed ones of which she has only her anchored receive, and whose sends are still to be asked for in this run.
+    pub unseen: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
@@ -95,6 +97,7 @@ impl Payments {
             forgettable: BTreeSet::new(),
             worthless: BTreeSet::new(),
             unproved_claims: BTreeSet::new(),
+            unseen: BTreeSet::new(),
             next_number: 0,
             stale: BTreeSet::new(),
             unlisted: BTreeSet::new(),
@@ -188,10 +191,17 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
-    /// Takes in a block from a gap. A receive does not say what it claims, so it lists no payment that is not listed already.
-    pub fn list_anchored(&mut self, id: BlockId, body: &Body) -> Option<Record> {
+    /// Takes in a block from a gap.
+    pub fn list_anchored(
+        &mut self,
+        held: &PartialLattice,
+        config: &Config,
+        id: BlockId,
+        body: &Body,
+    ) -> Option<Record> {
         match *body {
             Body::Send { to, amount, minute } => self.list_own_send(id, Terms { to, amount, minute }),
+            Body::Receive { source } if self.get(&source).is_none() => self.note_unseen(held, config, id, source),
             Body::Receive { source } => {
                 let entry = self.get(&source).filter(|entry| entry.claim != Some(id))?.with_earlier_claim(id);
                 self.store(source, entry);
@@ -199,6 +209,27 @@ impl Payments {
             }
             Body::Open(_) | Body::Mint { .. } => None,
         }
+    }
+
+    /// Gives a settled payment from another account an entry with only her anchored receive of it, if the history has room.
+    fn note_unseen(&mut self, held: &PartialLattice, config: &Config, claim: BlockId, send: BlockId) -> Option<Record> {
+        let has_room = self.forgettable.len() < config.light_history - config.light_history / 8;
+        let is_settled = held.judge_by_anchored_claim(&claim, &send, Amount::MIN).is_some();
+        if !has_room || !is_settled || send.account == self.owner {
+            return None;
+        }
+        let entry = Entry { claim: Some(claim), closed_at: Some(held.last_root()), ..self.new_entry(claim.seq) };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
+    }
+
+    /// Fills in such an entry with what its send says.
+    pub fn list_unseen(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
+        let old = *self.get(&send).filter(|_| terms.to == self.owner)?;
+        let judgement = held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?;
+        let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..old };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
     }
 
     /// Has the next review look at a send.
@@ -390,6 +421,8 @@ impl Payments {
             && entry.judgement.verdict != Verdict::Applied
             && !entry.judgement.is_final;
         put(&mut self.unproved_claims, send, entry.closed_at.is_none() && is_unproved_claim);
+        let is_unseen = entry.terms.is_none() && entry.claim.is_some() && !entry.judgement.is_final;
+        put(&mut self.unseen, send, entry.closed_at.is_some() && is_incoming && is_unseen);
         put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && is_incoming && !is_loss);
     }
 
@@ -619,6 +652,7 @@ impl Payments {
                 self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
             }
             self.unlisted.remove(&entry.number);
+            self.unseen.remove(&send);
             self.is_reset = true;
         }
     }
