@@ -67,6 +67,22 @@ fn a_retry_is_recognised_after_an_empty_or_an_old_disk() {
 }
 
 #[test]
+fn a_payment_to_herself_is_recognised_if_only_its_claim_is_among_her_last_blocks() {
+    for later_blocks in 62..=64 {
+        println!("{later_blocks} later blocks");
+        let mut mesh = Mesh::new("LGl");
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        let order = mesh.order(WALLET, 5000);
+        let send = mesh.submit(WALLET, &order).unwrap();
+        mesh.within(10, |mesh| mesh.is_claimed(WALLET, &send));
+        go_on(&mut mesh, later_blocks);
+        mesh.lose_disk(WALLET);
+        mesh.join(GATEWAY, WALLET);
+        assert_retry_is_recognised(&mut mesh, &order, send);
+    }
+}
+
+#[test]
 fn what_she_has_read_outlasts_compaction_a_full_history_and_a_restart() {
     let mut mesh = Mesh::new("LGl");
     let (order, send, _) = pay_and_go_on(&mut mesh, 100);

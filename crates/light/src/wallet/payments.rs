@@ -162,14 +162,15 @@ impl Payments {
         self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))
     }
 
-    /// Lists a send of the owner's, if it has no entry.
+    /// Lists a send of the owner's, if it has no entry. One to herself may have an entry that only her claim of it has named.
     ///
     /// Reading her chain finds only the winners, so a loser whose entry a damaged log has dropped would never be listed again.
     pub fn list_own_send(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
-        if self.entries.contains_key(&send) {
+        let old = self.get(&send).copied().unwrap_or_else(|| self.new_entry(send.seq));
+        if old.terms.is_some() {
             return None;
         }
-        let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
+        let entry = Entry { terms: Some(terms), closed_at: None, ..old };
         self.store(send, entry);
         self.invalidate(send);
         Some(Record::Entry(send, entry))
