@@ -325,24 +325,105 @@ fn a_node_in_a_backlog_does_not_vouch_and_a_dripped_bundle_does_not_stop_it_for_
 }
 
 #[test]
+fn a_bundle_that_nobody_in_reach_can_supply_is_no_backlog() {
+    for_both_roles(|mut mesh| {
+        start_a_merge_that_never_ends(&mut mesh, KIOSK);
+        mesh.cut(GATEWAY, KIOSK);
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(20, |mesh| !mesh[OWNER].may_sign());
+        mesh.within(20, |mesh| mesh[OWNER].may_sign());
+    });
+}
+
+#[test]
+fn a_merge_that_has_had_its_time_is_not_waited_for_again_once_the_ledger_answers() {
+    let mut mesh = Mesh::new("LGGlF");
+    mesh.lose_disk(OWNER);
+    mesh.join(KIOSK, OWNER);
+    mesh.within(10, |mesh| mesh[OWNER].is_caught_up());
+    mesh.cut(KIOSK, OWNER);
+    start_a_merge_that_never_ends(&mut mesh, OWNER);
+    mesh.throughout(125, is_awaiting_ledger);
+    mesh.chain(&[LEDGER, KIOSK, RELAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign());
+}
+
+/// The gateway offers this node a large bundle, and sends no piece of it.
+fn start_a_merge_that_never_ends(mesh: &mut Mesh, node: usize) {
+    (0..200).for_each(|_| _ = mesh.town.send(NO_DEVICE, RELAY, 1));
+    mesh.publish_to(GATEWAY);
+    use_small_bundles(mesh, &[GATEWAY, node]);
+    mesh.meddle(|_, _, message| if is_piece(&message) { Vec::new() } else { vec![message] });
+    mesh.join(GATEWAY, node);
+    mesh.within(10, |mesh| mesh[node].merge_progress().is_some());
+}
+
+#[test]
+fn a_chain_that_she_has_been_given_back_is_missed_if_the_log_that_held_it_is_gone() {
+    let lose_block_log = |mesh: &mut Mesh| {
+        let disk = mesh.backup(OWNER);
+        disk.tamper(|name, bytes, _| {
+            if !name.starts_with("wallet-") {
+                bytes.clear();
+            }
+        });
+        mesh.start_from(OWNER, disk);
+    };
+    for (is_wiped, is_new_role) in [(true, true), (true, false), (false, true), (false, false)] {
+        for_both_roles(|mut mesh| {
+            let (old, paid) = pay_at_the_gateway(&mut mesh);
+            mesh.start_from(OWNER, if is_wiped { MemoryDisk::default() } else { old });
+            mesh.join(GATEWAY, OWNER);
+            mesh.within(20, |mesh| mesh[OWNER].may_sign());
+            if is_new_role {
+                mesh.change_role(OWNER)
+            } else {
+                lose_block_log(&mut mesh)
+            }
+
+            // The kiosk has never heard of her payment.
+            mesh.join(KIOSK, OWNER);
+            mesh.throughout(200, |mesh| !mesh[OWNER].may_sign() && !mesh[OWNER].has_compared());
+            assert!(mesh[OWNER].can_overrule());
+            mesh.join(GATEWAY, OWNER);
+            pays_after(&mut mesh, 20, &paid);
+        });
+    }
+}
+
+/// She is shown only the second of two blocks that she has forgotten, and no device has the first.
+fn show_a_block_whose_parent_is_gone(mesh: &mut Mesh) {
+    let (network, to) = (mesh.town.fixture.network.clone(), mesh.address(GATEWAY));
+    let first = network.id(&Block::after(&mesh.town.heads[OWNER], send(to, 1)));
+    let second = Block::after(&first, send(to, 2));
+    let (id, key) = (network.id(&second), mesh.town.keys[OWNER].clone());
+    let evidence = Evidence::of_run(Run::of_block(second, key.sign_block(&id)));
+    let reply = HeadReply { is_caught_up: true, head: Some(id), evidence, checkpoints: Vec::new() };
+    mesh.meddle(move |from, _, message| match message {
+        Message::Owner(kestrel_wallet::Message::HeadReply(_)) if from == RELAY => {
+            vec![kestrel_wallet::Message::HeadReply(reply.clone()).into()]
+        }
+        _ => vec![message],
+    });
+    mesh.join(RELAY, OWNER);
+    mesh.wait(1);
+}
+
+#[test]
+fn she_is_told_no_balance_while_she_knows_of_a_later_block() {
+    for_both_roles(|mut mesh| {
+        show_a_block_whose_parent_is_gone(&mut mesh);
+        assert!(!mesh[OWNER].has_compared());
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.within(1, |mesh| mesh[OWNER].has_compared());
+    });
+}
+
+#[test]
 fn proof_of_a_later_block_stops_her_across_restarts_until_she_overrules() {
     for_both_roles(|mut mesh| {
-        // She is shown only the second of two blocks that she has forgotten, and no device has the first.
-        let (network, to) = (mesh.town.fixture.network.clone(), mesh.address(GATEWAY));
-        let first = network.id(&Block::after(&mesh.town.heads[OWNER], send(to, 1)));
-        let second = Block::after(&first, send(to, 2));
-        let (id, key) = (network.id(&second), mesh.town.keys[OWNER].clone());
-        let evidence = Evidence::of_run(Run::of_block(second, key.sign_block(&id)));
-        let reply = HeadReply { is_caught_up: true, head: Some(id), evidence, checkpoints: Vec::new() };
-        mesh.meddle(move |from, _, message| match message {
-            Message::Owner(kestrel_wallet::Message::HeadReply(_)) if from == RELAY => {
-                vec![kestrel_wallet::Message::HeadReply(reply.clone()).into()]
-            }
-            _ => vec![message],
-        });
-        mesh.join(RELAY, OWNER);
-        mesh.wait(1);
-
+        show_a_block_whose_parent_is_gone(&mut mesh);
         mesh.cut_power(OWNER);
         mesh.chain(&[LEDGER, GATEWAY, OWNER]);
         mesh.throughout(600, |mesh| !mesh[OWNER].may_sign());

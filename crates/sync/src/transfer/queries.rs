@@ -121,6 +121,15 @@ impl<D: PieceStore> Transfers<D> {
         self.swarms.values().any(|swarm| swarm.interest == Interest::Wait)
     }
 
+    /// Whether a bundle that is being fetched can be expected: it is all here, a neighbour can supply more of it, or it has
+    /// moved lately. One whose source has gone is remembered for much longer than that.
+    pub fn expects_bundle(&self, clock: &Clock) -> bool {
+        self.swarms.values().filter(|swarm| swarm.interest == Interest::Fetch).any(|swarm| {
+            let has_source = swarm.members.keys().any(|peer| swarm.has_more_at(*peer));
+            swarm.file.is_complete() || has_source || !clock.expired(Timer::SourcelessBundle, swarm.moved_at)
+        })
+    }
+
     /// How the fetching is going, if there is any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         let mut progress = Progress::default();

@@ -73,7 +73,7 @@ impl Owner {
     /// The entry to write if her wallet log does not say what she knows that she lacks. Her store must be durable first,
     /// since the entry may end a wait for a block that it has just taken.
     pub fn chain_entry(&self) -> Option<LogEntry> {
-        let state = self.comparison.state();
+        let state = self.comparison.state_to_log();
         if self.logged_state == Some(state) { None } else { Some(LogEntry::Chain(state)) }
     }
 }

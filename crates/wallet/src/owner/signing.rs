@@ -74,6 +74,12 @@ impl Owner {
         // Her head matters only until she is first ready.
         let head = if self.has_compared() { None } else { self.head(view) };
         self.comparison.poll(clock, view, head, hearsay);
+        if !self.has_signed()
+            && let Some(head) = self.head(view)
+        {
+            let is_logged = head.seq == 0 || Some(head) == self.last_logged;
+            self.comparison.note_returned(if is_logged { None } else { Some(head) });
+        }
         self.claims.review(clock, view, claimable);
     }
 
