@@ -36,3 +36,9 @@ Her disk is empty in both, and every node in reach, the ledger among them, holds
 If it ever signs, it forks in the first run. If it never does, every lost phone ends its account, since any absent device may be a witness.
 Calling a payment saved only once the ledger has it would part the two runs, and would end offline payment. The harm is smaller than it was: the payment must now be on no
 device in reach, and she pauses for each new link until her first signature.
+
+## What was tried against it
+Each finding has a test in `waits.rs` that failed first.
+- A chain that had come back was only in the role's log until she next signed. After a change of role, or the loss of that log, the wallet log still said that nothing was missing,
+  and she forked beside a stale kiosk. The wallet log now names that block until she signs. If it is then on no disk, she must overrule.
+- A ledger that knew that it had lost checkpoints still told a wiped wallet where her chain ended. It now puts head queries off until it has them back. One that is only listening still answers.

@@ -38,3 +38,17 @@ On virtual time, a false route or a dripped bundle holds her up for 120 s after 
 
 The folder has the same bytes in both, and every device in reach gives the same answers. In the second run she must be able to pay, or no village could trade after a night without power.
 So she signs in the first run too. Only a counter outside the disk, which cannot be put back, could part the two.
+
+## What was tried against it
+Each finding has a test in `waits.rs` that failed first.
+
+| Finding | Fix | Cost |
+|---|---|---|
+| A neighbour that held her block and was silent for 14 s was taken to have nothing, and she forked. | A silent link gets the 120 s of all hearsay. | A mute neighbour holds her up for that long after a start, as a false route already could. |
+| A light neighbour that got her block after it had answered never told her, and she forked. | It offers her any blocks of hers that another neighbour brings. | One offer of 69 bytes. |
+| A bundle whose source had gone counted as a backlog on every full node that had heard of it. The waits of the gateway and of the owner added up to over five minutes. | It stops counting 30 s after it last moved, unless a neighbour can supply it. A merge that has had its 120 s is not waited for again. | |
+
+These held: her block on an uncertified node along the route, on a certified node beside the route, and in a bundle that her neighbour was admitting.
+
+Still open, as a test that is expected to fail: a light wallet cannot fetch more than about a thousand unsettled blocks of her own from a node that got them in one bundle, which has only the last signature.
+She waits, and does not fork.

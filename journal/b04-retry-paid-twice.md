@@ -16,3 +16,6 @@ An owner cannot overrule this wait. It would pay retries twice, and any full nod
 
 **Cost.** A restored wallet signs nothing, claims included, until it has read the gap: one round trip and at most 37 KB for each 512 blocks. By calculation, each send of hers takes about
 150 bytes of the log and 500 of heap for good. The log has two new records, `Gap` and `Anchored`. No message has changed.
+
+**Tried against it.** The simulation (seed 272 at the time) found one send that the gap did not list: a payment to herself whose claim was among her last 64 blocks, when the send was not.
+The claim had made an entry with no payee or amount, and reading the gap left that as it was, so a retry paid again. The gap now fills the entry in (`a_payment_to_herself_is_recognised_…`).

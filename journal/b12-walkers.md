@@ -41,3 +41,6 @@ Thirty wallets in a tree make 150 payments in ten hours (`weeks/cost.rs`, one ru
 - A bundle that is never collected stays for 90 days, within the same 24 MB. Everybody who has met the walker may fetch it.
 - A false packer or reader can waste 16 MB a day on a link, where it was 1 MB.
 - No message changes. `bundles/` has one more file, which an older version deletes.
+
+**Found later by the simulation.** A witness that lost its route a moment before its neighbour did still took the ledger to be in reach, and so did not offer a block that a gateway had confirmed.
+A wallet with no route of its own now always offers such blocks.

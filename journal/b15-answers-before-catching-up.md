@@ -12,3 +12,6 @@ the peers' word, and a merchant must see a flip during a long merge. The ledger 
 
 **Cost.** Those answers come 6 s after a restart, where they came at once, and not at all while the device is alone. An old disk that meets only those who know no better still tells
 a stale balance, for [the same reason](b03-old-disk.md#what-no-rule-can-cure) that it forks.
+
+**Tried against it.** A wallet that had once been ready went on telling its balance after it was shown a later block of its owner's that it could not get. It now answers 503 until it has that block,
+or she overrules (`she_is_told_no_balance_while_she_knows_of_a_later_block`).

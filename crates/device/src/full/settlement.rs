@@ -113,6 +113,13 @@ impl<D: Disk> Full<D> {
         Some(&self.ledger.as_ref()?.report)
     }
 
+    /// Whether it is a ledger that has been shown a checkpoint, or the state root of one, which it has yet to get back.
+    pub(super) fn has_lost_checkpoints(&self) -> bool {
+        let Some(report) = self.settlement() else { return false };
+        let has_later_root = self.roots.newest().is_some_and(|root| root.number > self.lattice.last_checkpoint().0);
+        report.state == SettlementState::Behind || report.state != SettlementState::Signing && has_later_root
+    }
+
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn can_claim_caught_up(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)

@@ -2,8 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use kestrel_device::Message;
+use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Run};
 use kestrel_light::{Destination, Message as Light, Query, Question, Route};
@@ -388,6 +389,113 @@ fn a_chain_that_she_has_been_given_back_is_missed_if_the_log_that_held_it_is_gon
             assert!(mesh[OWNER].can_overrule());
             mesh.join(GATEWAY, OWNER);
             pays_after(&mut mesh, 20, &paid);
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_waits_for_a_neighbour_that_takes_a_minute_and_a_half_to_answer() {
+    for_both_roles(|mut mesh| {
+        let old = mesh.backup(OWNER);
+        mesh.join(RELAY, OWNER);
+        let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+        mesh.start_from(OWNER, old);
+        let is_released = hold_back(&mut mesh, |from, _, _| from == RELAY);
+        mesh.join(RELAY, OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(90, |mesh| !mesh[OWNER].may_sign());
+        is_released.set(true);
+        mesh.join(GATEWAY, RELAY);
+        pays_after(&mut mesh, 40, &saved);
+    });
+}
+
+#[test]
+fn a_ledger_that_knows_that_it_has_lost_checkpoints_does_not_say_where_her_chain_ends() {
+    for_both_roles(|mut mesh| {
+        let old_ledger = mesh.backup(LEDGER);
+        let (_, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.is_settling = false;
+        mesh.start_from(LEDGER, old_ledger);
+        mesh[LEDGER].set_settlement(SettlementState::Behind);
+        mesh.lose_disk(OWNER);
+        mesh.chain(&[LEDGER, KIOSK, OWNER]);
+        mesh.throughout(200, is_awaiting_ledger);
+
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
+        mesh[LEDGER].set_settlement(SettlementState::Signing);
+        pays_after(&mut mesh, 140, &paid);
+    });
+}
+
+#[test]
+fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
+    const WITNESS: usize = 2;
+    for kinds in ["LGlll", "LGllF"] {
+        let mut mesh = Mesh::new(kinds);
+        let old = mesh.backup(OWNER);
+        mesh.join(WITNESS, OWNER);
+        let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+        mesh.start_from(OWNER, old);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, RELAY]);
+        mesh.wait(30);
+        assert!(mesh[OWNER].may_sign());
+
+        // Queries are slow, so the gateway cannot tell her in time.
+        mesh.meddle(|_, _, message| match message {
+            Message::Light(Light::Query { .. }) => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.join(WITNESS, RELAY);
+        mesh.wait(2);
+        pays_after(&mut mesh, 0, &saved);
+    }
+}
+
+/// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
+#[test]
+#[should_panic(expected = "she has not got her chain back")]
+fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bundle() {
+    let mut mesh = Mesh::new("LGGll");
+    (0..1500).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
+    let last = mesh.town.heads[OWNER];
+    mesh.publish_to(GATEWAY);
+    use_small_bundles(&mut mesh, &[GATEWAY, KIOSK]);
+    mesh.join(GATEWAY, KIOSK);
+    mesh.within(30, |mesh| mesh.is_applied(KIOSK, &last));
+    mesh.cut(GATEWAY, KIOSK);
+    mesh.cut_power(OWNER);
+    mesh.join(KIOSK, OWNER);
+    mesh.wait(300);
+    assert!(mesh[OWNER].may_sign(), "she has not got her chain back");
+}
+
+#[test]
+fn a_listening_ledger_says_where_her_chain_ends_unless_it_has_seen_a_root_beyond_its_checkpoints() {
+    for has_seen_root in [false, true] {
+        for_both_roles(|mut mesh| {
+            let old_ledger = mesh.backup(LEDGER);
+            mesh.chain(&[LEDGER, GATEWAY]);
+            let paid = mesh.pay(GATEWAY, NO_DEVICE, 7);
+            mesh.within(5, |mesh| mesh.is_final(GATEWAY, &paid));
+            mesh.wait(5);
+            mesh.is_settling = false;
+            mesh.start_from(LEDGER, old_ledger);
+            mesh[LEDGER].set_settlement(SettlementState::Listening);
+            if has_seen_root {
+                let (walker, key, now) = (Peer(1 << 20), mesh.town.keys[RELAY].public(), Duration::ZERO);
+                let root = Message::from(Light::Root(mesh[GATEWAY].state_root().unwrap()));
+                mesh[LEDGER].link_up(walker, key);
+                mesh[LEDGER].receive(walker, &root.encode(), now);
+                mesh[LEDGER].link_down(walker);
+            }
+            mesh.lose_disk(OWNER);
+            mesh.chain(&[LEDGER, KIOSK, OWNER]);
+            mesh.wait(200);
+            assert_eq!(is_awaiting_ledger(&mut mesh), has_seen_root);
         });
     }
 }

@@ -22,7 +22,10 @@ impl LightWallet {
         let verified = self.held().verify(evidence)?;
         let new = verified.runs().iter().filter(|run| run.last().account == from && !self.held().holds(&run.last()));
         self.own_blocks.spend(clock.now(), from, new.map(|run| run.run().bodies.len() as u64).sum());
-        self.insert_verified(clock, &verified);
+        let changes = self.insert_verified(clock, &verified);
+        for id in changes.blocks.iter().filter(|id| id.account != from) {
+            self.spreading.note_relayed(id.account);
+        }
         Ok(verified)
     }
 

@@ -376,7 +376,11 @@ impl World {
     pub(super) fn is_stranded(&mut self, host: usize) -> bool {
         let (on_disk, shown) = (self.on_disk(host), &self.hosts[host].memory.shown);
         let own = self.oracle.blocks_of(self.hosts[host].address);
-        let known = Vec::from_iter(own.filter(|id| shown.contains(id) || on_disk.contains(&id.hash)));
+        let mut known = Vec::from_iter(own.filter(|id| shown.contains(id) || on_disk.contains(&id.hash)));
+        // Her wallet log also names a block that only her other log held, and that a fault may have taken from there.
+        let Host { process, forgotten, .. } = &self.hosts[host];
+        let later = process.as_ref().and_then(|process| process.device.owner()?.later_block());
+        known.extend(later.filter(|id| forgotten.contains(&id.hash)));
         let is_gone = |id: &BlockId| {
             self.observed_at_ledger().get(id).is_none()
                 && !(0..self.plan.honest()).any(|other| other != host && self.can_prove(other, id))
