@@ -50,5 +50,7 @@ Each finding has a test in `waits.rs` that failed first.
 
 These held: her block on an uncertified node along the route, on a certified node beside the route, and in a bundle that her neighbour was admitting.
 
-Still open, as a test that is expected to fail: a light wallet cannot fetch more than about a thousand unsettled blocks of her own from a node that got them in one bundle, which has only the last signature.
-She waits, and does not fork.
+Two are still open, as tests that are expected to fail.
+- A ledger that is not signing gets her block from another gateway after it has answered her, and she does not hear of that block for some seconds. If she pays then, she forks.
+- A light wallet cannot fetch more than about a thousand unsettled blocks of her own from a node that got them in one bundle, which has only the last signature.
+  She waits, and does not fork.

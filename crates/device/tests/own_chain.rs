@@ -110,6 +110,8 @@ fn an_unsigned_checkpoint_is_evidence_only_together_with_the_one_that_covers_it(
     });
     talk(&mut believer, &mut witness, 0);
     talk(&mut witness, &mut believer, 0);
+    // Nobody answers on this link, and she would wait for that too.
+    doubter.link_down(LINK);
     for (wallet, checkpoints, may_sign) in [(&mut believer, Vec::new(), false), (&mut doubter, vec![first], true)] {
         // Another neighbour knows of nothing, which would be enough.
         wallet.link_up(Peer(1), fixture.key(3).public());

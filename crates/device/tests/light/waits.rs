@@ -154,8 +154,18 @@ fn the_ledger_s_answer_does_not_hide_a_block_that_waits_at_a_gateway_on_the_way(
             mesh.start_from(OWNER, if is_wiped { MemoryDisk::default() } else { old });
 
             // The uplink carries queries, and none of the gateway's blocks.
-            mesh.meddle(|from, to, message| match message {
+            let (network, mut head_queries) = (mesh.town.fixture.network.clone(), Vec::new());
+            mesh.meddle(move |from, to, message| match &message {
                 Message::Gossip(_) | Message::Session(_) if (from, to) == (GATEWAY, LEDGER) => Vec::new(),
+                Message::Light(Light::Query { query, .. }) if from == OWNER && query.question.is_head_query() => {
+                    head_queries.push(query.digest(&network));
+                    vec![message]
+                }
+                Message::Light(Light::Report(_, report)) if from == GATEWAY && to != LEDGER => {
+                    let confirmation = &report.signed.confirmation;
+                    assert!(!head_queries.contains(&confirmation.query) || confirmation.head == Some(paid));
+                    vec![message]
+                }
                 _ => vec![message],
             });
             mesh.chain(&[LEDGER, GATEWAY, RELAY]);
@@ -453,6 +463,25 @@ fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
         mesh.wait(2);
         pays_after(&mut mesh, 0, &saved);
     }
+}
+
+/// The ledger tells its gateways of blocks in checkpoints, and answers a head query only once.
+#[test]
+#[should_panic(expected = "she has signed one sequence number twice")]
+fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_is_not_signing() {
+    let mut mesh = Mesh::new("LGGlF");
+    mesh.is_settling = false;
+    let old = mesh.backup(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+    mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+    mesh.start_from(OWNER, old);
+    mesh.join(LEDGER, OWNER);
+    mesh.within(15, |mesh| mesh[OWNER].may_sign());
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(3, |mesh| mesh.is_applied(LEDGER, &saved));
+    mesh.wait(4);
+    assert_ne!(mesh.pay(OWNER, NO_DEVICE, 8).seq, saved.seq, "she has signed one sequence number twice");
 }
 
 /// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
