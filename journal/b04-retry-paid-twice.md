@@ -23,3 +23,6 @@ After each, the wallet had to sign again, no order could have two winning sends,
 - A thief of the old ledger key could show her a leaf at the end of a long made-up chain, and withhold its pages. The new key's leaf dropped his, but the gap stayed, so she could never sign again and could not overrule.
   Her chain is now read again whenever a leaf of hers is dropped (`a_light_wallet_forgets_a_long_chain…` in `stolen_ledger_key.rs`). The made-up sends that she had read stay `waiting` until she signs those sequence numbers.
 - The pages of a gap took their turn behind the proofs of old payments, so a wallet with 9,000 receives had read under two thirds after four minutes and 37 MB. The page now goes first in each query (`pages_of_the_gap_do_not_wait…`).
+
+**Tried against it.** The simulation (seed 272 at the time) found one send that the gap did not list: a payment to herself whose claim was among her last 64 blocks, when the send was not.
+The claim had made an entry with no payee or amount, and reading the gap left that as it was, so a retry paid again. The gap now fills the entry in (`a_payment_to_herself_is_recognised_…`).

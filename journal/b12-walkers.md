@@ -52,3 +52,6 @@ Two things are open, with tests that are expected to fail.
 - Of two accounts that have paid each other, a short contact delivers a send before its source (`a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other`).
   The next contact settles both. Money is at risk only if the send is forced first: its payer has cheated, or the operator has set a deadline. A carrier gets one signature for
   each page, so it cannot split a chain where the other account's blocks belong.
+
+**Found later by the simulation.** A witness that lost its route a moment before its neighbour did still took the ledger to be in reach, and so did not offer a block that a gateway had confirmed.
+A wallet with no route of its own now always offers such blocks.

@@ -2,8 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use kestrel_device::Message;
+use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Run};
 use kestrel_light::{Destination, Message as Light, Query, Question, Route};
@@ -153,8 +154,18 @@ fn the_ledger_s_answer_does_not_hide_a_block_that_waits_at_a_gateway_on_the_way(
             mesh.start_from(OWNER, if is_wiped { MemoryDisk::default() } else { old });
 
             // The uplink carries queries, and none of the gateway's blocks.
-            mesh.meddle(|from, to, message| match message {
+            let (network, mut head_queries) = (mesh.town.fixture.network.clone(), Vec::new());
+            mesh.meddle(move |from, to, message| match &message {
                 Message::Gossip(_) | Message::Session(_) if (from, to) == (GATEWAY, LEDGER) => Vec::new(),
+                Message::Light(Light::Query { query, .. }) if from == OWNER && query.question.is_head_query() => {
+                    head_queries.push(query.digest(&network));
+                    vec![message]
+                }
+                Message::Light(Light::Report(_, report)) if from == GATEWAY && to != LEDGER => {
+                    let confirmation = &report.signed.confirmation;
+                    assert!(!head_queries.contains(&confirmation.query) || confirmation.head == Some(paid));
+                    vec![message]
+                }
                 _ => vec![message],
             });
             mesh.chain(&[LEDGER, GATEWAY, RELAY]);
@@ -325,24 +336,231 @@ fn a_node_in_a_backlog_does_not_vouch_and_a_dripped_bundle_does_not_stop_it_for_
 }
 
 #[test]
-fn proof_of_a_later_block_stops_her_across_restarts_until_she_overrules() {
+fn a_bundle_that_nobody_in_reach_can_supply_is_no_backlog() {
     for_both_roles(|mut mesh| {
-        // She is shown only the second of two blocks that she has forgotten, and no device has the first.
-        let (network, to) = (mesh.town.fixture.network.clone(), mesh.address(GATEWAY));
-        let first = network.id(&Block::after(&mesh.town.heads[OWNER], send(to, 1)));
-        let second = Block::after(&first, send(to, 2));
-        let (id, key) = (network.id(&second), mesh.town.keys[OWNER].clone());
-        let evidence = Evidence::of_run(Run::of_block(second, key.sign_block(&id)));
-        let reply = HeadReply { is_caught_up: true, head: Some(id), evidence, checkpoints: Vec::new() };
-        mesh.meddle(move |from, _, message| match message {
-            Message::Owner(kestrel_wallet::Message::HeadReply(_)) if from == RELAY => {
-                vec![kestrel_wallet::Message::HeadReply(reply.clone()).into()]
+        start_a_merge_that_never_ends(&mut mesh, KIOSK);
+        mesh.cut(GATEWAY, KIOSK);
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(20, |mesh| !mesh[OWNER].may_sign());
+        mesh.within(20, |mesh| mesh[OWNER].may_sign());
+    });
+}
+
+#[test]
+fn a_merge_that_has_had_its_time_is_not_waited_for_again_once_the_ledger_answers() {
+    let mut mesh = Mesh::new("LGGlF");
+    mesh.lose_disk(OWNER);
+    mesh.join(KIOSK, OWNER);
+    mesh.within(10, |mesh| mesh[OWNER].is_caught_up());
+    mesh.cut(KIOSK, OWNER);
+    start_a_merge_that_never_ends(&mut mesh, OWNER);
+    mesh.throughout(125, is_awaiting_ledger);
+    mesh.chain(&[LEDGER, KIOSK, RELAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign());
+}
+
+/// The gateway offers this node a large bundle, and sends no piece of it.
+fn start_a_merge_that_never_ends(mesh: &mut Mesh, node: usize) {
+    (0..200).for_each(|_| _ = mesh.town.send(NO_DEVICE, RELAY, 1));
+    mesh.publish_to(GATEWAY);
+    use_small_bundles(mesh, &[GATEWAY, node]);
+    mesh.meddle(|_, _, message| if is_piece(&message) { Vec::new() } else { vec![message] });
+    mesh.join(GATEWAY, node);
+    mesh.within(10, |mesh| mesh[node].merge_progress().is_some());
+}
+
+#[test]
+fn a_chain_that_she_has_been_given_back_is_missed_if_the_log_that_held_it_is_gone() {
+    let lose_block_log = |mesh: &mut Mesh| {
+        let disk = mesh.backup(OWNER);
+        disk.tamper(|name, bytes, _| {
+            if !name.starts_with("wallet-") {
+                bytes.clear();
             }
+        });
+        mesh.start_from(OWNER, disk);
+    };
+    for (is_wiped, is_new_role) in [(true, true), (true, false), (false, true), (false, false)] {
+        for_both_roles(|mut mesh| {
+            let (old, paid) = pay_at_the_gateway(&mut mesh);
+            mesh.start_from(OWNER, if is_wiped { MemoryDisk::default() } else { old });
+            mesh.join(GATEWAY, OWNER);
+            mesh.within(20, |mesh| mesh[OWNER].may_sign());
+            if is_new_role {
+                mesh.change_role(OWNER)
+            } else {
+                lose_block_log(&mut mesh)
+            }
+
+            // The kiosk has never heard of her payment.
+            mesh.join(KIOSK, OWNER);
+            mesh.throughout(200, |mesh| !mesh[OWNER].may_sign() && !mesh[OWNER].has_compared());
+            assert!(mesh[OWNER].can_overrule());
+            mesh.join(GATEWAY, OWNER);
+            pays_after(&mut mesh, 20, &paid);
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_waits_for_a_neighbour_that_takes_a_minute_and_a_half_to_answer() {
+    for_both_roles(|mut mesh| {
+        let old = mesh.backup(OWNER);
+        mesh.join(RELAY, OWNER);
+        let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+        mesh.start_from(OWNER, old);
+        let is_released = hold_back(&mut mesh, |from, _, _| from == RELAY);
+        mesh.join(RELAY, OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(90, |mesh| !mesh[OWNER].may_sign());
+        is_released.set(true);
+        mesh.join(GATEWAY, RELAY);
+        pays_after(&mut mesh, 40, &saved);
+    });
+}
+
+#[test]
+fn a_ledger_that_knows_that_it_has_lost_checkpoints_does_not_say_where_her_chain_ends() {
+    for_both_roles(|mut mesh| {
+        let old_ledger = mesh.backup(LEDGER);
+        let (_, paid) = pay_at_the_gateway(&mut mesh);
+        mesh.is_settling = false;
+        mesh.start_from(LEDGER, old_ledger);
+        mesh[LEDGER].set_settlement(SettlementState::Behind);
+        mesh.lose_disk(OWNER);
+        mesh.chain(&[LEDGER, KIOSK, OWNER]);
+        mesh.throughout(200, is_awaiting_ledger);
+
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
+        mesh[LEDGER].set_settlement(SettlementState::Signing);
+        pays_after(&mut mesh, 140, &paid);
+    });
+}
+
+#[test]
+fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
+    const WITNESS: usize = 2;
+    for kinds in ["LGlll", "LGllF"] {
+        let mut mesh = Mesh::new(kinds);
+        let old = mesh.backup(OWNER);
+        mesh.join(WITNESS, OWNER);
+        let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+        mesh.start_from(OWNER, old);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, RELAY]);
+        mesh.wait(30);
+        assert!(mesh[OWNER].may_sign());
+
+        // Queries are slow, so the gateway cannot tell her in time.
+        mesh.meddle(|_, _, message| match message {
+            Message::Light(Light::Query { .. }) => Vec::new(),
             _ => vec![message],
         });
-        mesh.join(RELAY, OWNER);
-        mesh.wait(1);
+        mesh.join(WITNESS, RELAY);
+        mesh.wait(2);
+        pays_after(&mut mesh, 0, &saved);
+    }
+}
 
+/// The ledger tells its gateways of blocks in checkpoints, and answers a head query only once.
+#[test]
+#[should_panic(expected = "she has signed one sequence number twice")]
+fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_is_not_signing() {
+    let mut mesh = Mesh::new("LGGlF");
+    mesh.is_settling = false;
+    let old = mesh.backup(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    let saved = mesh.pay(OWNER, NO_DEVICE, 7);
+    mesh.within(3, |mesh| mesh.is_saved(OWNER, &saved));
+    mesh.start_from(OWNER, old);
+    mesh.join(LEDGER, OWNER);
+    mesh.within(15, |mesh| mesh[OWNER].may_sign());
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(3, |mesh| mesh.is_applied(LEDGER, &saved));
+    mesh.wait(4);
+    assert_ne!(mesh.pay(OWNER, NO_DEVICE, 8).seq, saved.seq, "she has signed one sequence number twice");
+}
+
+/// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
+#[test]
+#[should_panic(expected = "she has not got her chain back")]
+fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bundle() {
+    let mut mesh = Mesh::new("LGGll");
+    (0..1500).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
+    let last = mesh.town.heads[OWNER];
+    mesh.publish_to(GATEWAY);
+    use_small_bundles(&mut mesh, &[GATEWAY, KIOSK]);
+    mesh.join(GATEWAY, KIOSK);
+    mesh.within(30, |mesh| mesh.is_applied(KIOSK, &last));
+    mesh.cut(GATEWAY, KIOSK);
+    mesh.cut_power(OWNER);
+    mesh.join(KIOSK, OWNER);
+    mesh.wait(300);
+    assert!(mesh[OWNER].may_sign(), "she has not got her chain back");
+}
+
+#[test]
+fn a_listening_ledger_says_where_her_chain_ends_unless_it_has_seen_a_root_beyond_its_checkpoints() {
+    for has_seen_root in [false, true] {
+        for_both_roles(|mut mesh| {
+            let old_ledger = mesh.backup(LEDGER);
+            mesh.chain(&[LEDGER, GATEWAY]);
+            let paid = mesh.pay(GATEWAY, NO_DEVICE, 7);
+            mesh.within(5, |mesh| mesh.is_final(GATEWAY, &paid));
+            mesh.wait(5);
+            mesh.is_settling = false;
+            mesh.start_from(LEDGER, old_ledger);
+            mesh[LEDGER].set_settlement(SettlementState::Listening);
+            if has_seen_root {
+                let (walker, key, now) = (Peer(1 << 20), mesh.town.keys[RELAY].public(), Duration::ZERO);
+                let root = Message::from(Light::Root(mesh[GATEWAY].state_root().unwrap()));
+                mesh[LEDGER].link_up(walker, key);
+                mesh[LEDGER].receive(walker, &root.encode(), now);
+                mesh[LEDGER].link_down(walker);
+            }
+            mesh.lose_disk(OWNER);
+            mesh.chain(&[LEDGER, KIOSK, OWNER]);
+            mesh.wait(200);
+            assert_eq!(is_awaiting_ledger(&mut mesh), has_seen_root);
+        });
+    }
+}
+
+/// She is shown only the second of two blocks that she has forgotten, and no device has the first.
+fn show_a_block_whose_parent_is_gone(mesh: &mut Mesh) {
+    let (network, to) = (mesh.town.fixture.network.clone(), mesh.address(GATEWAY));
+    let first = network.id(&Block::after(&mesh.town.heads[OWNER], send(to, 1)));
+    let second = Block::after(&first, send(to, 2));
+    let (id, key) = (network.id(&second), mesh.town.keys[OWNER].clone());
+    let evidence = Evidence::of_run(Run::of_block(second, key.sign_block(&id)));
+    let reply = HeadReply { is_caught_up: true, head: Some(id), evidence, checkpoints: Vec::new() };
+    mesh.meddle(move |from, _, message| match message {
+        Message::Owner(kestrel_wallet::Message::HeadReply(_)) if from == RELAY => {
+            vec![kestrel_wallet::Message::HeadReply(reply.clone()).into()]
+        }
+        _ => vec![message],
+    });
+    mesh.join(RELAY, OWNER);
+    mesh.wait(1);
+}
+
+#[test]
+fn she_is_told_no_balance_while_she_knows_of_a_later_block() {
+    for_both_roles(|mut mesh| {
+        show_a_block_whose_parent_is_gone(&mut mesh);
+        assert!(!mesh[OWNER].has_compared());
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.within(1, |mesh| mesh[OWNER].has_compared());
+    });
+}
+
+#[test]
+fn proof_of_a_later_block_stops_her_across_restarts_until_she_overrules() {
+    for_both_roles(|mut mesh| {
+        show_a_block_whose_parent_is_gone(&mut mesh);
         mesh.cut_power(OWNER);
         mesh.chain(&[LEDGER, GATEWAY, OWNER]);
         mesh.throughout(600, |mesh| !mesh[OWNER].may_sign());
