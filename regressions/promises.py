@@ -436,6 +436,67 @@ def unchecked_while_route_changes(binary, trigger):
             return f"'hand it over' for {len(hasty)} of 40 payments with no check, though a path to a gateway stood throughout"
 
 
+def wiped_beside_stale_peer(binary, trigger, payer):
+    with running(binary, f"{payer}-G {payer}-F F-G") as mesh:
+        a, stale, gateway = mesh[f"{payer} F G"]
+        mesh.cut("G-L")
+        first = a.pay(gateway, 500)
+        rig.wait_for(lambda: stale.payment(first), START_S, "gossip")
+        mesh.cut(f"{payer}-F F-G")
+        mesh.heal("G-L")
+        a.see_final(first)
+        a.kill()
+        mesh.cut(f"{payer}-G")
+        mesh.heal(f"{payer}-F")
+        a.restart("empty" if trigger else None)
+        for path in (f"payments/{first}", f"history/{first}"):
+            status, view = poll(lambda: a.ask(path), lambda got: got[0] == 200, 20)
+            if status == 200 and (view.get("final") is False or view.get("can_flip")):
+                return f"a payment that it had shown as final is provisional, while it says that it waits for the {a.status()['waits_for']}"
+
+
+@case
+def wiped_wallet_makes_final_provisional(binary, trigger):
+    """P18. A light wallet knows that it has lost its disk, and answers on the word of a peer that is behind."""
+    return wiped_beside_stale_peer(binary, trigger, "a")
+
+
+@case
+def wiped_full_phone_makes_final_provisional(binary, trigger):
+    """P18. The same for a full phone."""
+    return wiped_beside_stale_peer(binary, trigger, "fa")
+
+
+@case
+def retry_makes_final_provisional(binary, trigger):
+    """P18. A wallet comes back on an old disk, and a client repeats an order before it has met anybody."""
+    with running(binary, "a-G") as mesh:
+        a, gateway = mesh["a G"]
+        mesh.cut("G-L")
+        first = a.pay(gateway, 500)
+        a.back_up()
+        mesh.heal()
+        a.see_final(first)
+        mesh.cut("a-G")
+        a.restart("old" if trigger else None)
+        status, again = a.order(gateway, 500, seconds=5)
+        if status in (201, 202) and not again["final"]:
+            return f"answered {status}, and a payment that it had shown as final is {again['verdict']} and provisional"
+
+
+@case
+def light_wallet_pays_nobody_over_a_slow_road(binary, trigger):
+    """P31. No fault at all. A gateway is four links away, and the round trip takes 2 s."""
+    with running(binary, "a-b b-c c-d d-G", delay_s=0.25 if trigger else 0.005) as mesh:
+        subprocess.run([binary, "key", "new", "--key", mesh.folder / "nobody.key"], capture_output=True, check=True)
+        nobody = subprocess.run([binary, "key", "address", "--key", mesh.folder / "nobody.key"], capture_output=True, text=True).stdout.strip()
+        payer, neighbour = mesh["a b"]
+        payer.see_final(payer.pay(neighbour, 1))
+        status, answer = payer.order(nobody, 5000)
+        if status != 422:
+            return f"answered {status}; the payment is {payer.see_final(answer['id'])['verdict']} and final, and 50.00 has gone to nobody"
+
+
 def attempt(name, binary, trigger):
     rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
     try:
