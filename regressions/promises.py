@@ -497,6 +497,70 @@ def light_wallet_pays_nobody_over_a_slow_road(binary, trigger):
             return f"answered {status}; the payment is {payer.see_final(answer['id'])['verdict']} and final, and 50.00 has gone to nobody"
 
 
+@case
+def second_phone_of_one_key_never_catches_up(binary, trigger):
+    """P3, P11. Two full phones have one key. One is next to the only gateway, and the other is behind a light wallet."""
+    with running(binary, "fc-a a-G " + ("fc'-G" if trigger else "fd-G")) as mesh:
+        far, a, gateway = mesh["fc a G"]
+        gateway.see_final(gateway.pay(a, 5))
+        last = gateway.status()["checkpoint"]
+        if not poll(lambda: far.status()["checkpoint"] >= last, bool, 120):
+            return f"after 120 s it still lacks checkpoint {last}, and has {far.status()['circuits']} circuits"
+
+
+def overrules(binary, trigger, payer):
+    with running(binary, f"{payer}-F F-G") as mesh:
+        a, near = mesh[f"{payer} F"]
+        a.see_final(first := a.pay(near, 500))
+        a.call("wallet/overrule", {"confirm": True})  # it is not waiting, so this must do nothing
+        mesh.switch("F-G", up=not trigger)
+        a.restart("empty")
+        if trigger:
+            for _ in range(2):  # a restart does not end the wait
+                if (status := a.order(near, 7, seconds=20)[0]) != 503 or a.status()["waits_for"] != "ledger":
+                    return f"answered {status} on an empty disk, with no word from the ledger"
+                a.restart()
+            if a.ask("wallet/overrule", {"confirm": True})[0] not in range(200, 300):
+                return "the overrule was refused"
+        if (status := a.order(near, 7)[0]) not in (201, 202):
+            return f"she still cannot pay: {status}"
+        if a.order(near, 500)[1].get("id", first) != first:
+            return "a retry of her old order was paid again"
+        return fork_shown(mesh, a, first)
+
+
+@case
+def wiped_wallet_waits_until_overruled(binary, trigger):
+    """P79, P80. A light wallet loses its disk in a valley that is cut off. It waits, until its owner overrules that."""
+    return overrules(binary, trigger, "a")
+
+
+@case
+def wiped_full_phone_waits_until_overruled(binary, trigger):
+    """P79, P80. The same for a full phone."""
+    return overrules(binary, trigger, "fa")
+
+
+@case
+def ledger_waits_until_overruled(binary, trigger):
+    """P83, P86. The ledger restarts while one gateway stays away. It waits, still answers a wiped wallet, and signs once it is overruled."""
+    with running(binary, "a-G1 b-G2") as mesh:
+        ledger, a, near, away = mesh["L a G1 G2"]
+        a.see_final(a.pay(near, 500))
+        mesh.switch("G2-L", up=not trigger)
+        ledger.restart()
+        a.restart("empty")
+        second = a.pay(near, 7)
+        if trigger:
+            if poll(lambda: a.payment(second).get("final"), bool, 40) or ledger.status()["settlement"] != "listening":
+                return "it did not wait for the gateway"
+            if away.address not in json.dumps(ledger.status()["awaited_gateways"]):
+                return "it does not say which gateway it waits for"
+            subprocess.run([binary, "settlement", "overrule", "--data", ledger.data], capture_output=True, check=True)
+        if not poll(lambda: a.payment(second).get("final"), bool, START_S):
+            return "it does not sign"
+
+
 def attempt(name, binary, trigger):
     rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
     try:
