@@ -19,3 +19,4 @@ An owner cannot overrule this wait. It would pay retries twice, and any full nod
 
 **Tried against it.** The simulation (seed 272 at the time) found one send that the gap did not list: a payment to herself whose claim was among her last 64 blocks, when the send was not.
 The claim had made an entry with no payee or amount, and reading the gap left that as it was, so a retry paid again. The gap now fills the entry in (`a_payment_to_herself_is_recognised_…`).
+Seed 14812 then reached the same state by way of a damaged log, where the send is read with her last blocks and not in a gap. That reopens the entry too, and has no test but that seed.

@@ -278,3 +278,12 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 - I took bug 45 for two bundles that pushed each other out of a full catalogue, and bounded the evictions. The seed then gave the same trace, to the byte.
 - Once a retry after a lost disk was refused as perhaps paid, planted bug 2 got away: it no longer paid twice. The check now
   requires that only a lost disk loses an idempotency key.
+
+## A sweep of 18,000 seeds under protocol 2
+Nineteen failed, on builds that changed as the causes were fixed. These six still fail. Any change of the protocol deals the seeds afresh.
+
+| Seeds | What the check says | What is known |
+|---|---|---|
+| 12291 | An owner forks beside the ledger. | It is the first open case in [b03-old-disk.md](b03-old-disk.md). |
+| 12323, 17718 | A witness with no route has not offered its block within 4 s. | In the first, the offer leaves in the same moment. The cause has not been found. |
+| 13911, 14123, 16156 | A block has no proof at a start, or is `lost` with no rival. | Each follows a new ledger key. The checks may be reading the record of a void block, but that has not been shown. |

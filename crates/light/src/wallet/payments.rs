@@ -384,6 +384,9 @@ impl Payments {
                 entry = Entry { claim, turn: entry.turn.min(id.seq - 1), ..entry };
             } else if let Some(claim) = claim {
                 entry = entry.with_earlier_claim(claim);
+            } else if entry.terms.is_none() {
+                // A payment to herself may have been closed when only her claim of it had been read.
+                entry.closed_at = None;
             }
             self.store(send, entry);
             changed.insert(send);
