@@ -62,3 +62,56 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [loss-caps](loss-caps.md) | One cheat costs the agency no more than he really had. |
 | | [agency](agency.md) | Grants that are never paid twice, losses, and the audit. |
 | | [simulator-page](simulator-page.md) | A live map above the independent check. |
+
+## Bugs
+The reviews of commit 30086d5 found some eighty bugs, which were grouped as B1 to B32. Each entry says how one showed, its cause, its fix, its tests and what
+the fix cost. [The README](../README.md#known-issues) lists what is still open, including B26 to B28, which have no entry yet.
+
+| Bug | Entry |
+|---|---|
+| B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
+| B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
+| B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
+| B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
+| B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
+| B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
+| B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
+| B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
+| B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
+| B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
+| B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
+| B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |
+| B10 | [The page paid twice, or said "Paid" when nothing was signed](b10-page-pays-twice.md) |
+| B11 | [`key new` lost keys](b11-key-files.md) |
+| B12 | [The deadline rejected honest payments](b12-deadline.md) |
+| B12 | [Forfeited money had no way back](b12-forfeits-paid-out.md) |
+| B12 | [Saved payments that never got out with a walker](b12-walkers.md) |
+| B13 | [A power cut took back "final"](b13-final-is-durable.md) |
+| B14 | [A light wallet showed provisional money as final](b14-provisional-shown-as-final.md) |
+| B15 | [An old or empty disk answered before it had caught up](b15-answers-before-catching-up.md) |
+| B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
+| B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
+| B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
+| B17 | [Wrong advice](b17-wrong-advice.md) |
+| B18 | [Exports that were wrong or incomplete](b18-exports.md) |
+| B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
+| B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
+| B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
+| B20 | [Commands that misled](b20-commands.md) |
+| B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
+| B21 | [A hidden signature spoiled every bundle that a node packed](b21-hidden-signature.md) |
+| B21 | [A large entry was never committed over a slow line](b21-slow-line-to-postgresql.md) |
+| B22 | [Nodes that never started or signed again](b22-starts-that-failed.md) |
+| B23 | [What somebody with no key could do](b23-strangers.md) |
+| B24 | [No link over IPv6, or below 1,500 bytes](b24-smaller-datagrams.md) |
+| B25 | [One key went past its budget, and took 26 MB with 66 bytes](b25-budgets-and-reconciliations.md) |
+| B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
+| B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
+| B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
+| B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
+| B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
+| B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
+| B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
+| | [What has no cure offline](no-cure-offline.md) |
+| | [The promises, checked from outside after the fixes](promise-check-1.md) |
+| | [What the fixes cost in all](cost-of-the-fixes.md) |
