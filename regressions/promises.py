@@ -499,8 +499,8 @@ def light_wallet_pays_nobody_over_a_slow_road(binary, trigger):
 
 @case
 def second_phone_of_one_key_never_catches_up(binary, trigger):
-    """P3, P11. Two full phones have one key. One is next to the only gateway, and the other is behind a light wallet."""
-    with running(binary, "fc-a a-G " + ("fc'-G" if trigger else "fd-G")) as mesh:
+    """P3, P11. Two full phones have one key. One is next to the only gateway, and the other is behind seven light wallets."""
+    with running(binary, "fc-a a-b b-c c-d d-e e-g g-h h-G " + ("fc'-G" if trigger else "fd-G")) as mesh:
         far, a, gateway = mesh["fc a G"]
         gateway.see_final(gateway.pay(a, 5))
         last = gateway.status()["checkpoint"]
