@@ -122,7 +122,9 @@ impl<S: BlockStore> Lattice<S> {
             let fields = self.fields(send);
             places.get(&fields.account).is_some_and(|places| places.contains(&fields.seq)) && self.is_winner(send)
         };
-        let mut order = CausalOrder::after_anchored(self, is_included);
+        let late_sends = self.late_sends(branches);
+        let late_sends = |account| late_sends.get(&account).into_iter().flat_map(BTreeMap::values).copied().collect();
+        let mut order = CausalOrder::new(self, |account| self.anchored(account), late_sends, is_included);
         places.iter().for_each(|(account, places)| order.extend_to(*account, places.end, usize::MAX));
         let blocks = order.into_blocks();
         blocks.iter().for_each(|at| self.settle(*at));
@@ -136,6 +138,21 @@ impl<S: BlockStore> Lattice<S> {
             self.bury_missing(account, places);
         }
         blocks
+    }
+
+    /// The sends in these branches whose claims are anchored already, by payee and claim. They are found from the
+    /// sends, since one key can leave any number of anchored claims whose sends never come.
+    fn late_sends(&self, branches: &[(Acct, Vec<Ref>)]) -> BTreeMap<Acct, BTreeMap<Ref, Ref>> {
+        let mut late: BTreeMap<Acct, BTreeMap<Ref, Ref>> = BTreeMap::new();
+        for &send in branches.iter().flat_map(|(_, branch)| branch) {
+            if let LocalBody::Send { to, .. } = self.fields(send).body
+                && self.unsettled_receives(to).next().is_some()
+                && let Some(claim) = self.claim(send).filter(|claim| self.unsettled_receives.contains(&(to, *claim)))
+            {
+                late.entry(to).or_default().insert(claim, send);
+            }
+        }
+        late
     }
 
     /// Anchors the first winner of its account that is not anchored.
