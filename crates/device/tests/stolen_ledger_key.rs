@@ -229,6 +229,33 @@ fn a_bundle_that_was_checked_before_the_handover_goes_no_further_after_it() {
     }
 }
 
+/// The signature of a chain goes in with its last block, so until then nothing tells its first from a forgery.
+#[test]
+#[should_panic(expected = "a payment that was shown is gone")]
+fn a_payment_that_a_merge_has_brought_stays_if_the_handover_comes_before_the_merge_ends() {
+    let stays = |slice| {
+        let mut mesh = Mesh::new("LGF");
+        replace_ledger(&mut mesh, &[]);
+        let carrier = mesh[LEDGER].network().handover().unwrap().clone();
+        let sends = Vec::from_iter((0..10).map(|_| mesh.town.send(VICTIM, PHONE, 1)));
+        let town = &mesh.town.lattice;
+        let blocks = sends.iter().map(|send| town.find(send).unwrap()).collect();
+        let missing = MissingSet { mark: town.len(), blocks, checkpoint: carrier.number, ..MissingSet::default() };
+        let bundle = Draft::extract(town, &missing).encode();
+        mesh[PHONE].admit(|lattice| _ = verify(&bundle, lattice).begin(lattice).unwrap().advance(lattice, slice));
+        assert!(mesh.is_applied(PHONE, &sends[0]));
+        tell(&mut mesh, PHONE, vec![checkpoints(&carrier)]);
+        let stays = mesh.is_applied(PHONE, &sends[0]);
+
+        mesh.publish_to(LEDGER);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.within(60, |mesh| sends.iter().all(|send| mesh.is_final(PHONE, send) && mesh.is_applied(PHONE, send)));
+        stays
+    };
+    assert!(stays(100), "the control");
+    assert!(stays(5), "a payment that was shown is gone");
+}
+
 #[test]
 fn a_new_phone_catches_up_on_the_old_key_s_checkpoints_from_one_milestone_to_the_next() {
     let mut mesh = Mesh::new("LGF");

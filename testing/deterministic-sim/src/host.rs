@@ -65,7 +65,9 @@ pub struct Process {
     pub paused_until: Duration,
     /// The ledger's key, as its device knew it before its last flush.
     ledger_key: PublicKey,
-    /// Its device has just learned of a new one, and so starts all its links again.
+    /// How many blocks were void after its last flush.
+    void_blocks: u32,
+    /// Its device has just learned of a new key, or dropped blocks because of one, and so starts all its links again.
     pub has_new_ledger_key: bool,
     leap: Duration,
     pub driver: Option<Driver>,
@@ -187,6 +189,7 @@ impl World {
         let observed = self.observe_start(host, &device);
         self.hosts[host].process = Some(Process {
             ledger_key: *device.network().ledger(),
+            void_blocks: device.lattice_if_full().map_or(0, |lattice| lattice.void_blocks()),
             has_new_ledger_key: false,
             device,
             number: self.serial(),
@@ -268,6 +271,8 @@ impl World {
         process.ledger_key = *process.device.network().ledger();
         self.coverage.note_if(process.has_new_ledger_key, Event::FollowedLedgerKey);
         let flushed = process.device.flush(now);
+        let void_blocks = process.device.lattice_if_full().map_or(0, |lattice| lattice.void_blocks());
+        process.has_new_ledger_key |= std::mem::replace(&mut process.void_blocks, void_blocks) != void_blocks;
         self.coverage.note_if(process.device.is_storage_full(), Event::FullDisk);
         if self.hosts[host].disk.has_failed() {
             self.coverage.note(Event::CrashInFlush);

@@ -15,6 +15,12 @@ fn the_promises_hold_whatever_the_seed_draws() {
     assert!(seeds < SEEDS || sweep.coverage.missing().is_empty(), "never seen: {:?}", sweep.coverage.missing());
 }
 
+/// In these, compaction drops the carried block that a witness had offered in place of its own.
+#[test]
+fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
+    assert_eq!([12323, 17718].map(|seed| run(seed, false).violation), [None, None]);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

@@ -360,6 +360,23 @@ fn a_merge_that_has_had_its_time_is_not_waited_for_again_once_the_ledger_answers
     mesh.within(30, |mesh| mesh[OWNER].may_sign());
 }
 
+#[test]
+fn a_neighbour_who_starts_merge_after_merge_does_not_keep_the_ledger_from_restoring_a_wallet() {
+    let mut mesh = Mesh::new("LGGll");
+    start_a_merge_that_never_ends(&mut mesh, LEDGER);
+    mesh.lose_disk(OWNER);
+    mesh.chain(&[LEDGER, RELAY, OWNER]);
+    mesh.throughout(100, |mesh| !mesh[OWNER].may_sign());
+
+    mesh.stop_meddling();
+    mesh.cut(GATEWAY, LEDGER);
+    mesh.join(GATEWAY, LEDGER);
+    mesh.within(15, |mesh| mesh[LEDGER].merge_progress().is_none());
+    mesh.cut(GATEWAY, LEDGER);
+    start_a_merge_that_never_ends(&mut mesh, LEDGER);
+    mesh.within(100, |mesh| mesh[OWNER].may_sign());
+}
+
 /// The gateway offers this node a large bundle, and sends no piece of it.
 fn start_a_merge_that_never_ends(mesh: &mut Mesh, node: usize) {
     (0..200).for_each(|_| _ = mesh.town.send(NO_DEVICE, RELAY, 1));

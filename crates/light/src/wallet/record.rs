@@ -113,7 +113,9 @@ impl LightWallet {
                 owned.decided.push((entry.terms.map_or(self.me, |terms| terms.to), *send));
             }
         }
+        let covered = Vec::from_iter(self.holdings.witnessed().copied().filter(|id| !self.holdings.held.is_tip(id)));
         let held = self.holdings.compact(&owned, &self.config);
+        self.spreading.note_uncovered(covered.into_iter().filter(|id| self.holdings.held.is_tip(id)));
         self.spreading.retain(&self.holdings.held);
         self.forget_watches();
         self.review_all(clock, false);

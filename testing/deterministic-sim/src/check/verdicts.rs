@@ -46,7 +46,8 @@ impl World {
         }
 
         let (mut has_flipped, mut has_bounce, mut verdicts) = (false, false, 0_u128);
-        for (at, held) in lattice.refs(0..lattice.len()).zip(&mut observed.held) {
+        for (at, held) in lattice.refs(0..lattice.len()).zip(&mut observed.held).filter(|(at, _)| !lattice.is_void(*at))
+        {
             let (id, new) = (&held.id, Outcome::of(lattice, at));
             let old = std::mem::replace(&mut held.outcome, new);
             let weight = 1 + 2 * (u128::from(new.is_final) + 2 * new.verdict as u128 + 16 * u128::from(new.moved));
