@@ -27,7 +27,8 @@ impl World {
         }
         if is_written {
             if let Some(lattice) = self.hosts[host].process().device.lattice_if_full() {
-                let finals = lattice.refs(0..lattice.len()).filter(|at| lattice.status(*at).is_final);
+                let held = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at));
+                let finals = held.filter(|at| lattice.status(*at).is_final);
                 self.hosts[host].shown_final = finals.map(|at| lattice.id(at)).collect();
             }
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
