@@ -31,6 +31,11 @@ or after the handover, with restarts from a snapshot and without one; its genuin
 anchored, on full and light witnesses. One did: a light wallet kept a forged payment as final in its history, if it had closed that under a number before
 the handover. It now reopens a payment that its owner's new leaf contradicts (`Payments::reopen_contradicted`).
 
+**Genuine blocks can be dropped too.** A large merge puts a chain's signature in with its last block. If the repeats count before that, the chain's first blocks
+become void, and a payment that was shown as provisional is not found until the node next reconciles. The simulation met this in seeds 13911, 14123, 21738 and 5000060.
+Each time the blocks came back, and none had been final or had a receipt that still stood, which it now checks. The test of this is expected to fail. A cure would finish or re-check the
+merge before any block is dropped, and a replay would have to agree with it. That was not tried.
+
 **What remains.** A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block
 and then signs, even a claim, her signature makes the block hers. The wallet cannot refuse a block just because its log lacks it. An anchored block travels
 without its signature, so two runs look the same: the block is forged, or she signed it and her disk is an old one. In the second she must go on from it.

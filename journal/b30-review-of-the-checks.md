@@ -74,3 +74,19 @@ Six of 8,000 seeds from 9100000 failed at cd232a4, none of them in a check that 
 | 9103925, 9107877, 9104837, 9107716 | After a new ledger key a node has made some blocks void (B1). The checks take every stored block for a held one, and so report a block without its predecessor or its proof |
 | 9106699 | A forger keeps the ledger from saying that it has caught up, and so from answering a wiped wallet, for nearly five minutes. Each new merge starts the ledger's wait afresh |
 | 9106620 | A light witness with no route does not offer a block on one link within 4 s |
+
+What became of them is in [the simulation's journal](deterministic-simulation.md#the-latest-sweep).
+
+## A second reading of the changed checks
+By reading only, and by somebody who wrote none of them.
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| dac9d0a | `is_stranded` counts the block that a wallet log names | A little wider, and sound. It takes the device's word, but only for a block that a fault did take from that disk, and that no honest disk can prove. |
+| 77de93e | Sets of blocks were compared by id where some were void | No. A block that a node had dropped still counted as held, there and in the check that the ledger has every saved payment. Only the digests would have differed. It is replaced: the checks forget a void block, the sums must be equal again, and a node may not drop a block that it has called final or given a receipt for. |
+| dac9d0a | A lying full node's receipt is inferred from its disk | No. If only such a node holds a chain, a wallet that calls it saved with no receipt at all now passes, and its later loss is excused. The old check was wrong, since it cannot see a receipt on a circuit. Runs with no lying full node are checked as before. Still there. |
+| 77de93e | `an_unsigned_checkpoint_…` closes the doubter's silent link | Yes. She now waits for a silent neighbour, which is another test's subject. Both assertions stand, and the believer's link has answered. |
+| 691ebe1 | Three tests restore with a small `light_history` | Yes. They need a wallet that has forgotten the payment, and a restored one now fetches it. The limit is lifted before the replay, and no assertion changed. The one in `known_faults.rs` does not assert that it was forgotten, and never did. |
+| ff2aae0 | "a restored phone…" expects a question first | Yes. It keeps its assertions, and adds that nothing is signed before the answer. |
+| cd1b59d | The tests of many tabs give the stall a neighbour | Yes. She needs one to be told to hand over. The 5 s and the announcement are unchanged. |
+| ff90a3d | `failed_witness` | Stricter. One honest receipt that still stands now fails the run. |

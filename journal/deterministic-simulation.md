@@ -245,6 +245,23 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | 282b6f24 | 400,000 | 5 |
 | 855b43f4 | 200,000 | 4: 6700036460, 6700087791, 6700109925 and 6700151411. The last two are bugs 82 and 83. |
 | c4c39684 | 200,000 | 2, not yet explained. In 6800035470 a wallet advises accepting before a certified node in reach has had time to answer. In 6800074952 a wallet's last two blocks do not reach the ledger in time. |
+| 85de5fc, with checks that know of void blocks | 5,000 from 20000 | 2: 22490, and 21738, where two more checks were wrong about void blocks. |
+| a37a18c | 8,000 from 30000 | 2: 32742 and 35538. |
+
+Three of those still fail, and `tests/seeds.rs` replays each as an expected failure. They were read from their traces, and no fix was tried.
+- **32742.** The ledger rejects a send because its money had lost a fork. It then loses its disk, and an old snapshot of its database is put back. The winner, which was
+  not yet anchored, seems to be gone with them, and the ledger anchors the loser. The send stays rejected, though its money has come after all.
+- **22490.** After a full disk and an unfinished merge, a gateway's owner is still listening 300 s after the faults end. Her waits add up, and she listens again after she overrules.
+- **35538.** A light witness with no route does not offer a block on a new link within 4 s.
+
+Twelve seeds had failed on earlier trees.
+
+| Seeds | Cause |
+|---|---|
+| 13911, 14123, 16156, 9107877, 5000060 | The checks took a void block's record for a held block that is `lost`. They no longer do. But [genuine blocks can be void for a while](b01-replaced-ledger-key.md). |
+| 12323, 17718 | A witness offered a carried block in place of its own, and compaction then dropped that one. It now offers its own again, at the cost of one offer a link. |
+| 9103925, 9104837, 9107716, 9106620 | They passed at 85de5fc, before either change. Their messages were those of the two rows above. |
+| 9106699 | A forger's merges kept the ledger from answering for 290 s, since each starts its wait afresh. That code is unchanged, but the seed passes at 85de5fc, no seed of these 13,000 showed it, and in a directed test the ledger answers between two merges. One wait for all merges would let a busy node vouch while it is behind. |
 
 ## Still open
 - **Stranded wallets.** Faults have destroyed every honest copy of a block in the wallet's own chain, and the forger shows it and

@@ -28,3 +28,26 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(run(0, false).fingerprint, run(1, false).fingerprint);
 }
+
+/// The seeds of open bugs. A change in what devices say can give a seed another meaning: sweep for the same message then.
+fn replay(seed: u64) {
+    assert_eq!(run(seed, false).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "which had lost when a send was rejected")]
+fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_back() {
+    replay(32742);
+}
+
+#[test]
+#[should_panic(expected = "may not sign: Some(Listening)")]
+fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
+    replay(22490);
+}
+
+#[test]
+#[should_panic(expected = "is not offered")]
+fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
+    replay(35538);
+}
