@@ -12,3 +12,9 @@ the peers' word, and a merchant must see a flip during a long merge. The ledger 
 
 **Cost.** Those answers come 6 s after a restart, where they came at once, and not at all while the device is alone. An old disk that meets only those who know no better still tells
 a stale balance, for [the same reason](b03-old-disk.md#what-no-rule-can-cure) that it forks.
+
+**A second fix.** The history check found that one peer's answer is not enough: after a lost, old or damaged disk, a payment that had been shown as final was `waiting` or provisional again,
+in look-ups, in the history, and in the answer to a repeated order, which had no wait at all. Every such answer came before the owner first might sign. So there is now one rule: until then a wallet says
+nothing of a payment but what is final. The overrule screen has a call of its own, which gives her last known payment with no verdict.
+The cases are `wiped_wallet_makes_final_provisional`, `wiped_full_phone_makes_final_provisional` and `retry_makes_final_provisional`.
+The cost is that a phone which restarts alone shows no history while its latest page has a provisional payment, and announces no provisional flip until its owner may sign.

@@ -16,8 +16,8 @@ impl<D: Disk> Device<D> {
         Some(self.owner()?.readiness(&*self.role.view()))
     }
 
-    /// Whether it may say what its owner has, and that a payment is unknown. Until her first comparison after a start, its
-    /// disk may be an old one. The ledger has no owner.
+    /// Whether it may say what its owner has, and that a payment is unknown or not final. Until her first comparison after
+    /// a start, its disk may be an old one. The ledger has no owner.
     pub fn has_compared(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_compared())
     }
@@ -25,11 +25,6 @@ impl<D: Disk> Device<D> {
     /// Whether it may say what others have. That is as good as its peers' word in any case.
     pub fn has_met_peer(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_met_peer())
-    }
-
-    /// Whether it may say that a payment is not final. Until it has heard from somebody, it has only its disk to go by.
-    pub fn may_call_provisional(&self) -> bool {
-        self.has_met_peer() || self.role.is_caught_up() && !self.heard.is_empty()
     }
 
     /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.

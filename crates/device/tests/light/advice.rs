@@ -181,6 +181,30 @@ fn a_late_word_that_the_payee_is_not_enrolled_counts() {
     assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
 }
 
+/// A round trip takes 1.8 s.
+#[test]
+fn a_payment_waits_for_a_slow_road_that_has_brought_answers() {
+    let (mut mesh, payer) = road(90);
+    mesh.wait(60);
+    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    mesh.within(4, |mesh| mesh[payer].pay(&nobody) != Err(Refusal::Checking));
+    assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
+}
+
+#[test]
+fn a_relay_that_drops_the_look_up_on_a_slow_road_holds_up_one_payment_for_three_round_trips() {
+    let (mut mesh, payer) = road(90);
+    mesh.wait(60);
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Query { .. }) if from == payer - 1 => Vec::new(),
+        _ => vec![message],
+    });
+    let [first, second] = [998, 999].map(|account| mesh.town.fixture.address(account));
+    mesh.throughout(5, |mesh| mesh[payer].look_up_payee(first).is_none());
+    mesh.within(1, |mesh| mesh[payer].look_up_payee(first) == Some(true));
+    assert_eq!(mesh[payer].look_up_payee(second), Some(true));
+}
+
 #[test]
 fn an_old_disk_accepts_no_provisional_payment_until_a_peer_has_answered() {
     const CHEAT: usize = 3;

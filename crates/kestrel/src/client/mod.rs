@@ -207,16 +207,9 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
     if api.get("status")?["can_overrule"] != true {
         return Ok(json!({ "overruled": null }));
     }
-    let last = match api.get("history?limit=1&direction=out") {
-        Ok(page) => words::list(&page["payments"]).next().cloned(),
-        Err(error) if api::code(&error) == Some("not-ready") => None,
-        Err(error) => return Err(error),
-    };
-    match last {
-        Some(last) => {
-            eprintln!("The last payment of yours that this wallet knows of:\n{}", words::history(&json!([last])))
-        }
-        None => eprintln!("This wallet knows of no payment of yours."),
+    match &api.get("wallet/overrule")?["last_known_payment"] {
+        Value::Null => eprintln!("This wallet knows of no payment of yours."),
+        last => eprintln!("The last payment of yours that this wallet knows of:\n{}", words::last_known(last)),
     }
     eprintln!("Warning: if you have paid or been paid since, going on can mark your account as a cheat's for good.");
     if !yes {

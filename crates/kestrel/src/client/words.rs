@@ -46,10 +46,17 @@ pub(super) fn balance(wallet: &Value) -> String {
     shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
 }
 
+pub(super) fn last_known(payment: &Value) -> String {
+    format!("{}  -{} to {}", time(payment), amount(&payment["amount"]), text(&payment["with"]))
+}
+
+fn time(payment: &Value) -> String {
+    let time = payment["time"].as_i64().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    time.map(|time| time.to_zoned(TimeZone::system()).strftime("%F %R").to_string()).unwrap_or_default()
+}
+
 pub(super) fn history(payments: &Value) -> String {
     let line = |payment: &Value| {
-        let time = payment["time"].as_i64().and_then(|seconds| Timestamp::from_second(seconds).ok());
-        let time = time.map(|time| time.to_zoned(TimeZone::system()).strftime("%F %R").to_string());
         let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
         let stage = match text(&payment["stage"]) {
             "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
@@ -66,8 +73,7 @@ pub(super) fn history(payments: &Value) -> String {
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
-        let line =
-            format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]));
+        let line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time(payment), text(&payment["with"]));
         if payment["withheld"] != true {
             return line;
         }

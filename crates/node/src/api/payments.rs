@@ -65,7 +65,8 @@ pub struct Payment {
         (status = 409, description = "Nothing was signed. The key is unknown, but the wallet has lost the key of \
             `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
-        (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting"),
+        (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting. \
+            An earlier call with this key may have paid"),
         (status = 507, description = "The disk is full"),
     ),
 )]
@@ -79,7 +80,11 @@ pub async fn pay(
     let pay = move |device: &mut Device<Folder>| {
         let is_repeat = device.already_paid(&order)?.is_some();
         let id = device.pay_distinct(&order, earlier)?;
-        let payment = describe(device, &id).ok_or_else(Problem::paid_and_not_durable);
+        let payment = if is_repeat {
+            recall(device, &id)
+        } else {
+            describe(device, &id).ok_or_else(Problem::paid_and_not_durable)
+        };
         // A restart forgets whom the wallet has asked about, so a repeat of the order says nothing of that.
         Ok((id, payment, is_repeat || device.is_payee_checked(&order.to)))
     };
@@ -110,7 +115,7 @@ pub async fn pay(
         (status = 404, description = "The key has signed nothing so far"),
         (status = 409, description = "The key is unknown, but may be the lost key of `earlier`"),
         (status = 422, description = "It is no order, or the key has signed another"),
-        (status = 503, description = "The key is unknown, and the wallet has not yet caught up"),
+        (status = 503, description = "The key is unknown or its payment is not final, and the wallet has not yet caught up"),
     ),
 )]
 pub async fn find_order(
@@ -121,7 +126,7 @@ pub async fn find_order(
     let (order, _) = order(&headers, &body)?;
     let find = move |device: &mut Device<Folder>| {
         if let Some(id) = device.already_paid(&order)? {
-            return describe(device, &id).map(Json).ok_or_else(Problem::paid_and_not_durable);
+            return recall(device, &id).map(Json);
         }
         match device.maybe_paid(&order)? {
             Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
@@ -142,7 +147,7 @@ pub async fn find_order(
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| match device.payment(&id) {
-        Some(judgement) if judgement.is_final || device.may_call_provisional() => {
+        Some(judgement) if judgement.is_final || device.has_compared() => {
             describe(device, &id).ok_or_else(Problem::not_durable)
         }
         None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
@@ -183,6 +188,12 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
         minute: minute(),
     };
     Ok((order, request.distinct_from.map(|id| id.parse()).transpose()?))
+}
+
+/// The payment that a key has signed before. It may have been shown as final on a later disk than this one.
+fn recall(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Problem> {
+    let payment = describe(device, id).ok_or_else(Problem::paid_and_not_durable)?;
+    if payment.is_final || device.has_compared() { Ok(payment) } else { Err(Problem::paid_and_not_caught_up()) }
 }
 
 /// None if it is final, and a full disk keeps that from being durable.

@@ -52,6 +52,12 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, Self::not_durable().detail).code("not-ready")
     }
 
+    /// In place of an order's payment that is not final, while the disk may be an old one.
+    pub(super) fn paid_and_not_caught_up() -> Self {
+        let detail = "this key has signed a payment, but this device must catch up before it can say how that stands";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("not-ready")
+    }
+
     /// Names the cause, so that a page can say it in another language.
     pub fn code(self, code: &'static str) -> Self {
         Self { code: Some(code), ..self }

@@ -20,8 +20,7 @@ export function overrule(_, { watch, left }) {
   const button = h("button", { hidden: true, onclick }, t("overrule-confirm"));
   // More of her history may arrive while she reads.
   watch(oneAtATime(async () => {
-    const page = await call("history?limit=1&direction=out").catch((error) => (error.code === "not-ready" ? { payments: [] } : Promise.reject(error)));
-    show(last, describe(page.payments[0]));
+    show(last, describe((await call("wallet/overrule")).last_known_payment));
     button.hidden = !state.wallet.can_overrule;
   }, left));
   return [

@@ -36,10 +36,11 @@ pub struct Since {
 pub struct Changes {
     /// For the next call.
     cursor: String,
-    /// Set on the first call, after a restart, and when too much has changed to list: fetch the history afresh.
+    /// Set on the first call, after a restart, once the wallet has caught up, and when too much has changed to list:
+    /// fetch the history afresh.
     reset: bool,
     wallet: Summary,
-    /// The payments that are new or have changed.
+    /// The payments that are new or have changed. Until the wallet has caught up, only those that are final.
     changed: Vec<Change>,
 }
 
@@ -71,7 +72,8 @@ pub async fn changes(State(wallet): State<Arc<Wallet>>, Query(query): Query<Sinc
 
 /// Changes as they happen, as server-sent events
 ///
-/// `reset` comes first, and again when too much has changed to list: fetch the history afresh. `wallet` carries a
+/// `reset` comes first, and again once the wallet has caught up, or too much has changed to list: fetch the history
+/// afresh. `wallet` carries a
 /// `Wallet`, and follows each `reset`. `payment` carries a `HistoryEntry` that is new or has changed, and
 /// `flip` one that has gone from applied to rejected or back. Something, if only a comment, comes at least
 /// every 2 s, unless the device is stuck.
@@ -103,7 +105,9 @@ impl Changes {
     fn since(view: &View<'_>, run: u128, cursor: &str) -> Self {
         let (wallet, version) = (view.summary(), view.history().version());
         // A device that restarts, or changes its kind, starts a new history.
-        let history = format!("{run:x}-{}-", if wallet.light.is_some() { "light" } else { "full" });
+        // So does the owner's first comparison, since what is not final has been left out until then.
+        let kind = if wallet.light.is_some() { "light" } else { "full" };
+        let history = format!("{run:x}-{kind}-{}-", if view.has_compared() { "compared" } else { "early" });
         let since = cursor.strip_prefix(&history).and_then(|since| since.parse::<u64>().ok());
         let mut changes = Self { cursor: format!("{history}{version}"), reset: true, wallet, changed: Vec::new() };
         let Some(since) = since else { return changes };
@@ -117,7 +121,7 @@ impl Changes {
         }
         for (number, entry) in changed {
             let event = if entry.flipped > since { "flip" } else { "payment" };
-            changes.changed.push(Change { event, payment: view.payment(*number) });
+            changes.changed.extend(view.payment(*number).ok().map(|payment| Change { event, payment }));
         }
         Self { reset: false, ..changes }
     }

@@ -47,7 +47,7 @@ pub struct Page {
 #[utoipa::path(get, path = "/v1/history", operation_id = "history", params(Filter), responses(
     (status = 200, description = "One page", body = Page),
     (status = 422, description = "A filter names nothing"),
-    (status = 503, description = "The page would be empty, and the wallet has not caught up since it started"),
+    (status = 503, description = "The page would be empty or has a payment that is not final, and the wallet has not caught up since it started"),
 ))]
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
@@ -61,13 +61,13 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
                 && direction.is_none_or(|direction| direction == entry.direction as usize)
                 && with.is_none_or(|with| with == view.page.other_party(*number))
         };
-        let wanted = view.history().before(end).filter(wanted).take(limit + 1);
-        let mut payments: Vec<Payment> = wanted.map(|(number, _)| view.payment(number)).collect();
+        let mut wanted = view.history().before(end).filter(wanted);
+        let payments = wanted.by_ref().take(limit).map(|(number, _)| view.payment(number));
+        let payments: Vec<Payment> = payments.collect::<Result<_, _>>()?;
         if payments.is_empty() && !view.has_compared() {
             return Err(Problem::not_caught_up());
         }
-        let has_more = payments.len() > limit;
-        payments.truncate(limit);
+        let has_more = wanted.next().is_some();
         let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
         Ok(Page { payments, next })
     });
@@ -79,12 +79,12 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
     (status = 200, description = "As of now", body = Payment),
     (status = 404, description = "It is not held here, or is not the owner's"),
     (status = 422, description = "That is no block id"),
-    (status = 503, description = "It is not held here, and the wallet has not caught up since it started"),
+    (status = 503, description = "It is not final here, and the wallet has not caught up since it started"),
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = wallet.look(move |view| match view.page.number_of(&id) {
-        Some(number) => Ok(view.payment(number)),
+        Some(number) => view.payment(number),
         None if view.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment")),
         None => Err(Problem::not_caught_up()),
     });
@@ -107,15 +107,18 @@ pub async fn claim(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) ->
 }
 
 /// The owner's last payment to each of her latest payees
-#[utoipa::path(get, path = "/v1/payees", responses((status = 200, description = "Newest first", body = Vec<Payment>)))]
+#[utoipa::path(get, path = "/v1/payees", responses(
+    (status = 200, description = "Newest first", body = Vec<Payment>),
+    (status = 503, description = "One is not final, and the wallet has not caught up since it started"),
+))]
 pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Payment>>, Problem> {
     let payees = wallet.look(|view| {
         let mut seen = BTreeSet::new();
         let made = view.history().before(History::END).filter(|(_, entry)| entry.direction == Direction::Out);
         let to_each = made.filter(|(number, _)| seen.insert(view.page.other_party(*number)));
-        to_each.take(PAYEES).map(|(number, _)| view.payment(number)).collect()
+        to_each.take(PAYEES).map(|(number, _)| view.payment(number)).collect::<Result<_, _>>()
     });
-    payees.await.map(Json)
+    payees.await?.map(Json)
 }
 
 fn cursor(text: &str) -> Option<(u32, u32)> {

@@ -48,7 +48,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(till::answer))
         .routes(routes!(summary))
         .routes(routes!(limit::set))
-        .routes(routes!(overrule::overrule))
+        .routes(routes!(overrule::last_known, overrule::overrule))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
         .routes(routes!(history::claim))

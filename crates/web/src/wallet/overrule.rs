@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
+use kestrel_wallet::history::{Direction, History};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,9 +26,39 @@ pub struct Overruled {
     overruled: Option<&'static str>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct LastKnown {
+    /// Null if the wallet knows of none.
+    last_known_payment: Option<Made>,
+}
+
+/// It has no verdict, since the wallet may have forgotten that.
+#[derive(Serialize, ToSchema)]
+#[schema(as = LastKnownPayment)]
+struct Made {
+    id: String,
+    /// The payee's address.
+    with: String,
+    amount: u64,
+    /// The payer's clock, in seconds since 1970.
+    time: Option<u64>,
+}
+
+/// The last payment of the owner's that the wallet knows of, even if it has not caught up
+#[utoipa::path(get, path = "/v1/wallet/overrule", responses((status = 200, description = "As of now", body = LastKnown)))]
+pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKnown>, Problem> {
+    let last = wallet.look(|view| {
+        let (number, _) = view.history().before(History::END).find(|(_, entry)| entry.direction == Direction::Out)?;
+        let row = view.page.row(number);
+        let time = row.minute.map(|minute| u64::from(minute) * 60);
+        Some(Made { id: row.id.to_string(), with: row.with.to_string(), amount: row.cents, time })
+    });
+    Ok(Json(LastKnown { last_known_payment: last.await? }))
+}
+
 /// Stop waiting for the ledger, or else for a later block of the owner's
 ///
-/// Show her the last payment in her history first. If she has signed any block since, the next one makes her a cheat for
+/// Show her her last known payment first. If she has signed any block since, the next one makes her a cheat for
 /// good, and one of the two is rejected. Each call ends one wait. She still signs only after a peer has answered.
 #[utoipa::path(post, path = "/v1/wallet/overrule", request_body = Request, responses(
     (status = 200, description = "The wait is over, or there was none", body = Overruled),

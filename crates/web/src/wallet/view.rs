@@ -1,6 +1,7 @@
 //! The wallet and its payments, in the shapes that clients get.
 
 use kestrel_node::Device;
+use kestrel_node::api::Problem;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, History};
 use kestrel_wallet::page::{Limit, Page, Row};
@@ -187,14 +188,18 @@ impl<'a> View<'a> {
         }
     }
 
-    pub fn payment(&self, number: u32) -> Payment {
+    /// Refuses one that is not final until the owner has compared: it may have been shown as final on a later disk.
+    pub fn payment(&self, number: u32) -> Result<Payment, Problem> {
         let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
             self.page.row(number);
+        if !state.status.is_final && !self.has_compared() {
+            return Err(Problem::not_caught_up());
+        }
         let (trace, advice) = advice.unzip();
         let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
-        Payment {
+        Ok(Payment {
             id: id.to_string(),
             number,
             turn,
@@ -232,7 +237,7 @@ impl<'a> View<'a> {
                 Advice::Risky => "risky",
                 Advice::Refuse => "refuse",
             }),
-        }
+        })
     }
 }
 
