@@ -165,6 +165,10 @@ describe("lost records", { concurrency: 2 }, () => {
       const rig = new Rig(t);
       rig.forge([...GRANTS, `${NOW + 600},east,1,2,500,0`], [1, 2, 3]);
       const stall = await rig.phone(2, { side: "east" });
+      // She must meet somebody before her page shows the payment. That phone's disk is not seen again.
+      const visitor = await rig.phone(3, { side: "east", peers: [stall] });
+      await stall.ready();
+      await visitor.stop();
       const first = await rig.open(stall.link);
       await first.locator(".history li.in a", { hasText: "5.00" }).tap();
       await first.locator(".banner").waitFor();

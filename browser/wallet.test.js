@@ -177,8 +177,12 @@ describe("the wallet", { concurrency: 3 }, () => {
     const rows = [["east", 1, 2], ["east", 2, 4], ["west", 1, 3], ["west", 3, 5]].map((row) => `${TODAY},${row},5000,1`);
     rig.forge([GRANTS[0], ...rows], [2, 3, 4, 5]);
     const stalls = [await rig.phone(2, { side: "east" }), await rig.phone(3, { side: "west" })];
+    // Until a phone has met another, it says nothing of a payment that is not final.
+    const visitors = [await rig.phone(4, { side: "east", peers: [stalls[0]] }), await rig.phone(5, { side: "west", peers: [stalls[1]] })];
+    await Promise.all([...stalls, ...visitors].map((phone) => phone.ready()));
     const pages = await Promise.all(stalls.map((stall) => rig.open(stall.link)));
     for (const page of pages) await sees(page, ".history li.in", "Provisional");
+    await Promise.all(visitors.map((visitor) => visitor.stop()));
 
     const carrier = await rig.phone(4, { side: "east", peers: stalls });
     await Promise.all(stalls.map((stall) => stall.ready()));

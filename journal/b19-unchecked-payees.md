@@ -27,7 +27,7 @@ The page asks while she reads the screen, so she seldom waits. A program that ca
 payments may go to any village. By calculation, a first payment from 18 links out or more then misses the aim of 1 s to saved, and from 30 links out its payee is
 unchecked unless the page has asked first. So expect a p99 of up to 1.7 s in a minute in which the routes are long or congested. `road` was not run with this change.
 
-**A third try.** The history check showed that a fixed wait takes a slow honest road for a silent one. A payment now waits for three times as long as certified answers through its next hop have lately taken,
+**A third try.** The history check showed that a fixed wait takes a slow honest road for a silent one. A payment now waits for three times as long as the faster of the last two certified answers through its next hop took,
 between 1.5 s and 60 s, and its client gets 503 meanwhile. An overdue look-up excuses others only until the next certified answer. The length that a route claims still counts for nothing.
 This replaces the last row of the table and the estimate under it: on a slow road a first payment to a stranger waits for its answer. A relay that delays real answers can stretch that to 60 s.
-A route that has yet to bring an answer keeps the 1.5 s. The tests are `light_wallet_pays_nobody_over_a_slow_road`, and the two in `advice` that name a slow road.
+One slow answer does not count, since it may have gone round a liar (`routes::a_false_route_is_avoided_...` showed that). So a next hop that has yet to bring two keeps the 1.5 s. The tests are `light_wallet_pays_nobody_over_a_slow_road`, and the three in `advice` that name a slow road. The one with a single answer is expected to fail.

@@ -211,7 +211,7 @@ fn walk_a_valley_that_holds_the_colliding_rival_of_an_anchored_block_catches_up(
 /// claims a send that does not exist. Whatever she calls applied, the ledger must come to pay her.
 fn freeze(payer: usize) {
     let cluster = cluster();
-    let (gateway, stall) = (cluster.start(1, &[0]), cluster.start(2, &[]));
+    let (gateway, stall) = (cluster.start(1, &[0]), cluster.start_compared(2, ""));
     let (cheat, payer) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, payer));
     let [(source, low), (_, high)] = cheat.colliding(&cheat.head, |n| send(payer.head.account, GRANT, n));
     let (prev, cents) = if payer.head == cheat.head { (source, GRANT) } else { (payer.head, 2 * GRANT) };

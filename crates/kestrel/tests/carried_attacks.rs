@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, hello, minute, send};
 use kestrel_adversary::cluster::{Cluster, Member, Process, eventually};
-use kestrel_lattice::{Address, BlockId, Domain, Enrolment, Signature};
+use kestrel_lattice::{Address, Domain, Enrolment, Signature};
 use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::session;
@@ -201,16 +201,18 @@ fn start_wallet(cluster: &Cluster) -> Process {
     cluster.start_with(WALLET, &[PACKER, READER], "--light")
 }
 
-/// Starts the packer with a payment that concerns none of the three devices, so that no query brings it.
-fn start_packer(cluster: &Cluster) -> (Process, BlockId) {
+/// Starts the packer with a payment that concerns none of the three devices, so that no query brings it. Returns
+/// how many blocks it then holds.
+fn start_packer(cluster: &Cluster) -> (Process, u64) {
     let (packer, payer) = (cluster.start(PACKER, &[]), Cheat::new(cluster, PAYER));
-    let (payment, run) = payer.sign(&payer.head, vec![send(cluster.addresses[PAYER + 1], 1, minute())]);
+    let (_, run) = payer.sign(&payer.head, vec![send(cluster.addresses[PAYER + 1], 1, minute())]);
+    let before = blocks(&packer);
     payer.give(&packer, [run]);
-    (packer, payment)
+    (packer, before + 1)
 }
 
-fn holds(node: &Process, payment: BlockId) -> bool {
-    node.get(&format!("payments/{payment}")).0 == 200
+fn blocks(node: &Process) -> u64 {
+    node.status()["blocks"].as_u64().unwrap()
 }
 
 /// The attacker advertises a checkpoint that does not exist, and answers the request with a byte a second.
@@ -237,14 +239,14 @@ fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another
     attacker.wait_for("the reader asks for a piece", wanted);
     attacker.send(&about_bundle(transfer::Message::Piece(id, 0, index)));
 
-    let (_packer, payment) = start_packer(&cluster);
+    let (_packer, with_payment) = start_packer(&cluster);
     let (began, mut sent) = (Instant::now(), 0);
     eventually("the honest packer's payment reaches the reader", || {
         if began.elapsed().as_secs() > u64::from(sent) {
             sent += 1;
             attacker.send(&about_bundle(transfer::Message::Piece(id, sent, vec![0])));
         }
-        holds(&reader, payment)
+        blocks(&reader) == with_payment
     });
 }
 
@@ -252,7 +254,7 @@ fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another
 /// does `first` before the wallet is asked for any bundle, and `later` once the wallet has spoken of the packer's.
 fn attack_a_walker(first: impl Fn(&Attacker, &Process), later: impl Fn(&Attacker, &Process, BundleId)) {
     let cluster = cluster();
-    let (packer, payment) = start_packer(&cluster);
+    let (packer, with_payment) = start_packer(&cluster);
     let wallet = start_wallet(&cluster);
     let attacker = Attacker::dial(&cluster, &wallet);
     attacker.wait_for("the packer advertises", |message| match message {
@@ -278,7 +280,7 @@ fn attack_a_walker(first: impl Fn(&Attacker, &Process), later: impl Fn(&Attacker
     drop(packer);
 
     let reader = cluster.start(READER, &[]);
-    eventually("the payment reaches the reader", || holds(&reader, payment));
+    eventually("the payment reaches the reader", || blocks(&reader) == with_payment);
 }
 
 /// The attacker sends the wallet 110,000 manifests that nobody has signed.

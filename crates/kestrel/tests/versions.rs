@@ -39,7 +39,7 @@ fn a_peer_that_is_too_old_or_too_new_is_told_so_whichever_end_dialled() {
 #[test]
 fn an_optional_message_of_an_unknown_kind_is_skipped_and_is_no_offence() {
     let cluster = cluster();
-    let (node, peer) = (cluster.start(1, &[]), Cheat::new(&cluster, 10));
+    let (node, peer) = (cluster.start_compared(1, ""), Cheat::new(&cluster, 10));
     let (id, run) = peer.sign(&peer.head, vec![send(cluster.addresses[2], 1, minute())]);
     let unknown = Message::Optional { kind: 1 << 20, body: vec![0xff; 1000] };
     peer.say(&node, &[unknown, keep(id, Evidence::of_run(run))], || {

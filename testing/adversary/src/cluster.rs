@@ -130,7 +130,18 @@ impl Cluster {
         self.start_within(node, dials, None)
     }
 
-    /// The same, on a disk that is full once any file has this many bytes.
+    /// Starts a node that is alone, but has met another since its start. Until then it tells only of final payments.
+    pub fn start_compared(&self, node: usize, flags: &str) -> Process {
+        let (process, visitor) = (self.start_with(node, &[], flags), self.start(KEYS, &[node]));
+        // One that starts on an empty disk would wait for the ledger.
+        process.overrule();
+        eventually("it may sign", || process.status()["may_sign"] == true);
+        drop(visitor);
+        eventually("it is alone", || process.status()["peers"] == 0);
+        process
+    }
+
+    /// The same as [`Cluster::start`], on a disk that is full once any file has this many bytes.
     pub fn start_within(&self, node: usize, dials: &[usize], room: Option<u64>) -> Process {
         self.spawn(node, dials, room, "")
     }

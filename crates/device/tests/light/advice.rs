@@ -181,20 +181,34 @@ fn a_late_word_that_the_payee_is_not_enrolled_counts() {
     assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
 }
 
-/// A round trip takes 1.8 s.
+/// A road whose round trip takes 1.8 s, and over which a payment has become final.
+fn slow_road() -> (Mesh, usize) {
+    let (mut mesh, payer) = road(90);
+    let send = mesh.pay(payer, payer - 1, 7);
+    mesh.within(60, |mesh| mesh.is_final(payer, &send));
+    mesh.wait(5);
+    (mesh, payer)
+}
+
+fn refuses_to_pay_nobody((mut mesh, payer): (Mesh, usize)) {
+    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    assert_eq!(mesh.submit(payer, &nobody), Err(Refusal::UnknownPayee), "it has paid nobody");
+}
+
 #[test]
 fn a_payment_waits_for_a_slow_road_that_has_brought_answers() {
-    let (mut mesh, payer) = road(90);
-    mesh.wait(60);
-    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
-    mesh.within(4, |mesh| mesh[payer].pay(&nobody) != Err(Refusal::Checking));
-    assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
+    refuses_to_pay_nobody(slow_road());
+}
+
+#[test]
+#[should_panic(expected = "it has paid nobody")]
+fn a_payment_waits_for_a_slow_road_that_has_brought_only_one_answer() {
+    refuses_to_pay_nobody(road(90));
 }
 
 #[test]
 fn a_relay_that_drops_the_look_up_on_a_slow_road_holds_up_one_payment_for_three_round_trips() {
-    let (mut mesh, payer) = road(90);
-    mesh.wait(60);
+    let (mut mesh, payer) = slow_road();
     mesh.meddle(move |from, _, message| match message {
         Message::Light(Light::Query { .. }) if from == payer - 1 => Vec::new(),
         _ => vec![message],

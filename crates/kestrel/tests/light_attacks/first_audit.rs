@@ -48,7 +48,7 @@ fn replay_an_old_state_passes_while_she_is_cut_off_and_is_refused_by_a_full_node
     let cluster = cluster();
     let mut cheat = Cheat::new(&cluster, CHEAT);
     let (_gateway, _) = spend_the_grant(&cluster, &cheat);
-    let (stall, body) = (light(&cluster, STALL, &[]), replayed(&cluster, &cheat, STALL));
+    let (stall, body) = (cluster.start_compared(STALL, "--light"), replayed(&cluster, &cheat, STALL));
     let id = pay(&mut cheat, &stall, body);
     let seen = payment(&stall, id);
     assert!(seen["verdict"] == "applied" && seen["final"] == false, "{seen}");
@@ -149,7 +149,7 @@ fn liar_no_forged_or_circular_proof_is_believed() {
 #[test]
 fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
     let cluster = cluster();
-    let (stall, me) = (light(&cluster, STALL, &[]), cluster.addresses[STALL]);
+    let (stall, me) = (cluster.start_compared(STALL, "--light"), cluster.addresses[STALL]);
     let began = Instant::now();
 
     let cheat = Cheat::new(&cluster, CHEAT);

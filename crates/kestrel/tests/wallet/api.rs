@@ -146,6 +146,7 @@ fn the_description_is_true() {
     let cursor = api.get("changes", 200)["cursor"].as_str().unwrap().to_owned();
     assert_eq!(api.get(&format!("changes?since={cursor}"), 200)["reset"], false);
     assert_eq!(api.get(&format!("changes?since=0{cursor}"), 200)["reset"], true);
+    assert_eq!(api.get("wallet/overrule", 200)["last_known_payment"]["id"], id);
     api.post("wallet/overrule", json!({ "confirm": false }), 422);
     assert_eq!(api.post("wallet/overrule", json!({ "confirm": true }), 200)["overruled"], Value::Null);
     examine_requests(&mut api);

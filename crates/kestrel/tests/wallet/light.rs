@@ -193,7 +193,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     let log = RecordLog::open::<Record>(&mut village.folder("stall"), format!("light-{to}.log"));
     log.unwrap().0.append(&[Record::Root(today)]).unwrap();
     let stall = village.light("stall", 2, &[]);
-    assert_eq!(get(&stall, &paid)["number"], told["number"]);
+    assert_eq!(wait(&stall, &paid, json!({ "stage": "provisional" }))["number"], told["number"]);
     let late = pay(&payer, &to, 7);
     wait_and_watch(&stall, &late, json!({ "advice": "risky", "check": "outdated", "withheld": true }), never_accept);
     wait(&stall, "wallet", json!({ "may_sign": true, "money": { "balance": 1350, "unclaimed": 0, "at_risk": 1350 } }));
