@@ -15,3 +15,9 @@ a stale balance, for [the same reason](b03-old-disk.md#what-no-rule-can-cure) th
 
 **Tried against it.** A wallet that had once been ready went on telling its balance after it was shown a later block of its owner's that it could not get. It now answers 503 until it has that block,
 or she overrules (`she_is_told_no_balance_while_she_knows_of_a_later_block`).
+
+**A second fix.** The history check found that one peer's answer is not enough: after a lost, old or damaged disk, a payment that had been shown as final was `waiting` or provisional again,
+in look-ups, in the history, and in the answer to a repeated order, which had no wait at all. Every such answer came before the owner first might sign. So there is now one rule: until then a wallet says
+nothing of a payment but what is final. The overrule screen has a call of its own, which gives her last known payment with no verdict.
+The cases are `wiped_wallet_makes_final_provisional`, `wiped_full_phone_makes_final_provisional` and `retry_makes_final_provisional`.
+The cost is that a phone which restarts alone shows no history while its latest page has a provisional payment, and announces no provisional flip until its owner may sign.

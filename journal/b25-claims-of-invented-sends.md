@@ -1,0 +1,15 @@
+# Claims of invented sends made every later checkpoint dear
+
+**How it showed.** One key signed 100,000 receives of sends that do not exist, and then a cent before each checkpoint. After 200 checkpoints a start took 3.0 s, where it had taken 0.13 s.
+`no_flood_stops_honest_payments…` failed on a starved machine, since its phones stayed some checkpoints behind the ledger for good.
+
+**Cause.** To order a checkpoint's blocks, a node went through every anchored receive of each account in it whose source was not final, to see whether that source was in the checkpoint.
+
+**Fix.** It goes through the checkpoint's sends, and looks up their claims. The order is the same. A start now takes as long after those checkpoints as before.
+The flood test, unchanged, passed on one core beside three busy loops (one run), where three of three runs had failed.
+
+**Test.** `anchored_claims_of_invented_sends` in `lattice/tests/start_cost.rs`.
+
+**Still open.** A real node with those claims starts in 0.72 s, against 0.11 s with as many payments. That is within the limit of `claims_of_invented_sends_do_not_make_every_later_checkpoint_dear`,
+but by too little for a busy machine, so that test stays on the list of expected failures.
+The ledger still goes through those receives when it proposes a checkpoint. Waiting sends that are forced one at a time, and a long dead branch, still cost every start: see the other two tests of `start_cost.rs`.
