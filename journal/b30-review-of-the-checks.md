@@ -90,3 +90,16 @@ By reading only, and by somebody who wrote none of them.
 | ff2aae0 | "a restored phone…" expects a question first | Yes. It keeps its assertions, and adds that nothing is signed before the answer. |
 | cd1b59d | The tests of many tabs give the stall a neighbour | Yes. She needs one to be told to hand over. The 5 s and the announcement are unchanged. |
 | ff90a3d | `failed_witness` | Stricter. One honest receipt that still stands now fails the run. |
+
+## The last changes
+A further reader checked the changes that followed [the second fix of B15](b15-answers-before-catching-up.md), and the checks' treatment of void blocks.
+
+| Change | Verdict |
+|---|---|
+| `carried_attacks.rs` counted blocks, where it had looked a payment up | Weaker. It now compares digests. |
+| `wallet/light.rs` waited for a payment after a restart, which its payer could have given again | Weaker. It now also counts the payments at once. |
+| The simulation allows a hang-up in the flush that makes blocks void | Narrowly weaker, and by design. |
+| The rest | As strict. |
+
+Two tests would have passed on any error, and now ask for the very answer. Seven assertions in `light_attacks` that advice is not `accept` would still pass on a 404.
+By reading, a witness offers its block again after compaction only if it is cut off at that moment. If it loses its route later, the offer waits for its next turn, up to an hour.

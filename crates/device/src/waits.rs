@@ -19,7 +19,6 @@ impl<D: Disk> Device<D> {
     /// Whether it may say what its owner has, and that a payment is unknown or not final. Until her first comparison after
     /// a start, its disk may be an old one, and it is known to be while she waits for a later block of hers. The ledger
     /// has no owner.
-
     pub fn has_compared(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule()
     }

@@ -202,17 +202,19 @@ fn start_wallet(cluster: &Cluster) -> Process {
 }
 
 /// Starts the packer with a payment that concerns none of the three devices, so that no query brings it. Returns
-/// how many blocks it then holds.
-fn start_packer(cluster: &Cluster) -> (Process, u64) {
+/// its digest then.
+fn start_packer(cluster: &Cluster) -> (Process, String) {
     let (packer, payer) = (cluster.start(PACKER, &[]), Cheat::new(cluster, PAYER));
     let (_, run) = payer.sign(&payer.head, vec![send(cluster.addresses[PAYER + 1], 1, minute())]);
-    let before = blocks(&packer);
+    let before = digest(&packer);
     payer.give(&packer, [run]);
-    (packer, before + 1)
+    eventually("the packer holds the payment", || digest(&packer) != before);
+    let with_payment = digest(&packer);
+    (packer, with_payment)
 }
 
-fn blocks(node: &Process) -> u64 {
-    node.status()["blocks"].as_u64().unwrap()
+fn digest(node: &Process) -> String {
+    node.status()["digest"].as_str().unwrap().to_owned()
 }
 
 /// The attacker advertises a checkpoint that does not exist, and answers the request with a byte a second.
@@ -246,7 +248,7 @@ fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another
             sent += 1;
             attacker.send(&about_bundle(transfer::Message::Piece(id, sent, vec![0])));
         }
-        blocks(&reader) == with_payment
+        digest(&reader) == with_payment
     });
 }
 
@@ -280,7 +282,7 @@ fn attack_a_walker(first: impl Fn(&Attacker, &Process), later: impl Fn(&Attacker
     drop(packer);
 
     let reader = cluster.start(READER, &[]);
-    eventually("the payment reaches the reader", || blocks(&reader) == with_payment);
+    eventually("the payment reaches the reader", || digest(&reader) == with_payment);
 }
 
 /// The attacker sends the wallet 110,000 manifests that nobody has signed.

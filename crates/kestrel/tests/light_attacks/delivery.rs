@@ -50,7 +50,7 @@ fn tail_one_sum_buys_goods_once_beside_a_gateway() {
         pages.iter_mut().rev().skip(1).for_each(|run| run.proof = None);
         pages.chunks(3).for_each(|runs| wire.keep(id, after(&leaf, runs.to_vec())));
         wire.keep(id, after(&leaf, [whole]));
-        assert_eq!(payment(&stalls[0], id)["verdict"].as_str(), None, "a tail of {length}");
+        assert_eq!(stalls[0].get(&format!("payments/{id}")).0, 404, "a tail of {length}");
     }
 
     let (first, run) = with_tail(&cheat, &cluster, 3, Run::PAGE as usize - 1);
@@ -142,7 +142,7 @@ fn stranger_a_stall_accepts_an_aggregate_only_if_she_can_make_a_full_node_take_i
         id
     };
     for (account, cosigner) in [(13, Cosigner::Unnamed), (14, Cosigner::FalselyEnrolled)] {
-        assert_eq!(payment(&stall, pay(account, cosigner))["verdict"].as_str(), None, "{cosigner:?}");
+        assert_eq!(stall.get(&format!("payments/{}", pay(account, cosigner))).0, 404, "{cosigner:?}");
     }
     let id = pay(CHEAT, Cosigner::Unopened);
     assert_eq!(first_advice(&stall, &id)["advice"], "accept");

@@ -183,6 +183,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
         assert!(metrics.contains(&format!("\nkestrel_{line}\n")), "{metrics}");
     }
 
+    let payments = get(&stall, "wallet")["payments"].as_u64().unwrap();
     drop(stall);
     let (dump, id) = (town.run("dump --data stall"), told["id"].as_str().unwrap());
     assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250,")), "{dump}");
@@ -193,6 +194,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     let log = RecordLog::open::<Record>(&mut village.folder("stall"), format!("light-{to}.log"));
     log.unwrap().0.append(&[Record::Root(today)]).unwrap();
     let stall = village.light("stall", 2, &[]);
+    assert_eq!(get(&stall, "wallet")["payments"], payments);
     assert_eq!(wait(&stall, &paid, json!({ "stage": "provisional" }))["number"], told["number"]);
     let late = pay(&payer, &to, 7);
     wait_and_watch(&stall, &late, json!({ "advice": "risky", "check": "outdated", "withheld": true }), never_accept);
