@@ -115,4 +115,5 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
+| | [The promises, checked again](promise-check-2.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |

@@ -485,6 +485,24 @@ def retry_makes_final_provisional(binary, trigger):
 
 
 @case
+def old_full_phone_answers_before_its_checkpoints(binary, trigger):
+    """P18. A full phone on an old disk gets its owner's chain through light wallets, and its checkpoints only later."""
+    with running(binary, "fa-G fa-a a-b b-c c-G", delay_s=0.1) as mesh:
+        a, gateway = mesh["fa G"]
+        mesh.cut("G-L")
+        first = a.pay(gateway, 500)
+        a.back_up()
+        mesh.heal()
+        a.see_final(first)
+        a.kill()
+        mesh.cut("fa-G")
+        mesh.links["fa", "a"].delay_s = 0.7
+        a.restart("old" if trigger else None)
+        if poll(lambda: a.payment(first), bool, START_S).get("final") is False:
+            return "a payment that it had shown as final is provisional, though it has a route to the ledger"
+
+
+@case
 def light_wallet_pays_nobody_over_a_slow_road(binary, trigger):
     """P31. No fault at all. A gateway is four links away, and the round trip takes 2 s."""
     with running(binary, "a-b b-c c-d d-G", delay_s=0.25 if trigger else 0.005) as mesh:
