@@ -18,7 +18,11 @@ where it was accepted at once. A wallet whose own link goes down waits for nothi
 
 **Not fixed.** `herald`: a bare state root still makes a cut-off village's proofs outdated. That advice is right, since nothing else defends against old proofs.
 A walker now brings the newer leaves of those whom she has met ([B29](b29-first-grant-by-walker.md)), so their payments are accepted (`advice::a_walker_who_brings_a_newer_root_...`).
-A stranger brings none. The test of that now runs, and is expected to fail.
+A stranger brings none on her first visit, since she cannot know whose leaves the village needs, and all 400,000 would not fit. She carries the payments that her root has made risky,
+so her next trip settles them and brings their payers' leaves (`advice::a_walker_who_has_brought_a_bare_root_...`).
+
+Until then no fix is possible that keeps the defence. In one run the payer has stayed in the village. In the other she has spent the same money in town, and the newer root covers that.
+The stall holds the same proof in both, and a root that it cannot open. `herald_...` asks for the payment to be accepted, and is expected to fail.
 
 **Tried against it.** On an old disk, and before any peer had answered, a provisional payment that had since been rejected was "Hand it over" again.
 It is now "Wait" until the first peer's answer, which is what a restart costs (`advice::an_old_disk_accepts_no_provisional_payment_...`).

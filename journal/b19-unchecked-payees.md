@@ -2,32 +2,37 @@
 
 **How it showed.** Two links from a gateway, the order got 201 and became final, and nobody could claim the money.
 
-**Cause.** The wallet asked about a payee only next to a full node, and only while answers were prompt.
+**Cause.** The wallet asked about a payee only next to a full node. Once it asked along any route, it took a time-out for an answer.
 
-**Fix.** It asks along any route to a certified node, and signs nothing for up to 1.5 s. A neighbour needs no look-up, since a link
-needs an enrolled key. Where nobody answers it signs, or offline trade would end. The page then warns before Pay, the answer has `payee_unchecked`,
-and `kestrel pay` says so.
+**What failed.** A fixed wait of 1.5 s took a slow road for a silent one. So did a wait of three measured round trips, on a road that had not yet brought two answers
+and whenever a route changed. Both were chosen so that a liar could not hold up payments. [The second check](promise-check-2.md) still found 25 such orders in 16 runs.
 
-**Tests.** `advice::a_payee_is_checked_along_any_route_...` in the device's `light` suite; `promises.py light_wallet_pays_nobody`; `last-inch.test.js` for the warning.
+Two of those (seed 9202) seemed to have a path of 6 or 7 links that had stood for 30 s. In neither was that path the wallet's route:
+- The first wallet's last known route had 5 links, and its first link had been cut one way 2.9 s before. A silent link stays up for 10 s, and the query is hedged only after 2 s and 0.7 s a link.
+- The second had a route of 12 links to the ledger, though the ledger was paused and every uplink had been cut 7 s earlier or more. A route to the ledger outranks the nearer certified node.
 
-**A second try.** The first version waited 1 s and 1.4 s a link, and more under congestion, up to a minute. A relay decides both, so a liar could hold up every
-first payment to a stranger for that long, with 503 after 2 s. `routes::a_false_route_is_avoided_...` showed it. The wait is now fixed, and shorter than an
-order's 2 s. The wallet goes on asking after it, a late answer counts, and no other payment waits while one answer is overdue. Three tests in `advice` cover that.
-Also, the ledger's key links without being enrolled, so a wallet next to the ledger paid its address unasked (`advice::a_link_to_the_ledger_...`).
+**Fix.** *While anybody can be asked, a payment to an unknown payee waits for proof or for a certified node's word* (`light/src/wallet/payees.rs`). The estimate of the round trip is gone.
+- Anybody can be asked while a route to a certified node is claimed, for at least 5 s after one was, for 3 s after a new link and for 6 s after a start.
+- After 1.5 s, and whenever the wait has doubled, the wallet also asks through every neighbour, and the first certified node answers. A denial from a node that is cut off, while a route to the ledger is claimed, counts only if no better word comes.
+- It then also asks each neighbour for the payee's leaf or `open`. That, or a link to the payee, ends the wait. A payee further away cannot send her own proof, since no message carries it, so she gets a certified node's answer or the time-out.
+- The wait ends after 60 s, not counting time in which nobody could be asked. After one such silence it is 5 s, until a certified node answers anything.
+- The word of a node that is not certified no longer ends the wait. A denial is remembered for five minutes, and not 10 s, if there is no newer answer.
+- The order gets 503 with the code `checking-payee`. The page says what it waits for and disables Pay, and `kestrel pay` waits to the end.
+
+The ledger's key links without being enrolled, so a link to it proves nothing (`advice::a_link_to_the_ledger_...`).
+
+**Tests.** Those from `a_payee_is_checked_along_any_route_...` on in `advice`, in the device's `light` suite; the two `light_wallet_pays_nobody` in `promises.py`; two in `last-inch.test.js`; and one in `kestrel/src/client/api.rs`.
+Three tests asserted the short time-out, and so the bug. `a_late_word_...` now requires that the wallet never agrees to pay, and one test of the new bounds replaces the two `a_relay_that_drops_the_look_up_...`.
 
 **Cost.** Measured on virtual time, from the order to the signature, with links of 10 ms. No format changed.
 
 | The payee | Wait |
 |---|---|
-| is in range or known, or there is no route to a certified node | none |
+| is in range or known, or the village has been cut off for 10 s and no link is new | none |
 | is a stranger, and the ledger is 3, 11 or 41 links away | 0.05, 0.21 or 0.81 s: one round trip |
-| is a stranger, and the route is slower than that, or false | 1.5 s, and the payee is unchecked; then none until an answer comes, or for a minute |
+| is a stranger, and the route has just gone, or a link is new | until the answer, or up to 7 s or 3 s; longer if a long route was withdrawn |
+| is a stranger, and a liar claims a route and stays silent | 60 s once, and then 5 s each. The payee is unchecked |
 
-The page asks while she reads the screen, so she seldom waits. A program that calls the API does. The links of the `road` scenario take 25 ms, and a fifth of its
-payments may go to any village. By calculation, a first payment from 18 links out or more then misses the aim of 1 s to saved, and from 30 links out its payee is
-unchecked unless the page has asked first. So expect a p99 of up to 1.7 s in a minute in which the routes are long or congested. `road` was not run with this change.
+A liar who lets one certified answer through, or a restart, brings the 60 s back. A slow look-up costs each neighbour up to six small queries and requests, and tells them whom the owner is about to pay.
 
-**A third try.** The history check showed that a fixed wait takes a slow honest road for a silent one. A payment now waits for three times as long as the faster of the last two certified answers through its next hop took,
-between 1.5 s and 60 s, and its client gets 503 meanwhile. An overdue look-up excuses others only until the next certified answer. The length that a route claims still counts for nothing.
-This replaces the last row of the table and the estimate under it: on a slow road a first payment to a stranger waits for its answer. A relay that delays real answers can stretch that to 60 s.
-One slow answer does not count, since it may have gone round a liar (`routes::a_false_route_is_avoided_...` showed that). So a next hop that has yet to bring two keeps the 1.5 s. The tests are `light_wallet_pays_nobody_over_a_slow_road`, and the three in `advice` that name a slow road. The one with a single answer is expected to fail.
+**What remains.** A wallet that can ask nobody, or has asked in vain for a minute, still signs, and says that the payee is unchecked. That has [no cure offline](no-cure-offline.md).

@@ -78,7 +78,11 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+        let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
+        if let AnyRole::Light(light) = &mut self.role {
+            light.wallet.end_look_up(&order.to);
+        }
+        Ok(id)
     }
 
     /// Begins to find out whether an address may be paid. None while a certified node is being asked.

@@ -29,9 +29,12 @@ pub enum Refusal {
     /// Signing now could fork the account. It is worth asking again.
     #[error("this wallet has not yet caught up with another device, so it may not sign")]
     NotReady,
-    /// A light wallet has asked a neighbour about the payee, or for proof of its own money. It is worth asking again.
+    /// A wallet has asked a new neighbour about its chain, or for proof of its own money. It is worth asking again.
     #[error("this wallet is waiting for a neighbour's answer; nothing was paid")]
     Checking,
+    /// A light wallet is asking whether the payee is enrolled. It is worth asking again.
+    #[error("this wallet is still asking whether the payee is enrolled, which can take a minute; nothing was paid")]
+    CheckingPayee,
     /// The block could not be made durable.
     #[error("this device's storage is full; nothing was paid")]
     StorageFull,

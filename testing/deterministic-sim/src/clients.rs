@@ -90,7 +90,7 @@ impl World {
                 self.check_answer(host, &order, id)?;
             }
             Err(Refusal::NotReady) => self.coverage.note(Event::NotReady),
-            Err(Refusal::Checking) => {
+            Err(Refusal::Checking | Refusal::CheckingPayee) => {
                 self.coverage.note(Event::Checking);
                 self.on(host, Duration::from_millis(500), move |world| {
                     world.submit(host, order)?;

@@ -89,6 +89,36 @@ fn a_walker_who_brings_a_newer_root_brings_the_leaves_of_those_whom_she_has_met(
     mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
 }
 
+/// As in `herald`, the walker brings a bare root, and never meets the payer. Her next trip to town mends that.
+#[test]
+fn a_walker_who_has_brought_a_bare_root_brings_the_payer_s_leaf_on_her_next_trip() {
+    const PAYER: usize = 1;
+    const WALKER: usize = 3;
+    let mut mesh = Mesh::new("Llll");
+    mesh.join(PAYER, STALL);
+    mesh[LEDGER].set_minute(MINUTE + 25 * 60);
+    mesh.town.send(4, 5, 1);
+    mesh.publish_to(LEDGER);
+    mesh.wait(5);
+    let visit = |mesh: &mut Mesh, host| {
+        mesh.cut_off(WALKER);
+        mesh.join(host, WALKER);
+        mesh.wait(30);
+    };
+    visit(&mut mesh, LEDGER);
+    visit(&mut mesh, STALL);
+    let first = mesh.pay(PAYER, STALL, 7);
+    mesh.wait(10);
+    assert_eq!(mesh.check(STALL, &first), Check::Outdated);
+
+    visit(&mut mesh, LEDGER);
+    visit(&mut mesh, STALL);
+    mesh.cut_off(WALKER);
+    assert!(mesh.is_claimed(STALL, &first));
+    let second = mesh.pay(PAYER, STALL, 7);
+    mesh.within(2, |mesh| advice(mesh, &second) == Some(Advice::Accept));
+}
+
 #[test]
 fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_answers_one() {
     const PAYER: usize = 3;
@@ -158,26 +188,40 @@ fn a_first_payment_to_a_stranger_waits_one_round_trip_and_a_second_none() {
     }
 }
 
-/// The route is long and has brought answers. Then a relay drops all that the payer asks.
-#[test]
-fn a_relay_that_drops_the_look_up_holds_up_one_payment_for_less_than_an_order_waits() {
-    let (mut mesh, payer) = road(20);
+fn drop_queries_from(mesh: &mut Mesh, relay: usize) {
     mesh.meddle(move |from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == payer - 1 => Vec::new(),
+        Message::Light(Light::Query { .. }) if from == relay => Vec::new(),
         _ => vec![message],
     });
-    assert!(time_to_sign(&mut mesh, payer, payer + 1) < Duration::from_millis(1600));
-    assert!(time_to_sign(&mut mesh, payer, STALL).is_zero());
-    assert!(!mesh[payer].is_payee_checked(&mesh.address(payer + 1)));
 }
 
-/// The page asks while she reads the screen. The round trip on this road takes longer than a payment waits.
+fn order_to_nobody(mesh: &mut Mesh) -> Order {
+    Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) }
+}
+
+/// The route is long and has brought answers. Then a relay drops all that the payer asks.
+#[test]
+fn a_relay_that_drops_the_look_up_costs_a_minute_once_and_then_five_seconds_until_an_answer_comes() {
+    let (mut mesh, payer) = road(20);
+    drop_queries_from(&mut mesh, payer - 1);
+    let waits = [payer + 1, STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs());
+    assert_eq!(waits, [60, 5, 5]);
+    assert!(!mesh[payer].is_payee_checked(&mesh.address(payer + 1)));
+    assert!(time_to_sign(&mut mesh, payer, payer - 1).is_zero());
+
+    mesh.stop_meddling();
+    let send = mesh.pay(payer, payer - 1, 7);
+    mesh.within(300, |mesh| mesh.is_final(payer, &send));
+    drop_queries_from(&mut mesh, payer - 1);
+    assert_eq!(time_to_sign(&mut mesh, payer, payer + 2).as_secs(), 60);
+}
+
+/// The page asks while she reads the screen. The round trip on this road takes 1.8 s.
 #[test]
 fn a_late_word_that_the_payee_is_not_enrolled_counts() {
     let (mut mesh, payer) = road(90);
-    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
-    mesh.within(2, |mesh| mesh[payer].look_up_payee(nobody.to) == Some(true));
-    mesh.wait(3);
+    let nobody = order_to_nobody(&mut mesh);
+    mesh.throughout(5, |mesh| mesh[payer].look_up_payee(nobody.to) != Some(true));
     assert_eq!(mesh[payer].pay(&nobody), Err(Refusal::UnknownPayee));
 }
 
@@ -191,7 +235,7 @@ fn slow_road() -> (Mesh, usize) {
 }
 
 fn refuses_to_pay_nobody((mut mesh, payer): (Mesh, usize)) {
-    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    let nobody = order_to_nobody(&mut mesh);
     assert_eq!(mesh.submit(payer, &nobody), Err(Refusal::UnknownPayee), "it has paid nobody");
 }
 
@@ -201,22 +245,108 @@ fn a_payment_waits_for_a_slow_road_that_has_brought_answers() {
 }
 
 #[test]
-#[should_panic(expected = "it has paid nobody")]
 fn a_payment_waits_for_a_slow_road_that_has_brought_only_one_answer() {
     refuses_to_pay_nobody(road(90));
 }
 
+/// Orders a payment to nobody for so many seconds, and the wallet must be asking all the time.
+#[track_caller]
+fn waits_to_pay_nobody(mesh: &mut Mesh, payer: usize, seconds: u64) {
+    let nobody = order_to_nobody(mesh);
+    mesh.throughout(seconds, |mesh| mesh[payer].pay(&nobody) == Err(Refusal::CheckingPayee));
+}
+
 #[test]
-fn a_relay_that_drops_the_look_up_on_a_slow_road_holds_up_one_payment_for_three_round_trips() {
-    let (mut mesh, payer) = slow_road();
-    mesh.meddle(move |from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == payer - 1 => Vec::new(),
-        _ => vec![message],
-    });
-    let [first, second] = [998, 999].map(|account| mesh.town.fixture.address(account));
-    mesh.throughout(5, |mesh| mesh[payer].look_up_payee(first).is_none());
-    mesh.within(1, |mesh| mesh[payer].look_up_payee(first) == Some(true));
-    assert_eq!(mesh[payer].look_up_payee(second), Some(true));
+fn a_payment_waits_while_any_link_of_its_route_is_down_for_a_moment() {
+    for near in GATEWAY..7 {
+        let (mut mesh, payer) = road(6);
+        mesh.cut(near, near + 1);
+        waits_to_pay_nobody(&mut mesh, payer, 4);
+        mesh.join(near, near + 1);
+        refuses_to_pay_nobody((mesh, payer));
+    }
+}
+
+#[test]
+fn a_payment_waits_for_the_route_of_a_new_link() {
+    let (mut mesh, payer) = road(6);
+    mesh.cut_off(payer);
+    mesh.wait(60);
+    let nobody = order_to_nobody(&mut mesh);
+    assert_eq!(mesh[payer].look_up_payee(nobody.to), Some(true));
+    mesh.join(payer - 1, payer);
+    refuses_to_pay_nobody((mesh, payer));
+}
+
+/// The page has looked the payee up, and the order comes much later.
+#[test]
+fn time_in_which_nobody_could_be_asked_does_not_count_as_silence() {
+    let (mut mesh, payer) = road(6);
+    mesh.cut_off(payer);
+    waits_to_pay_nobody(&mut mesh, payer, 1);
+    mesh.wait(100);
+    mesh.join(payer - 1, payer);
+    refuses_to_pay_nobody((mesh, payer));
+}
+
+#[test]
+fn a_liar_who_comes_and_goes_cannot_start_the_wait_again() {
+    let (mut mesh, payer) = road(6);
+    drop_queries_from(&mut mesh, payer - 1);
+    waits_to_pay_nobody(&mut mesh, payer, 40);
+    mesh.cut_off(payer);
+    mesh.wait(20);
+    mesh.join(payer - 1, payer);
+    let nobody = order_to_nobody(&mut mesh);
+    mesh.within(20, |mesh| mesh[payer].pay(&nobody).is_ok());
+}
+
+/// A link that carries nothing stays up for some seconds, and the route over it stays claimed.
+#[test]
+fn a_payee_is_checked_through_another_neighbour_while_the_route_is_silent() {
+    const PAYER: usize = 2;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, 3, 4, GATEWAY]);
+    mesh.wait(10);
+    mesh.meddle(|from, to, message| if (from, to) == (PAYER, GATEWAY) { Vec::new() } else { vec![message] });
+    let nobody = order_to_nobody(&mut mesh);
+    mesh.within(2, |mesh| mesh[PAYER].pay(&nobody) == Err(Refusal::UnknownPayee));
+}
+
+#[test]
+fn proof_of_the_payee_s_enrolment_ends_the_wait() {
+    let (mut mesh, payer) = road(6);
+    drop_queries_from(&mut mesh, payer - 1);
+    let order = mesh.order(STALL, 7);
+    mesh.throughout(10, |mesh| mesh[payer].pay(&order) == Err(Refusal::CheckingPayee));
+    mesh.join(payer, STALL);
+    assert_eq!(mesh[payer].look_up_payee(order.to), Some(true));
+
+    // A neighbour who has been paid by the payee holds her enrolment.
+    let (mut mesh, payer) = road(6);
+    let send = mesh.pay(payer - 2, payer - 1, 7);
+    mesh.within(5, |mesh| mesh.is_final(payer - 1, &send));
+    drop_queries_from(&mut mesh, payer - 1);
+    assert!(time_to_sign(&mut mesh, payer, payer - 2) < Duration::from_secs(2));
+    assert!(mesh[payer].is_payee_checked(&mesh.address(payer - 2)));
+}
+
+#[test]
+fn a_denial_stands_when_the_route_has_gone() {
+    let (mut mesh, payer) = road(6);
+    let nobody = order_to_nobody(&mut mesh);
+    assert_eq!(mesh.submit(payer, &nobody), Err(Refusal::UnknownPayee));
+    mesh.cut_off(GATEWAY);
+    mesh.wait(60);
+    refuses_to_pay_nobody((mesh, payer));
+}
+
+#[test]
+fn a_village_that_is_cut_off_pays_a_stranger_at_once() {
+    let (mut mesh, payer) = road(6);
+    mesh.cut_off(GATEWAY);
+    mesh.wait(10);
+    assert!(time_to_sign(&mut mesh, payer, payer + 1).is_zero());
 }
 
 #[test]

@@ -70,14 +70,21 @@ impl Api {
 }
 
 /// Calls again while the node says that it is not ready, for this long at most, and tells a person `why`.
+///
+/// It also does while the node is asking about a payee. That time does not count, since the node ends it by itself.
 pub fn when_ready<T>(limit: Duration, why: &'static str, mut call: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + limit;
+    let mut deadline = Instant::now() + limit;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message(why);
     loop {
         match call() {
-            Err(error) if code(&error) == Some("not-ready") && Instant::now() < deadline => spinner.tick(),
+            Err(error) if code(&error) == Some("not-ready") && Instant::now() < deadline => spinner.set_message(why),
+            Err(error) if code(&error) == Some("checking-payee") => {
+                deadline = Instant::now() + limit;
+                spinner.set_message("asking whether the payee is enrolled, which can take a minute");
+            }
             outcome => return outcome,
         }
+        spinner.tick();
         std::thread::sleep(ASK_AGAIN);
     }
 }
@@ -85,4 +92,17 @@ pub fn when_ready<T>(limit: Duration, why: &'static str, mut call: impl FnMut() 
 /// The `code` of the problem that the node answered with, if it gave one.
 pub fn code(error: &anyhow::Error) -> Option<&str> {
     error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_waits_past_its_limit_for_word_of_a_payee_and_for_nothing_else() {
+        for (code, is_paid) in [("checking-payee", true), ("not-ready", false)] {
+            let mut answers = [Err(Problem(serde_json::json!({ "code": code })).into()), Ok(())].into_iter();
+            assert_eq!(when_ready(Duration::ZERO, "", || answers.next().unwrap()).is_ok(), is_paid);
+        }
+    }
 }

@@ -65,7 +65,7 @@ pub struct Payment {
         (status = 409, description = "Nothing was signed. The key is unknown, but the wallet has lost the key of \
             `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
-        (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting. \
+        (status = 503, description = "The wallet may not sign yet, is asking whether the payee is enrolled, or an earlier payment of its is waiting. \
             An earlier call with this key may have paid"),
         (status = 507, description = "The disk is full"),
     ),
@@ -91,7 +91,9 @@ pub async fn pay(
     let began = Instant::now();
     let (id, payment, is_checked) = loop {
         match handle.with(pay).await? {
-            Err(Refusal::Checking) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
+            Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_WITNESS => {
+                tokio::time::sleep(ASK_AGAIN).await
+            }
             paid => break paid?,
         }
     };

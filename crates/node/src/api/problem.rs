@@ -20,8 +20,8 @@ pub struct Problem {
     status: u16,
     /// What happened and what to do, in English.
     detail: String,
-    /// For programs, where one status has several causes: `not-ready`, `waiting`, `storage-full`, `key-reused`,
-    /// `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
+    /// For programs, where one status has several causes: `not-ready`, `checking-payee`, `waiting`, `storage-full`,
+    /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
@@ -75,6 +75,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
             Refusal::NotReady | Refusal::Checking => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
+            Refusal::CheckingPayee => (StatusCode::SERVICE_UNAVAILABLE, "checking-payee"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),

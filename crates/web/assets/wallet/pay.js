@@ -198,6 +198,8 @@ async function warnings({ to: payee, amount: cents }) {
   // A payee that is not known is refused when she taps Pay.
   const read = call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? {} : Promise.reject(error)));
   const [[last], rejected, asked] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" }), read]);
+  // She must see how that ends before she can pay.
+  if (asked.checking_payee) throw Object.assign(new Problem({ status: 503, code: "checking-payee" }), { isFailedCall: true });
   const mayReturn = rejected.find((payment) => payment.can_flip);
   const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
   return [

@@ -95,6 +95,8 @@ pub(super) struct Asked {
     amount: Option<u64>,
     /// Whether the payee is known to be enrolled. If not, money that is paid to her may reach nobody.
     payee_checked: bool,
+    /// Whether the wallet is still asking. Until that ends, an order to pay her gets 503.
+    checking_payee: bool,
 }
 
 /// Read a request or an address, and check its payee
@@ -107,14 +109,14 @@ pub(super) struct Asked {
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let Request { to, amount } = body.text.parse()?;
     let began = Instant::now();
-    let payee_checked = loop {
+    let (payee_checked, checking_payee) = loop {
         match wallet.handle.with(move |device| (device.look_up_payee(to), device.is_payee_checked(&to))).await? {
             (Some(false), _) => return Err(Refusal::UnknownPayee.into()),
             (None, false) if began.elapsed() < WAIT_FOR_PAYEE => tokio::time::sleep(ASK_AGAIN).await,
-            (_, is_checked) => break is_checked,
+            (may_pay, is_checked) => break (is_checked, may_pay.is_none()),
         }
     };
-    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents), payee_checked }))
+    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents), payee_checked, checking_payee }))
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ problem-not-ready = يجب تحديث هذا الهاتف من هاتف آخر �
 problem-waiting = إحدى دفعاتك تنتظر وصول مالها.
 problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا لتوفير مساحة.
 problem-key-reused = ابدأ هذه الدفعة من جديد.
+problem-checking-payee = يتحقق هذا الهاتف من أن لهذا الشخص حسابًا. قد يستغرق ذلك دقيقة.
 problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.
 problem-too-little = رصيدك لا يكفي.
 problem-not-claimable = لا يمكن استلام هذه الدفعة الآن.

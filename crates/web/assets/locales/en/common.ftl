@@ -14,6 +14,7 @@ problem-not-ready = This phone must catch up with another first.
 problem-waiting = One of your payments is waiting for its money.
 problem-storage-full = This phone is full. Delete something to make room.
 problem-key-reused = Start this payment again.
+problem-checking-payee = This phone is checking that they have an account. That can take a minute.
 problem-unknown-payee = This phone does not know that person yet.
 problem-too-little = You do not have enough money.
 problem-not-claimable = This payment cannot be taken now.
