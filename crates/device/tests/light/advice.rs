@@ -270,6 +270,8 @@ fn a_payment_waits_while_any_link_of_its_route_is_down_for_a_moment() {
 #[test]
 fn a_payment_waits_for_the_route_of_a_new_link() {
     let (mut mesh, payer) = road(6);
+    // Until her first signature, any new link pauses her.
+    mesh.pay(payer, payer - 1, 7);
     mesh.cut_off(payer);
     mesh.wait(60);
     let nobody = order_to_nobody(&mut mesh);
