@@ -8,16 +8,19 @@ Shown by `idle_connections_take_the_api_and_the_memory`.
 **Cost.** A request's head may have 32 KB. A client that opens over 256 connections before it uses any loses the oldest.
 
 ## Keep every new link out
-One address could hold all 64 places for handshakes. A newcomer who has proved its address now displaces the oldest handshake of the host that
-has most, or of the port that has most on its own host. Shown by `stranger_holds_every_handshake_place` and
-`a_stranger_who_finishes_no_handshake_does_not_keep_a_peer_out`.
+One address could hold all 64 places for handshakes. Two fixes went by addresses: a newcomer displaced the host that had most handshakes, and then the one that had
+left most unfinished. A stranger who never uses an address twice got past both, since that looks like a crowd of honest callers on slow links. Only an enrolled key tells them apart.
 
-A stranger with 64 addresses got past that, with one handshake from each. So a listener also remembers the hosts of its last 4,096 handshakes that
-gave no link, and a newcomer displaces a host that has two more of those than it has. That gives the stranger the first 10 s.
-Shown by `a_stranger_with_more_addresses_than_there_are_places_does_not_keep_a_peer_out`.
+So a listener whose 64 places are taken now answers with a challenge, and keeps nothing. The dialler responds with its credential, signed over a cookie of its address, and repeats its flight.
+That gets it one of 64 further places, which no stranger can take (`link/src/pass.rs`). Among those, a newcomer displaces the oldest of the key that has most, or else of the host.
+The count of unfinished handshakes and the comparison of ports are gone.
 
-**What remains.** A stranger who never uses an address twice looks like a crowd of honest callers on slow links, who must not displace one another.
-`a_stranger_with_a_new_address_for_every_handshake_does_not_keep_a_peer_out` is expected to fail.
+Shown by `stranger_holds_every_handshake_place`, and in `link/tests/simulated.rs` by the three `a_stranger_..._does_not_keep_a_peer_out` and the three tests from `a_peer_links_while_...` on.
+
+**Cost.** While the places are taken, a link needs one more round trip and two more full datagrams: in all 1.7 s on the standard link, and 7.1 s by satellite. Otherwise nothing changes.
+There are two new kinds of datagram, which an older node ignores, so an older dialler gets no reserved place. The response is not encrypted, and shows an eavesdropper who is dialling.
+
+**What remains.** 64 enrolled keys on as many hosts can hold the reserved places.
 
 ## Take the token
 While a node was down, a program on its port was sent the token by commands and open pages, and spent with it after the restart. Each start

@@ -14,6 +14,9 @@ const WORK: Duration = Duration::from_millis(250);
 /// QUIC pads a dialler's flights to at least this size.
 const FLIGHT_BYTES: usize = 1200;
 
+/// A dialler responds to a challenge at most this often, since the listener may never accept its proof.
+const RESPONSE_GAP: Duration = Duration::from_millis(500);
+
 /// One end's last flight, kept until the handshake is known to be done.
 #[derive(Default)]
 pub(crate) struct Flight {
@@ -22,6 +25,7 @@ pub(crate) struct Flight {
     /// How long a dialler waits for an answer. A listener has no timer.
     timeout: Option<Duration>,
     repeat_at: Option<Instant>,
+    challenged_at: Option<Instant>,
 }
 
 impl Flight {
@@ -50,6 +54,15 @@ impl Flight {
             self.repeat_at = Some(now);
         }
         connection.is_handshaking()
+    }
+
+    /// Says whether a challenge with this echo calls for a response. If so, the flight is repeated straight after that.
+    pub(crate) fn challenged(&mut self, now: Instant, echo: &[u8]) -> bool {
+        if !self.datagram.ends_with(echo) || self.challenged_at.is_some_and(|at| now < at + RESPONSE_GAP) {
+            return false;
+        }
+        (self.challenged_at, self.repeat_at) = (Some(now), Some(now));
+        true
     }
 
     /// The datagram to send again, if that is due.

@@ -2,7 +2,9 @@
 
 mod rig;
 
-use kestrel_link::{Lane, MAX_MESSAGE, Versions};
+use std::time::Instant;
+
+use kestrel_link::{Lane, MAX_MESSAGE, Route, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::*;
@@ -256,7 +258,6 @@ fn a_stranger_with_more_addresses_than_there_are_places_does_not_keep_a_peer_out
 }
 
 #[test]
-#[should_panic(expected = "kept out")]
 fn a_stranger_with_a_new_address_for_every_handshake_does_not_keep_a_peer_out() {
     assert!(links_beside_stranger(|_| 0..10));
     assert!(links_beside_stranger(|second| 100 * second..100 * (second + 1)), "the peer is kept out");
@@ -275,4 +276,96 @@ fn begin_handshake(listener: &mut kestrel_link::Hub, now: std::time::Instant, fr
             }
         }
     }
+}
+
+/// A caller at `from` does all that a dialler does, but never hears the handshake itself. Returns what it has sent, and
+/// whether a handshake was begun.
+fn call(listener: &mut Side, now: Instant, badge: Badge, from: Route) -> (Vec<Vec<u8>>, bool) {
+    let (mut caller, mut sent, mut is_begun) = (Side::new(badge).hub, Vec::new(), false);
+    let (dial, mut datagram) = (caller.dial(now), Vec::new());
+    caller.resolved(dial, vec![route_to(1).remote]);
+    while caller.event(now, &badge).is_none() && caller.transmit(now, &mut datagram).is_some() {
+        sent.push(datagram.clone());
+        listener.hub.receive(now, from, &datagram);
+        assert!(listener.hub.event(now, &listener.badge).is_none());
+        while let Some(to) = listener.hub.transmit(now, &mut datagram) {
+            if to == from && datagram.len() < 1000 {
+                caller.receive(now, route_to(1), &datagram);
+            }
+            is_begun |= to == from && datagram.len() >= 1000;
+        }
+    }
+    (sent, is_begun)
+}
+
+fn host(number: u16) -> Route {
+    let [high, low] = number.to_be_bytes();
+    Route { remote: ([127, 1, high, low], 1000).into(), local: None }
+}
+
+/// A rig in which callers with this badge, each from a new host, have asked for 200 handshakes. Also says how many they got.
+fn crowded(profile: Profile, seed: u64, badge: Badge) -> (Rig, usize) {
+    let mut rig = Rig::new(profile, seed);
+    let now = rig.clock(1);
+    let begun = (0..200).filter(|&number| call(&mut rig.sides[1], now, badge, host(number)).1).count();
+    (rig, begun)
+}
+
+#[test]
+fn a_peer_links_while_a_stranger_holds_every_place_and_responds_to_challenges() {
+    for (profile, seconds) in [(CLEAN, 2.0), (Profile { loss: 0.0, ..SATELLITE }, 7.5)] {
+        let (mut rig, begun) = crowded(profile, 0, STRANGER);
+        assert_eq!(begun, 64);
+        println!("{:.2} s", rig.until(seconds, Rig::is_up).expect("a link"));
+    }
+    for seed in 0..10 {
+        let (mut rig, _) = crowded(Profile { loss: 0.1, ..STANDARD }, seed, STRANGER);
+        assert!(rig.until(9.0, Rig::is_up).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_enrolled_key_with_many_addresses_does_not_keep_a_peer_out() {
+    let (mut rig, begun) = crowded(CLEAN, 0, Badge(7, FIRST));
+    assert_eq!(begun, 128);
+    assert!(rig.until(2.0, Rig::is_up).is_some());
+}
+
+#[test]
+fn an_overheard_response_is_no_use_at_another_address() {
+    let (mut rig, _) = crowded(CLEAN, 0, STRANGER);
+    let (now, listener) = (rig.clock(1), &mut rig.sides[1]);
+    let (sent, is_begun) = call(listener, now, Badge(7, FIRST), host(200));
+    assert!(is_begun);
+    for response in sent.iter().filter(|datagram| datagram[0] == 4) {
+        listener.hub.receive(now, host(201), response);
+    }
+    assert!(!call(listener, now, STRANGER, host(201)).1);
+}
+
+/// Two and a half round trips take 3.5 s, and an idle link first takes up to 2 s to ping. See `journal/link-start.md`.
+#[test]
+#[should_panic(expected = "over 5 s")]
+fn a_restarted_peer_is_found_within_5_s_by_satellite() {
+    let slowest = (0..20).map(|seed| {
+        let mut rig = Rig::connected(SATELLITE, seed);
+        rig.run(20.0 + seed as f64 / 10.0);
+        rig.restart(1, Badge(1, FIRST));
+        rig.until(60.0, |rig| rig.is_up() && rig.sides[0].ups == 2).expect("a link")
+    });
+    let slowest = slowest.fold(0.0, f64::max);
+    assert!(slowest <= 5.0, "it took {slowest:.1} s, which is over 5 s");
+}
+
+/// QUIC pads a handshake to 1,200 bytes, and forbids fragmenting it.
+#[test]
+#[should_panic(expected = "no link at 1,227 bytes")]
+fn a_link_comes_up_over_a_path_that_is_narrower_than_quic_allows() {
+    let links_at = |mtu| {
+        let mut rig = Rig::new(CLEAN, 0);
+        rig.ways.iter_mut().for_each(|way| way.mtu = mtu);
+        rig.until(60.0, Rig::is_up).is_some()
+    };
+    assert!(links_at(1228));
+    assert!(links_at(1227), "no link at 1,227 bytes");
 }

@@ -53,6 +53,8 @@ pub struct Shaper {
     /// Bytes that took their turn on the link, lost or not.
     pub carried: usize,
     pub up: bool,
+    /// Larger packets are dropped.
+    pub mtu: usize,
     busy_until: f64,
     flying: VecDeque<(f64, Vec<u8>)>,
     random: ChaCha8Rng,
@@ -61,13 +63,13 @@ pub struct Shaper {
 impl Shaper {
     pub fn new(profile: Profile, seed: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { profile, carried: 0, up: true, busy_until: 0.0, flying: VecDeque::new(), random }
+        Self { profile, carried: 0, up: true, mtu: 1500, busy_until: 0.0, flying: VecDeque::new(), random }
     }
 
     pub fn put(&mut self, now: f64, datagram: &[u8]) {
         let size = datagram.len() + 28;
         assert!(datagram.len() + 48 <= 1280, "a datagram of {size} bytes would not fit the least MTU of IPv6");
-        if !self.up || self.busy_until - now > self.profile.queue {
+        if !self.up || size > self.mtu || self.busy_until - now > self.profile.queue {
             return;
         }
         self.busy_until = self.busy_until.max(now) + size as f64 / self.profile.rate;
