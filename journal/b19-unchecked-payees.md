@@ -24,6 +24,9 @@ The ledger's key links without being enrolled, so a link to it proves nothing (`
 **Tests.** Those from `a_payee_is_checked_along_any_route_...` on in `advice`, in the device's `light` suite; the two `light_wallet_pays_nobody` in `promises.py`; two in `last-inch.test.js`; and one in `kestrel/src/client/api.rs`.
 Three tests asserted the short time-out, and so the bug. `a_late_word_...` now requires that the wallet never agrees to pay, and one test of the new bounds replaces the two `a_relay_that_drops_the_look_up_...`.
 
+**The history check.** Seed 9202 now signed no order to the unenrolled address: ten were refused or not ready, and five got 503 and were not repeated. So a second run (seed 9216, four villages, with partitions) made every bad order one to that address,
+and repeated it while the wallet was asking. It refused 21 and signed 16. None of those 16 had a path to a certified node at that moment. The judge was the same. In the first run 37 of 976 orders of all kinds met this 503.
+
 **Cost.** Measured on virtual time, from the order to the signature, with links of 10 ms. No format changed.
 
 | The payee | Wait |
