@@ -35,9 +35,12 @@ valley was heard from paid a victim whom the node knew to have spent the money, 
 Such a row is now the fault `moved`. Shown by the two `an_old_file_...` tests in `crates/agency/tests/payout.rs`. It costs a second export, or
 a short wait if the agency's node lags behind the one that exported.
 
-**Still open:** the victim who is paid before the valley is heard from. When the agency pays, that run and one in which she has kept the money
-have the same blocks, so no rule on an export can tell them apart. Holding the payment until she has signed a block that follows it, such as a
-claim of one cent, would work, but is a new procedure. `a_victim_who_has_spent_the_money_in_a_cut_off_valley_is_not_compensated` is expected to fail.
+**No cure:** the victim who is paid before the valley is heard from. Take any moment at which the agency pays. In one run she signs nothing more
+before she claims the compensation, and she should be paid. In the other her next block, which has not arrived, spends the bad money. The agency holds the same blocks in both.
+Waiting for a sign of life does not tell them apart. With a claim of one cent as that sign, the block after the claim can still be the one that spends, since a
+block does not say which checkpoints its signer knew (`a_victim_who_has_claimed_a_cent_since_the_loss_can_still_pass_it_on`). It would only cost every victim a round trip.
+A payment that can be claimed only at one place in her chain would do, but the rule has no such payment. The agency still pays the loss once, and her payee needs a decision.
+`a_victim_who_has_spent_the_money_in_a_cut_off_valley_is_not_compensated` is expected to fail.
 
 **Held,** on real processes, for a mint, grants, losses and decisions: an old folder; an old wallet log beside a new block log; an old or empty folder
 while the ledger waits for gateways; an old folder while the ledger is down; and a folder, an export and a decision from the earlier version.

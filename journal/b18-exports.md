@@ -1,13 +1,13 @@
 # Exports that were wrong or incomplete
 
 ## A long history made a cap zero
-A cheat's wages came from an account with over 20,000 blocks, which was all that one cap's search could read. All caps now share one
-search, so each block is replayed once, with 2 million steps beyond each cheat's own 20,000. It stops and resumes between turns.
-Shown by `a_long_history_makes_the_cap_zero` and `wages_from_an_account_with_a_long_history_count_towards_the_cap`.
+A cheat's wages came from an account with over 20,000 blocks, which was all that one cap's search could read. A first fix raised the limit to 2 million blocks,
+and warned beyond it. A day's trade passes that, so the limit is gone, and so is the warning. All caps share one search, which replays each block
+at most once, and stops and resumes between turns. Shown by `a_long_history_makes_the_cap_zero`,
+`wages_from_an_account_with_a_long_history_count_towards_the_cap` and `a_history_of_over_two_million_blocks_does_not_lower_the_cap`.
 
-**Cost.** By calculation a search can now take about 100 MB. A past that is longer still lowers the cap, and the
-loss then needs a decision. At first nobody was told. Now the export, the audit and the console name that cheat
-(`a_cheat_whose_cap_may_be_too_low_for_want_of_steps_is_listed`). An earlier version's export with such a cap fails this audit.
+**Cost.** The search's time and memory now grow with the history that it must trace: by calculation about 50 bytes a block, so 6 GB if it needs all of
+a month's 121 million. Only the agency's node, an export and an audit run it, and never a phone. An earlier version's export with a cap that was too low fails this audit.
 
 ## A true export failed its audit
 Compaction dropped a head's signature, in favour of a later block that the export did not include. Compaction now pauses while evidence

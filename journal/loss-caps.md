@@ -20,8 +20,8 @@ The options that were not chosen were reasoned about, and each is an attack in `
 | That, less what cheats paid him | A mule stands between each two. |
 | **That, but no more than reached him without passing through any cheat** | Chosen. The caps of a ring add up to no more than the money that it had. |
 
-The last uses the search of [provenance](provenance.md), back to the agency instead of to the last checkpoint, with 20,000 steps for
-each cheat and 2 million that they share. What it cannot trace lowers the cap, and so goes to a person.
+The last uses the search of [provenance](provenance.md), back to the agency instead of to the last checkpoint.
+It [once had a limit](b18-exports.md), which lowered the cap of money with a long history.
 
 ## Sharing it
 The blocks cannot tell a friend from a victim. In proportion to the losses, one friend with 400 claims takes nearly all. In order of

@@ -21,8 +21,6 @@ pub struct Losses {
     pub claims: Vec<Loss>,
     /// By payer and sequence number. What these explain is in neither of the other lists.
     pub forfeits: Vec<Forfeit>,
-    /// The cheats whose cap may be too low, since their money has too long a history to trace.
-    pub untraced: BTreeSet<Address>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -103,7 +101,7 @@ struct Replay {
     undecided: BTreeSet<Address>,
 }
 
-pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, untraced, agency }: Found) -> Losses {
+pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) -> Losses {
     let fork_count = forks.len();
     let mut spends: Vec<DoubleSpend> = forks.into_values().collect();
     // A forfeit's shortfall moves on just as a double spend's does, so the replay treats it as one.
@@ -148,7 +146,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, untraced, agency 
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits, untraced }
+    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits }
 }
 
 impl Replay {

@@ -10,12 +10,6 @@ use kestrel_wallet::provenance::{Horizon, Learnt, Provenance};
 
 use crate::{DoubleSpend, Fate, Flow, Losses, losses};
 
-/// The steps for finding where the cheats' money came from. Each cheat has some of his own, so that another's long past
-/// cannot starve him, and then draws on those that all share. Money that is not traced by then does not raise his cap,
-/// and he is listed in [`Losses::untraced`].
-const OWN_STEPS: u32 = 20_000;
-const SHARED_STEPS: u32 = 2_000_000;
-
 /// A search under way.
 #[derive(Default)]
 pub struct LossSearch {
@@ -24,8 +18,8 @@ pub struct LossSearch {
     walk: Walk,
     /// The cap of the account at the head of the queue, once its chain has been read.
     cap: Option<Cap>,
+    /// All caps share it, so that no block is replayed twice.
     learnt: Learnt<Acct, Ref>,
-    shared_steps_used: u32,
     /// [`Lattice::resets`] at the start.
     resets: u32,
     found: Found,
@@ -42,7 +36,6 @@ pub(crate) struct Found {
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
-    pub untraced: BTreeSet<Address>,
     pub agency: Address,
 }
 
@@ -78,9 +71,6 @@ struct Cap {
     income: VecDeque<Ref>,
     /// What the first of those still needs to have traced.
     needed: Vec<Ref>,
-    steps: u32,
-    /// Whether the steps ran out before some of his money was traced.
-    is_cut_short: bool,
 }
 
 impl LossSearch {
@@ -104,11 +94,7 @@ impl LossSearch {
             if let Some(mut cap) = self.cap.take() {
                 read += self.trace(lattice, &mut cap, most - read);
                 if cap.is_known() {
-                    self.shared_steps_used += cap.steps.saturating_sub(OWN_STEPS);
                     self.found.caps.insert(address, cap.clean.min(cap.peak));
-                    if cap.is_cut_short && cap.clean < cap.peak {
-                        self.found.untraced.insert(address);
-                    }
                     self.queue.pop_front();
                 } else {
                     self.cap = Some(cap);
@@ -148,8 +134,7 @@ impl LossSearch {
 
     /// Works on a cap for at most `most` steps, and returns how many it took.
     fn trace(&mut self, lattice: &Lattice<impl BlockStore>, cap: &mut Cap, most: usize) -> usize {
-        let left = OWN_STEPS + SHARED_STEPS - self.shared_steps_used - cap.steps;
-        let slice = left.min(most.try_into().unwrap_or(u32::MAX));
+        let slice = most.try_into().unwrap_or(u32::MAX);
         let mut provenance = Provenance::new(lattice, Horizon::Agency, slice).resume(std::mem::take(&mut self.learnt));
         while !cap.is_known() {
             let source = cap.income[0];
@@ -157,17 +142,13 @@ impl LossSearch {
                 cap.needed.push(source);
             }
             provenance.trace(&mut cap.needed);
-            let can_go_on_later = slice < left;
-            if !cap.needed.is_empty() && can_go_on_later {
+            if !cap.needed.is_empty() {
                 break;
             }
-            cap.is_cut_short |= !cap.needed.is_empty();
-            cap.needed.clear();
             cap.clean = cap.clean.saturating_add(provenance.of(source).clean);
             cap.income.pop_front();
         }
         let steps = slice - provenance.budget();
-        cap.steps += steps;
         self.learnt = provenance.suspend();
         steps as usize
     }
@@ -266,34 +247,5 @@ fn believed_after(lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record, 
         (LocalBody::Mint { amount }, _) => before.saturating_add(amount.cents()),
         (_, Some(LocalBody::Send { to, amount, .. })) if to == record.account => before.saturating_add(amount.cents()),
         _ => before,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kestrel_lattice::town::Town;
-
-    use super::*;
-
-    #[test]
-    fn a_cheat_whose_cap_may_be_too_low_for_want_of_steps_is_listed() {
-        let (mut town, cheat) = (Town::new(&[0, 500, 0, 0]), 1);
-        for _ in 0..OWN_STEPS / 2 + 100 {
-            town.pay(2, 3, 1);
-            town.pay(3, 2, 1);
-        }
-        town.pay(2, cheat, 100);
-        let before = town.heads[cheat];
-        town.pay(cheat, 3, 100);
-        town.anchor();
-        town.heads[cheat] = before;
-        town.pay(cheat, 4, 100);
-        town.anchor();
-        for (shared_steps_used, cap, untraced) in [(0, 100, vec![]), (SHARED_STEPS, 0, vec![before.account])] {
-            let mut search = LossSearch { shared_steps_used, ..LossSearch::start(&town.lattice) };
-            while !search.step(&town.lattice, 5000) {}
-            let losses = search.finish();
-            assert_eq!((losses.claims[0].cap, Vec::from_iter(losses.untraced)), (cap, untraced));
-        }
     }
 }

@@ -134,6 +134,28 @@ fn wages_from_an_account_with_a_long_history_count_towards_the_cap() {
 }
 
 #[test]
+fn a_history_of_over_two_million_blocks_does_not_lower_the_cap() {
+    let mut town = Town::new(&[0, 500, 0, 0]);
+    // The signatures of the later payments cover these blocks.
+    let append = |town: &mut Town, account: usize, body| {
+        let block = Block::after(&town.heads[account], body);
+        town.heads[account] = town.fixture.network.id(&block);
+        town.lattice.insert(&town.heads[account], &block, None);
+        town.heads[account]
+    };
+    for (payer, payee) in [(2, 3), (3, 2)].repeat(550_000) {
+        let to = town.heads[payee].account;
+        let source = append(&mut town, payer, send(to, 500));
+        append(&mut town, payee, Body::Receive { source });
+    }
+    town.pay(2, CHEAT, 100);
+    spend_for_good(&mut town, CHEAT, 3, 100);
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    assert_eq!(payable(&town), [(4, 100)]);
+}
+
+#[test]
 fn a_ring_that_passes_one_sum_around_through_mules_has_one_cap() {
     // Cheats 1, 3 and 5 each hold all the money in turn, with 2 and 4 between them, and each "pays" it to 7 too.
     let mut town = Town::new(&[100, 0, 10, 0, 0, 0, 0]);

@@ -206,6 +206,20 @@ fn an_old_file_of_forfeits_does_not_pay_a_bearer_who_is_known_by_now_to_have_spe
     assert_eq!(agency.pay_forfeits(&town), [(4, Ok(50))]);
 }
 
+/// Holding compensation until the victim has claimed a cent is no cure: her next block can still be the one that spends.
+#[test]
+fn a_victim_who_has_claimed_a_cent_since_the_loss_can_still_pass_it_on() {
+    let (mut town, mut agency) = (Town::new(&[200, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 2, 50);
+    town.anchor();
+    town.pay(0, 2, 1);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(2, Ok(50))]);
+    town.pay(2, 3, 51);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Err(Fault::OverLoss))], "the loss has moved, and is not paid twice");
+}
+
 /// When the agency pays, this run and one in which the victim has kept the money have the same blocks.
 #[test]
 #[should_panic(expected = "paid for a loss that it had passed on")]

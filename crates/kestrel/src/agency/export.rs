@@ -126,9 +126,6 @@ fn print_caps(audit: &audit::Audit) {
     if above > 0 {
         println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
     }
-    for cheat in &audit.losses.untraced {
-        println!("Warning: the cap of {cheat} may be too low. Its money has too long a history to trace.");
-    }
 }
 
 /// Those that have been recorded in an export, checked.

@@ -45,7 +45,7 @@ function picture({ spend, branches: [winner], flows }) {
 
 const holder = (address, kind, caption) => h(`div.holder.${kind}`, {}, person(address), h("b", {}, caption));
 
-function losses({ spend, losses, cap, untraced, above_cap: above }) {
+function losses({ spend, losses, cap, above_cap: above }) {
   if (!losses.length) return note("good", "yes", t("nobody-lost"));
   const status = (loss) => (loss.final && !loss.payable ? stage("rejected", t("not-payable")) : finality(loss));
   const row = (loss) => [person(loss.to), h("span.code.soft", {}, loss.to), status(loss), money(loss.cents), money(loss.recovered), h("b", {}, money(loss.lost))];
@@ -53,7 +53,7 @@ function losses({ spend, losses, cap, untraced, above_cap: above }) {
   return [
     table(["account", "address", "verdict", "taken#", "recovered#", "lost#"], losses.map(row)),
     listed < spend.lost && h("p", {}, t("more-losses", { lost: money(spend.lost - listed) })),
-    cap !== null && h("p", {}, t(untraced ? "untraced-cap" : "within-cap", { cap: money(cap) })),
+    cap !== null && h("p", {}, t("within-cap", { cap: money(cap) })),
     above > 0 && note("care", "warning", t("above-caps", { above: money(above) })),
     h("p.soft", {}, t("loss-means")),
   ];

@@ -91,8 +91,6 @@ pub(super) struct Case {
     spend: Spend,
     /// The most that is payable for all of this account's double spends. Missing until one has a final loss.
     cap: Option<u64>,
-    /// Whether the cap may be too low, since the account's money has too long a history to trace.
-    untraced: bool,
     /// The final losses to this account that are above that.
     above_cap: u64,
     /// The key that signed twice.
@@ -190,7 +188,6 @@ pub(super) async fn one(
     Ok(Json(Case {
         spend: Spend::of(spend),
         cap: claims().next().map(|loss| loss.cap),
-        untraced: all.untraced.contains(&address),
         above_cap: claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
         key: enrolment.as_ref().map(|enrolment| EnrolmentText::Key(enrolment.key).to_string()),
         registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),

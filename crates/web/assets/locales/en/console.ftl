@@ -63,7 +63,6 @@ no-double-spends = None is known.
 losses-total = People lost { $lost } in all, after what was recovered. { $payable } of that is final and can be made good.
 above-caps = { $above } more is above what the cheats really had. Paying it needs a decision: “kestrel approve-loss”.
 within-cap = At most { $cap } is payable for this account, which is what it really had.
-untraced-cap = At most { $cap } is payable for this account. It may really have had more: its money has too long a history to trace.
 spend-title = A double spend that cost others { $lost }
 spend-can-flip = The ledger has not chosen yet. The winner can still flip.
 where-it-went = Where the money went
