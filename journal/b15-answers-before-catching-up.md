@@ -21,3 +21,20 @@ in look-ups, in the history, and in the answer to a repeated order, which had no
 nothing of a payment but what is final. The overrule screen has a call of its own, which gives her last known payment with no verdict.
 The cases are `wiped_wallet_makes_final_provisional`, `wiped_full_phone_makes_final_provisional` and `retry_makes_final_provisional`.
 The cost is that a phone which restarts alone shows no history while its latest page has a provisional payment, and announces no provisional flip until its owner may sign.
+
+**A third fix.** The second history check found that "may sign" is too early as well. A full phone got its owner's chain through light wallets, and its checkpoints later. A light wallet could
+likewise have the answer to its head query before its proofs. Now a device that knows that it lacks what was settled before its start says nothing of an earlier payment but that it is final
+([the rule](../docs/wallet.md#when-the-wallet-will-not-sign)). Signing and vouching are unchanged, and new payments are shown, so no village stops trading.
+The tests are `old_full_phone_answers_before_its_checkpoints` and `device/tests/light/earlier_finality.rs`.
+
+The cost: a phone that is far behind shows only its last known balance, and none of its earlier provisional payments, until it is level. That includes a phone that has signed nothing since its start
+and meets the ledger days later. If its contact ends first, that lasts until the next contact or restart. No format changed.
+
+## What no rule can cure
+`an_old_disk_that_meets_only_a_newer_root_takes_nothing_back` is expected to fail. Take two runs, which begin with the same folder and a provisional payment in it.
+
+1. The phone visits a gateway, and shows the payment as final. The folder is put back, and the phone starts beside a walker who has a newer root.
+2. The phone stays switched off in its village. It then starts beside the same walker.
+
+The phone holds the same bytes and hears the same messages. In the second run it must show its owner her balance and her payments, since the checkpoints may be weeks away. So it does in the first.
+A wait is not kept across a restart, so a second restart with nobody better in reach ends it. That is a choice: nothing else would free a phone whose contact with a gateway was too short.

@@ -151,7 +151,7 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn highest_held(&self) -> u64 {
+    pub(crate) fn highest_held(&self) -> u64 {
         let root = self.state_root().map_or(0, |root| root.number);
         let Some(lattice) = self.lattice_if_full() else { return root };
         let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);

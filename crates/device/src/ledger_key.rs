@@ -64,6 +64,9 @@ impl<D: Disk> Device<D> {
         tracing::warn!(ledger = %self.role.network().ledger().address(), "the agency has named a new ledger key");
         // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
         self.hang_up_all();
+        if let Some(account) = &mut self.account {
+            account.earlier_finality.follow_key_rotation();
+        }
         // A light wallet has dropped the blocks that its void leaves stood for. Only her wallet log has those.
         // A full node may have dropped blocks too, which the owner's history must then forget.
         let has_dropped_blocks = match &mut self.role {

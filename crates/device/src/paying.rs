@@ -9,6 +9,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::finality::EarlierFinality;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
@@ -21,6 +22,7 @@ const CLAIMS_A_FLUSH: usize = 64;
 pub(crate) struct Account<F> {
     pub owner: Owner,
     pub head_queries: HeadQueries,
+    pub earlier_finality: EarlierFinality,
     /// What she was last said to wait for, in the log.
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
@@ -193,6 +195,7 @@ impl<D: Disk> Device<D> {
         self.account = Some(Account {
             owner,
             head_queries,
+            earlier_finality: EarlierFinality::default(),
             reported,
             synced_head,
             log,
@@ -203,6 +206,7 @@ impl<D: Disk> Device<D> {
         });
         self.retry_chain_state();
         self.insert_own_blocks(None);
+        self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
     }
 
@@ -226,6 +230,7 @@ impl<D: Disk> Device<D> {
         let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
+        self.poll_earlier_finality();
         for _ in 0..CLAIMS_A_FLUSH {
             let Some(account) = &mut self.account else { return };
             let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };

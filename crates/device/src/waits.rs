@@ -16,13 +16,6 @@ impl<D: Disk> Device<D> {
         Some(self.owner()?.readiness(&*self.role.view()))
     }
 
-    /// Whether it may say what its owner has, and that a payment is unknown or not final. Until her first comparison after
-    /// a start, its disk may be an old one, and it is known to be while she waits for a later block of hers. The ledger
-    /// has no owner.
-    pub fn has_compared(&self) -> bool {
-        self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule()
-    }
-
     /// Whether it may say what others have. That is as good as its peers' word in any case.
     pub fn has_met_peer(&self) -> bool {
         self.owner().is_none_or(|owner| owner.has_met_peer())
@@ -41,6 +34,7 @@ impl<D: Disk> Device<D> {
         if !account.owner.overrule(&*self.role.view()) {
             return Ok(false);
         }
+        account.earlier_finality.has_overruled = true;
         if had_lost_chain {
             tracing::warn!("the owner has overruled the wait for the ledger");
         } else {

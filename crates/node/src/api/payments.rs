@@ -147,7 +147,7 @@ pub async fn find_order(
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| match device.payment(&id) {
-        Some(judgement) if judgement.is_final || device.has_compared() => {
+        Some(judgement) if judgement.is_final || device.may_show_provisional(&id) => {
             describe(device, &id).ok_or_else(Problem::not_durable)
         }
         None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
@@ -193,7 +193,11 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
 /// The payment that a key has signed before. It may have been shown as final on a later disk than this one.
 fn recall(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Problem> {
     let payment = describe(device, id).ok_or_else(Problem::paid_and_not_durable)?;
-    if payment.is_final || device.has_compared() { Ok(payment) } else { Err(Problem::paid_and_not_caught_up()) }
+    if payment.is_final || device.may_show_provisional(id) {
+        Ok(payment)
+    } else {
+        Err(Problem::paid_and_not_caught_up())
+    }
 }
 
 /// None if it is final, and a full disk keeps that from being durable.

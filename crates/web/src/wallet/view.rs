@@ -188,11 +188,11 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Refuses one that is not final until the owner has compared: it may have been shown as final on a later disk.
+    /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
     pub fn payment(&self, number: u32) -> Result<Payment, Problem> {
         let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
             self.page.row(number);
-        if !state.status.is_final && !self.has_compared() {
+        if !state.status.is_final && !self.device.may_show_provisional(&id) {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();

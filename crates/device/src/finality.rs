@@ -1,0 +1,147 @@
+//! When a device may say that a payment is not final.
+//!
+//! Any start may be from an old disk, and before it the device may have shown as final whatever the ledger had settled by
+//! then. Comparing the owner's chain does not bring that back: a full node needs the checkpoints, and a light wallet the
+//! proofs. So a device that knows that it lacks some says nothing of an earlier payment but that it is final.
+//!
+//! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
+
+use kestrel_lattice::{BlockId, Ref};
+use kestrel_store::Disk;
+
+use crate::Device;
+use crate::full::Full;
+use crate::paying::Account;
+use crate::role::AnyRole;
+
+/// What a device has learnt, since its start, of what it may have shown before.
+#[derive(Default)]
+pub(crate) struct EarlierFinality {
+    /// The highest state root that a certified node or the ledger has named in answer to a head query.
+    pub certified_root: u64,
+    /// The same from an uncertified node, which is only hearsay.
+    pub claimed_root: u64,
+    /// The owner's last block, and the number of the newest state root, that the disk had.
+    head_at_start: Option<BlockId>,
+    root_at_start: u64,
+    /// Whether blocks of hers have come back since, which proves that the disk was an old one.
+    is_old_disk: bool,
+    /// Whether she has chosen to go on with what the devices in reach know.
+    pub has_overruled: bool,
+    /// None while the owner may not sign.
+    at_ready: Option<AtReady>,
+    /// Whether a light wallet has had its first verdicts.
+    has_verdicts: bool,
+}
+
+/// How things stood when the owner became ready to sign.
+#[derive(Clone, Copy)]
+struct AtReady {
+    /// The highest number of a state root or checkpoint that was held.
+    highest_signed: u64,
+    /// The number that the next block of a full node, or the next payment of a light wallet, was to get.
+    first_new: u32,
+}
+
+impl EarlierFinality {
+    /// The numbers that the old ledger key signed may never count.
+    pub fn follow_key_rotation(&mut self) {
+        (self.certified_root, self.claimed_root) = (0, 0);
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner, and may.
+    pub fn has_compared(&self) -> bool {
+        self.has_compared_chain() && !self.lacks_earlier_finality()
+    }
+
+    /// Whether it may say that this payment, which it holds, is not final.
+    pub fn may_show_provisional(&self, send: &BlockId) -> bool {
+        self.has_compared_chain() && (!self.lacks_earlier_finality() || self.is_new_payment(send))
+    }
+
+    /// Call it once the role has the blocks of the wallet log.
+    pub(crate) fn note_what_disk_had(&mut self) {
+        let (head, root) = (self.role.view().head(), self.state_root().map_or(0, |root| root.number));
+        if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
+            (earlier.head_at_start, earlier.root_at_start) = (head, root);
+        }
+    }
+
+    pub(crate) fn poll_earlier_finality(&mut self) {
+        let (may_sign, Some(account)) = (self.may_sign(), &self.account) else { return };
+        let mut at_ready = account.earlier_finality.at_ready;
+        if !may_sign && !account.owner.has_signed() {
+            at_ready = None;
+        } else if at_ready.is_none() {
+            let first_new = self.full().map_or_else(|| self.role.view().next_number(), |full| full.lattice.len());
+            at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new });
+        }
+        let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
+        earlier.at_ready = at_ready;
+        if !owner.has_signed()
+            && let (Some(head), Some(at_start)) = (self.role.view().head(), earlier.head_at_start)
+        {
+            earlier.is_old_disk |= head.seq > at_start.seq;
+        }
+        if let (AnyRole::Light(light), Some(at_ready), false) = (&self.role, at_ready, earlier.has_verdicts) {
+            earlier.has_verdicts = light.wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+        }
+    }
+
+    /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
+    /// later block of hers.
+    fn has_compared_chain(&self) -> bool {
+        self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule()
+    }
+
+    fn lacks_earlier_finality(&self) -> bool {
+        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        let signed = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
+        // Any other device may have had its newest root from a walker, and what that settles may be weeks away.
+        let awaits_any_root = earlier.is_old_disk && !earlier.has_overruled;
+        match &self.role {
+            AnyRole::Light(_) => {
+                let has_news = earlier.certified_root > 0 || awaits_any_root && signed > earlier.root_at_start;
+                has_news && !earlier.has_verdicts
+            }
+            // No checkpoint counts after an equivocation, and nothing is sure then in any case.
+            AnyRole::Full(full) if full.lattice.equivocation().is_some() => false,
+            AnyRole::Full(full) => {
+                let awaited = if awaits_any_root { signed } else { signed.min(self.highest_offered(full, earlier)) };
+                full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
+            }
+        }
+    }
+
+    /// The highest checkpoint that some node in reach says that it has.
+    fn highest_offered(&self, full: &Full<D>, earlier: &EarlierFinality) -> u64 {
+        if self.is_admitting() {
+            return u64::MAX;
+        }
+        let tips = self.cx.neighbours.keys().filter_map(|peer| full.gossip.tip(*peer));
+        let on_route = if self.cx.router.next_hop().is_some() { earlier.claimed_root } else { 0 };
+        tips.fold(on_route, u64::max)
+    }
+
+    /// Whether a payment has come since the owner became ready, and not as part of the settled past.
+    fn is_new_payment(&self, send: &BlockId) -> bool {
+        let Some(at_ready) = self.account.as_ref().and_then(|account| account.earlier_finality.at_ready) else {
+            return false;
+        };
+        match &self.role {
+            AnyRole::Light(light) => {
+                let is_later = self.role.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
+                is_later && !light.wallet.is_called_final(send)
+            }
+            AnyRole::Full(full) => {
+                // Settled blocks travel without their signatures, and go in before their checkpoints.
+                let is_signed = |at: Ref| {
+                    full.lattice.stored_proof(at).is_some() || !self.is_admitting() && full.lattice.is_provable(at)
+                };
+                full.lattice.find(send).is_some_and(|at| at.0 >= at_ready.first_new && is_signed(at))
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A device on an old disk does not show as provisional what it had shown as final, and a village still trades.
+
+use kestrel_device::Message;
+use kestrel_lattice::BlockId;
+use kestrel_light::Message as Light;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const RELAY: usize = 2;
+const OWNER: usize = 3;
+const STALL: usize = 4;
+const NO_DEVICE: usize = 5;
+
+/// The owner sees a payment become final, and restarts from a disk on which it is not.
+fn go_back_to_before_finality(kinds: &str) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(kinds);
+    let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+    mesh[OWNER].sync().unwrap();
+    let old = mesh.backup(OWNER);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(5, |mesh| mesh.is_final(OWNER, &paid));
+    mesh.join(GATEWAY, RELAY);
+    mesh.wait(10);
+    mesh.start_from(OWNER, old);
+    (mesh, paid)
+}
+
+/// Lets head queries through, and nothing that could make a payment final.
+fn withhold_finality(mesh: &mut Mesh) {
+    mesh.meddle(|from, to, message| match &message {
+        _ if from != OWNER && to != OWNER || from == STALL || to == STALL => vec![message],
+        Message::Light(Light::Query { query, .. }) if !query.question.is_head_query() => Vec::new(),
+        Message::Light(Light::Circuit(..) | Light::Offer(_) | Light::Supply(..)) => Vec::new(),
+        Message::Session(_) | Message::Feed(_) => Vec::new(),
+        Message::Gossip(kestrel_sync::gossip::Message::Checkpoints(_)) => Vec::new(),
+        Message::Light(Light::Report(_, report)) if !report.evidence.is_empty() => Vec::new(),
+        _ => vec![message],
+    });
+}
+
+fn takes_nothing_back(mesh: &Mesh, paid: &BlockId) -> bool {
+    mesh.is_final(OWNER, paid) || !mesh[OWNER].may_show_provisional(paid) && !mesh[OWNER].has_compared()
+}
+
+#[test]
+fn an_old_disk_that_the_ledger_has_answered_shows_only_new_payments_as_provisional_until_it_is_level() {
+    for kinds in ["LGlFl", "LGlll"] {
+        println!("{kinds}");
+        let (mut mesh, paid) = go_back_to_before_finality(kinds);
+        withhold_finality(&mut mesh);
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+        assert!(mesh[OWNER].may_sign() && !mesh.is_final(OWNER, &paid));
+
+        mesh.cut_off(OWNER);
+        mesh.join(OWNER, STALL);
+        mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+        for new in [mesh.pay(OWNER, STALL, 3), mesh.pay(STALL, OWNER, 2)] {
+            mesh.within(5, |mesh| mesh.is_applied(OWNER, &new) && mesh[OWNER].may_show_provisional(&new));
+        }
+
+        mesh.stop_meddling();
+        mesh.join(RELAY, OWNER);
+        mesh.within(120, |mesh| {
+            assert!(takes_nothing_back(mesh, &paid));
+            mesh[OWNER].has_compared()
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_waits_for_the_checkpoints_of_an_uncertified_neighbour() {
+    let (mut mesh, paid) = go_back_to_before_finality("LGFFl");
+    mesh.cut_off(RELAY);
+    withhold_finality(&mut mesh);
+    // A walker has brought the root.
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(10);
+    mesh.cut_off(STALL);
+    mesh.chain(&[RELAY, OWNER, STALL]);
+    mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+    assert!(mesh[OWNER].may_sign() && !mesh.is_final(OWNER, &paid));
+}
+
+#[test]
+fn a_disk_that_is_proved_old_takes_nothing_back_once_it_holds_a_newer_root() {
+    for kinds in ["LGlFl", "LGlll"] {
+        println!("{kinds}");
+        let (mut mesh, paid) = go_back_to_before_finality(kinds);
+        let old = mesh.backup(OWNER);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(20, |mesh| mesh[OWNER].may_sign() && mesh.is_final(OWNER, &paid));
+        mesh.cut_off(OWNER);
+        mesh.join(OWNER, STALL);
+        let later = mesh.pay(OWNER, NO_DEVICE, 1);
+        mesh.within(5, |mesh| mesh.is_saved(OWNER, &later));
+
+        mesh.start_from(OWNER, old);
+        mesh.wait(10);
+        mesh.join(OWNER, STALL);
+        mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+        let new = mesh.pay(OWNER, STALL, 3);
+        assert!(new.seq == later.seq + 1 && mesh[OWNER].may_show_provisional(&new));
+
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(20, |mesh| mesh[OWNER].has_compared() && mesh.is_final(OWNER, &paid));
+    }
+}
+
+#[test]
+fn a_village_with_only_a_newer_root_shows_everything_after_all_its_phones_restart() {
+    for kinds in ["LGlFF", "LGlll"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(OWNER, STALL);
+        let paid = mesh.pay(OWNER, STALL, 7);
+        mesh.chain(&[LEDGER, GATEWAY, RELAY]);
+        let far = mesh.pay(RELAY, NO_DEVICE, 1);
+        mesh.within(10, |mesh| mesh.is_final(RELAY, &far));
+        mesh.cut_off(RELAY);
+        for node in [OWNER, STALL] {
+            mesh[node].sync().unwrap();
+            mesh.cut_power(node);
+        }
+        mesh.chain(&[RELAY, OWNER, STALL]);
+        mesh.join(RELAY, STALL);
+        // The walker's route takes a moment to be withdrawn, and its claim is then waited for.
+        mesh.within(130, |mesh| [OWNER, STALL].iter().all(|node| mesh[*node].may_sign()));
+        assert_eq!(mesh[OWNER].state_root(), mesh[RELAY].state_root());
+        assert!(
+            [OWNER, STALL].iter().all(|node| mesh[*node].has_compared() && mesh[*node].may_show_provisional(&paid))
+        );
+    }
+}
+
+/// Nothing tells this phone from those of the village above.
+#[test]
+#[should_panic(expected = "a final payment is shown as provisional")]
+fn an_old_disk_that_meets_only_a_newer_root_takes_nothing_back() {
+    let (mut mesh, paid) = go_back_to_before_finality("LGlFl");
+    mesh.cut_off(RELAY);
+    mesh.wait(10);
+    mesh.join(RELAY, OWNER);
+    mesh.within(130, |mesh| mesh[OWNER].may_sign());
+    assert!(takes_nothing_back(&mesh, &paid), "a final payment is shown as provisional");
+}

@@ -1,0 +1,31 @@
+//! Whether a wallet that has just started has caught up on its owner's payments. Its disk may be an old one, on which some
+//! are open that it has since shown as final.
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::Clock;
+
+use super::LightWallet;
+
+impl LightWallet {
+    /// Whether a certified node has reported in this run, and has been asked for all that could settle an open payment
+    /// with a number below `first_new`, or one that it calls final.
+    pub fn has_first_verdicts(&self, clock: &Clock, first_new: u32) -> bool {
+        if self.certified_head().is_none() {
+            return false;
+        }
+        let is_awaited = |send: &BlockId| {
+            let is_unasked = self.watches.get(send).is_some_and(|watch| watch.standing.is_none());
+            is_unasked && self.watches.is_due(clock.now(), send) || self.has_untried_wants(clock, send)
+        };
+        let open = self.payments.open_entries();
+        let mut earlier = open.filter(|(send, entry)| entry.number < first_new || self.is_called_final(send));
+        let mut unknown = self.watches.incoming.iter().filter(|send| self.payments.get(send).is_none());
+        !earlier.any(|(send, _)| is_awaited(send)) && !unknown.any(is_awaited)
+    }
+
+    /// Whether the node that last reported on a payment called it final.
+    pub fn is_called_final(&self, send: &BlockId) -> bool {
+        let standing = self.watches.get(send).and_then(|watch| watch.standing);
+        standing.and_then(|standing| standing.judgement).is_some_and(|judgement| judgement.is_final)
+    }
+}
