@@ -7,14 +7,14 @@
 | A file named `20270105.log` made a start delete `blocks.log`. | Any number was taken for a missing segment. | An active segment that follows the closed ones is always believed. What is not is set aside, never deleted. |
 | Adding or dropping `--light` stranded a saved payment. | Each role reads only its own log. | The start is refused while the other log has unsettled payments (`device/src/role_change.rs`). |
 | A kill while a corrupt log was cut left it passing for whole. | The cut came before the record of it. | The file `log.cut` is made first. |
-| One bad page took all three copies of a wallet log's record. | They are adjacent. | A fourth copy goes on a later page. |
+| One bad page took all three copies of a wallet log's record. | They are adjacent. | A fourth copy goes at least 4 KiB later. |
 
 Two more were fixed from reading alone, and have no test, since they need a real power cut: after a failed sync the pages are written again, so
 that the next start's sync is a real one; and every folder that a start creates is synced.
 
 **Tests.** The five cases of B7 in `regressions/disks.py`, `device/tests/witness_disks.rs`, and `store/tests/recovery.rs`.
 
-**Cost.** The wallet log is a third larger. Files that are set aside take room until somebody deletes them. A full node in a busy mesh nearly always
+**Cost.** The wallet log is larger (see below). Files that are set aside take room until somebody deletes them. A full node in a busy mesh nearly always
 holds a provisional send, so it can seldom become a light wallet in the same folder. Old folders open as before.
 
 **Review.** The tests fail with the check of roles, the salvage of a damaged log, the rule for stray files or the fourth copy switched off.
@@ -23,5 +23,8 @@ The new records and sync marks had been added under format 5. The build before t
 kept was gone. The format is now 6, and a folder of format 5 is [marked](../docs/disk-format.md#versions) at its first start, which replays the whole log once. This was checked
 with that build on real processes, in both directions: a ledger, a gateway, a full and a light payer, and a full and a light witness.
 
-One bad page at the very end of the wallet log still takes its newest records, and a test that is expected to fail shows that. The blocks are also in the role's
-log, but their idempotency keys are lost. The file only grows, so a cure costs a page of padding or a second file's sync for every payment. It was not built.
+## The last page of the wallet log
+The fourth copy at first waited until the file had reached its next page, so a bad last page took the newest records and their idempotency keys. Each sync now pads the file and writes the
+fourth copies first. We rejected a second file, which would cost every payment a second sync. `a_wallet_log_loses_nothing_to_its_last_page` failed before, and a test beside it damages any 4 KiB, at three starts in a row.
+
+It costs 4 KiB for each sync of the wallet log, which is one for each payment or batch of claims: 2 MB a day at a stall that is paid 500 times. Readers always skipped bytes that are no record, so the format is the same.

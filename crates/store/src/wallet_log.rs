@@ -4,10 +4,10 @@
 //! But a power cut can drop one record and keep the next, which may depend on it. So records are numbered, each says how
 //! many were synced when it was written, and a gap among those that nothing says were synced ends the log.
 //!
-//! The three copies are adjacent, and a disk loses whole pages. So a record gets a fourth once the file has reached the
-//! next page.
+//! The three copies are adjacent, and a disk loses whole pages. So each sync first adds a page of zeros, and then a fourth
+//! copy of the records that are new.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -32,8 +32,8 @@ pub struct WalletLog<F> {
     file: F,
     written: u32,
     synced: u32,
-    /// The records whose copies one bad page could all take: each one's number, and where its first copy is.
-    on_one_page: VecDeque<(u32, Range<usize>)>,
+    /// Where the first copy is of each record whose copies one bad page could all take.
+    on_one_page: Vec<Range<usize>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,24 +61,34 @@ impl<F: File> WalletLog<F> {
         }
 
         let synced = records.values().map(|(record, _)| record.synced).max().unwrap_or(0);
-        let (mut entries, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
-        let mut on_one_page = VecDeque::new();
-        for (record, copies) in records.into_values() {
-            if record.number > written.max(synced) {
-                file.truncate(len.min(copies[0].start))?;
-                on_one_page.retain(|(_, copy): &(u32, Range<usize>)| copy.end <= file.bytes().len());
+        let mut written = 0;
+        for &number in records.keys() {
+            if number > written.max(synced) {
                 break;
             }
-            spares.extend(file.bytes()[copies[0].clone()].repeat(COPIES.saturating_sub(copies.len())));
-            (written, len) = (record.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
-            if !copies.iter().any(|copy| is_on_later_page(copy.start, &copies[0])) {
-                on_one_page.push_back((record.number, copies[0].clone()));
+            written = number + 1;
+        }
+        let after_gap = records.split_off(&written);
+        let len = after_gap.values().map(|(_, copies)| copies[0].start).min().unwrap_or(file.bytes().len());
+
+        let (mut entries, mut spares, mut on_one_page) = (Vec::new(), Vec::new(), Vec::new());
+        for (record, mut copies) in records.into_values() {
+            let frame = &file.bytes()[copies[0].clone()];
+            copies.retain(|copy| copy.end <= len);
+            // An entry that has lost a copy gets another, if there is room.
+            let spare = len + spares.len()..len + spares.len() + frame.len();
+            spares.extend(frame.repeat(COPIES.saturating_sub(copies.len())));
+            let first = copies.first().cloned().unwrap_or(spare);
+            if !copies.iter().any(|copy| copy.start >= first.end + PAGE) {
+                on_one_page.push(first);
             }
             entries.push(record.entry);
         }
-        // An entry that has lost a copy gets another, if there is room.
-        if !spares.is_empty() {
-            _ = file.append(&spares);
+        if !after_gap.is_empty() {
+            file.truncate(len)?;
+        }
+        if !spares.is_empty() && file.append(&spares).is_err() {
+            on_one_page.retain(|copy| copy.end <= len);
         }
         // What a killed process wrote may still be only in the page cache.
         let mut log = Self { file, written, synced: 0, on_one_page };
@@ -92,27 +102,32 @@ impl<F: File> WalletLog<F> {
         let frame = frame(&record)?;
         let start = self.file.bytes().len();
         self.file.append(&frame.repeat(COPIES))?;
-        self.on_one_page.push_back((self.written, start..start + frame.len()));
+        self.on_one_page.push(start..start + frame.len());
         self.written += 1;
-        self.copy_to_later_page();
         Ok(())
-    }
-
-    /// If the disk has no room for these copies, the next write tries again.
-    fn copy_to_later_page(&mut self) {
-        let bytes = self.file.bytes();
-        let is_due =
-            |(number, copy): &&(u32, Range<usize>)| *number < self.synced && is_on_later_page(bytes.len(), copy);
-        let due = Vec::from_iter(self.on_one_page.iter().take_while(is_due).map(|(_, copy)| &bytes[copy.clone()]));
-        let (count, copies) = (due.len(), due.concat());
-        if count > 0 && self.file.append(&copies).is_ok() {
-            self.on_one_page.drain(..count);
-        }
     }
 
     /// Makes every entry durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
-        if std::mem::replace(&mut self.synced, self.written) < self.written { self.file.sync() } else { Ok(()) }
+        if self.synced == self.written {
+            return Ok(());
+        }
+        self.copy_to_later_page();
+        self.synced = self.written;
+        self.file.sync()
+    }
+
+    /// If the disk has no room for these copies, the next sync tries again.
+    fn copy_to_later_page(&mut self) {
+        let Some(end) = self.on_one_page.iter().map(|copy| copy.end).max() else { return };
+        let bytes = self.file.bytes();
+        let mut tail = vec![0; (end + PAGE).saturating_sub(bytes.len())];
+        for copy in &self.on_one_page {
+            tail.extend(&bytes[copy.clone()]);
+        }
+        if self.file.append(&tail).is_ok() {
+            self.on_one_page.clear();
+        }
     }
 }
 
@@ -157,10 +172,6 @@ fn format_of(bytes: &[u8]) -> Option<u32> {
         Some((record, _)) => Some(postcard::from_bytes(record).unwrap_or(0)),
         None => unframe(&bytes[at..], UNVERSIONED_MARK).map(|_| 2),
     })
-}
-
-fn is_on_later_page(offset: usize, copy: &Range<usize>) -> bool {
-    offset / PAGE > (copy.end - 1) / PAGE
 }
 
 fn frame(record: &impl Serialize) -> io::Result<Vec<u8>> {

@@ -126,12 +126,13 @@ fn a_wallet_log_ends_at_a_hole_unless_it_had_been_synced() {
     for (is_synced, left) in [(false, vec![1, 4]), (true, vec![1, 3, 4])] {
         let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
         let (mut log, _) = WalletLog::open::<u8>(&mut disk, &owner).unwrap();
+        let mut ends = Vec::new();
         for note in [1u8, 2, 3] {
             log.write(&note).unwrap();
             is_synced.then(|| log.sync().unwrap());
+            ends.push(size(&disk));
         }
-        let third = size(&disk) / 3;
-        disk.tamper(|_, bytes, _| bytes[third..2 * third].fill(0));
+        disk.tamper(|_, bytes, _| bytes[ends[0]..ends[1]].fill(0));
         WalletLog::open::<u8>(&mut disk, &owner).unwrap().0.write(&4u8).unwrap();
         assert_eq!(WalletLog::open::<u8>(&mut disk, &owner).unwrap().1, left);
     }
@@ -143,7 +144,16 @@ fn a_wallet_log_loses_nothing_to_any_two_damaged_bytes() {
     let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
     [1u64, 300].iter().for_each(|note| log.write(note).unwrap());
     log.sync().unwrap();
-    for (first, second) in (0..size(&disk)).flat_map(|first| (0..first).map(move |second| (first, second))) {
+    // Of the padding, only the ends.
+    let mut places = Vec::new();
+    disk.tamper(|_, bytes, _| {
+        let is_near_a_record = |at: &usize| bytes.iter().skip(at.saturating_sub(16)).take(33).any(|byte| *byte != 0);
+        places.extend((0..bytes.len()).filter(is_near_a_record));
+    });
+    for (first, second) in places.iter().flat_map(|first| places.iter().map(move |second| (*first, *second))) {
+        if first <= second {
+            continue;
+        }
         let mut damaged = disk.copy();
         damaged.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
         assert_eq!(WalletLog::open::<u64>(&mut damaged, &owner).unwrap().1, [1, 300]);
@@ -185,9 +195,27 @@ fn a_wallet_log_loses_nothing_to_one_bad_page_before_its_last() {
 }
 
 #[test]
-#[should_panic(expected = "the newest records were on one page")]
 fn a_wallet_log_loses_nothing_to_its_last_page() {
     assert!(indispensable_pages().0.is_empty(), "the newest records were on one page");
+}
+
+/// The damage need not be aligned, and may come again after the next start. Some records share a sync.
+#[test]
+fn a_wallet_log_loses_nothing_to_any_4_kib_at_each_start() {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    let (mut log, _) = WalletLog::open::<Vec<u8>>(&mut disk, &owner).unwrap();
+    let notes = Vec::from_iter((0..9).map(|note| vec![note; 200]));
+    for batch in [&notes[..1], &notes[1..8], &notes[8..]] {
+        batch.iter().for_each(|note| log.write(note).unwrap());
+        log.sync().unwrap();
+    }
+    for from_end in (0..size(&disk) - 4096).step_by(97) {
+        let mut damaged = disk.copy();
+        for _ in 0..3 {
+            damaged.tamper(|_, bytes, _| bytes.iter_mut().rev().skip(from_end).take(4096).for_each(|byte| *byte = 0));
+            assert_eq!(WalletLog::open::<Vec<u8>>(&mut damaged, &owner).unwrap().1, notes, "{from_end} from the end");
+        }
+    }
 }
 
 #[test]
