@@ -48,6 +48,10 @@ Each finding has a test in `waits.rs` that failed first.
 | A light neighbour that got her block after it had answered never told her, and she forked. | It offers her any blocks of hers that another neighbour brings. | One offer of 69 bytes. |
 | A bundle whose source had gone counted as a backlog on every full node that had heard of it. The waits of the gateway and of the owner added up to over five minutes. | It stops counting 30 s after it last moved, unless a neighbour can supply it. A merge that has had its 120 s is not waited for again. | |
 
+Waits could still add up to over five minutes (seed 22490). The 120 s began only when her store had caught up, and began again when she overruled a later block.
+There is now one such time for each start, which runs from a certified node's answer (two tests, `the_wait_for_hearsay…`). The cost is that a claim which appears after that time gets only the pause of a new link.
+The wait for one peer that has caught up is no hearsay, and still has no limit.
+
 These held: her block on an uncertified node along the route, on a certified node beside the route, and in a bundle that her neighbour was admitting.
 
 Two are still open, as tests that are expected to fail.

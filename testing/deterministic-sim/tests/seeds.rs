@@ -22,6 +22,11 @@ fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
 }
 
 #[test]
+fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
+    replay(22490);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(run(seed, false), run(seed, false));
@@ -38,12 +43,6 @@ fn replay(seed: u64) {
 #[should_panic(expected = "which had lost when a send was rejected")]
 fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_back() {
     replay(32742);
-}
-
-#[test]
-#[should_panic(expected = "may not sign: Some(Listening)")]
-fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
-    replay(22490);
 }
 
 #[test]

@@ -592,6 +592,34 @@ fn proof_of_a_later_block_stops_her_across_restarts_until_she_overrules() {
 }
 
 #[test]
+fn the_wait_for_hearsay_does_not_begin_again_when_she_overrules() {
+    for_both_roles(|mut mesh| {
+        show_a_block_whose_parent_is_gone(&mut mesh);
+        mesh.cut_power(OWNER);
+        mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, RELAY]);
+        mesh.throughout(119, |mesh| !mesh[OWNER].can_overrule());
+        mesh.within(3, |mesh| mesh[OWNER].overrule_wait().unwrap());
+        mesh.within(7, |mesh| mesh[OWNER].may_sign());
+    });
+}
+
+#[test]
+fn the_wait_for_hearsay_runs_while_her_store_catches_up_with_the_ledger() {
+    let mut mesh = Mesh::new("LGGlF");
+    let (_, paid) = pay_at_the_gateway(&mut mesh);
+    mesh.lose_disk(OWNER);
+    hold_back(&mut mesh, |from, to, message| to == OWNER && (from == RELAY || matches!(message, Message::Session(_))));
+    mesh.chain(&[GATEWAY, OWNER, RELAY]);
+    mesh.throughout(110, |mesh| !mesh[OWNER].is_caught_up());
+    mesh.meddle(|from, _, message| if from == RELAY { Vec::new() } else { vec![message] });
+    mesh.cut(GATEWAY, OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(9, |mesh| !mesh[OWNER].may_sign());
+    pays_after(&mut mesh, 3, &paid);
+}
+
+#[test]
 fn a_block_that_she_has_been_given_back_outlasts_a_power_cut() {
     for_both_roles(|mut mesh| {
         let old = mesh.backup(OWNER);
