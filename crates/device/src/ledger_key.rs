@@ -63,7 +63,7 @@ impl<D: Disk> Device<D> {
         self.alarm.ledger_keys = self.role.ledger_keys();
         tracing::warn!(ledger = %self.role.network().ledger().address(), "the agency has named a new ledger key");
         // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
-        self.hang_up_all();
+        let links = self.end_epochs();
         if let Some(account) = &mut self.account {
             account.earlier_finality.follow_key_rotation();
         }
@@ -73,6 +73,10 @@ impl<D: Disk> Device<D> {
             AnyRole::Light(_) => true,
             AnyRole::Full(full) => full.forget_void_blocks(),
         };
-        if has_dropped_blocks { self.open_account() } else { Ok(()) }
+        if has_dropped_blocks {
+            self.open_account()?;
+        }
+        links.into_iter().for_each(|(link, key)| self.restart_link(link, key));
+        Ok(())
     }
 }

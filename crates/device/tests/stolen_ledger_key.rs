@@ -5,7 +5,7 @@
 #[path = "light/rig.rs"]
 mod rig;
 
-use kestrel_device::Message;
+use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
     Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
@@ -372,6 +372,41 @@ fn a_light_wallet_forgets_a_long_chain_that_only_the_old_key_vouched_for() {
         }
         assert_eq!(mesh.balance(PHONE), BALANCE - 5);
     }
+}
+
+#[test]
+fn links_stand_while_a_new_ledger_key_spreads() {
+    for kinds in ["LGFllF", "LGlFFl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, 1, 2, 3, 4, 5, 2]);
+        let first = mesh.pay(5, THIEF, 1);
+        mesh.within(30, |mesh| mesh.is_final(5, &first));
+        replace_ledger(&mut mesh, &[]);
+        mesh.redials = false;
+        mesh.join(LEDGER, GATEWAY);
+        let peers = |mesh: &Mesh| Vec::from_iter((1..6).map(|node| mesh[node].peers().len()));
+        mesh.throughout(30, |mesh| peers(mesh) == [2, 3, 2, 2, 2]);
+        for node in 1..6 {
+            assert!(mesh[node].network().handover().is_some() && mesh[node].may_sign());
+            let paid = mesh.pay(node, THIEF, 2);
+            mesh.within(2, |mesh| mesh.is_saved(node, &paid));
+            mesh.within(30, |mesh| mesh.is_final(node, &paid));
+        }
+        mesh.cut(4, 5);
+        assert_eq!(peers(&mesh), [2, 3, 2, 1, 1]);
+    }
+}
+
+#[test]
+fn a_neighbour_that_keeps_restarting_its_link_loses_it() {
+    let mut mesh = Mesh::new("LGF");
+    let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[THIEF].public(), mesh.uptime(PHONE));
+    mesh[PHONE].link_up(peer, key);
+    for epoch in 1..1000 {
+        mesh[PHONE].receive(peer, &Message::Restart { epoch, lane: Lane::Urgent }.encode(), now);
+    }
+    assert!(mesh[PHONE].flush(now).unwrap().contains(&Action::Close(peer)));
+    assert_eq!(mesh[PHONE].peers().len(), 0);
 }
 
 #[test]
