@@ -31,12 +31,27 @@ or after the handover, with restarts from a snapshot and without one; its genuin
 anchored, on full and light witnesses. One did: a light wallet kept a forged payment as final in its history, if it had closed that under a number before
 the handover. It now reopens a payment that its owner's new leaf contradicts (`Payments::reopen_contradicted`).
 
-**Genuine blocks can be dropped too.** A large merge puts a chain's signature in with its last block. If the repeats count before that, the chain's first blocks
-become void, and a payment that was shown as provisional is not found until the node next reconciles. The simulation met this in seeds 13911, 14123, 21738 and 5000060.
-Each time the blocks came back, and none had been final or had a receipt that still stood, which it now checks. The test of this is expected to fail. A cure would finish or re-check the
-merge before any block is dropped, and a replay would have to agree with it. That was not tried.
+**Genuine blocks were dropped too.** A large merge puts a chain's signature in with its last block. If the repeats counted before that, the chain's first blocks
+became void, and a payment that was shown as provisional was not found until the node next reconciled (seeds 13911, 14123, 21738 and 5000060).
+Now no block is dropped while a bundle is partly in, nor by the replay of a log that ends in one. A bundle whose checkpoints the handover voids goes on with its signed chains alone.
+A later replay finds the same void blocks, since it has always read the store to its end. The tests are `a_payment_that_a_merge_has_brought…` and `a_merge_that_a_handover_interrupts…`, which also cuts the power.
+The cost is that a forged block stays until the merge ends. No format changed.
 
-**What remains.** A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block
-and then signs, even a claim, her signature makes the block hers. The wallet cannot refuse a block just because its log lacks it. An anchored block travels
-without its signature, so two runs look the same: the block is forged, or she signed it and her disk is an old one. In the second she must go on from it.
-A cure needs every node to keep each account's last signature, and leaves to carry it. The test of this is expected to fail.
+**A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
+its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.
+
+## What remains
+A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and then signs, even a claim,
+her signature makes the block hers. `a_victim_who_signs_before…` is expected to fail. Take two runs.
+
+1. She pays, the ledger anchors that, and every node drops her signature. Her disk goes back to before the payment, and the block comes back under the ledger's checkpoint.
+2. She never paid, and the thief sends her the same block under the same checkpoint.
+
+Her device has the same bytes in both. In the first it must go on from the block, and every other node must keep the payment, which was final. After her next block nobody holds anything that parts the runs.
+So no rule over today's blocks and checkpoints can cure this. It is not impossible, though. Each of these would part the runs:
+
+| Change | Why it was not made |
+|---|---|
+| Every node keeps each account's last signature for good, and checkpoints, bundles, leaves and the archive carry it. | It changes all four formats, and adds 64 bytes to every head on the uplink. Archives have already dropped those signatures, so existing accounts would stay exposed or be stranded. |
+| Each block has a short authentication code that only its owner's key can make and check. | It changes the hash of a block, the coder and the archive, and adds at least 4 bytes to a settled block of about 20. A restored wallet must still accept old blocks without one, and so the thief's too, until each account has moved on. |
+| The wallet asks its owner before it signs after a payment that its log lacks. | Every restored phone would stop claiming until she had confirmed payments that she may not remember. It is a warning, and no proof. |

@@ -231,7 +231,6 @@ fn a_bundle_that_was_checked_before_the_handover_goes_no_further_after_it() {
 
 /// The signature of a chain goes in with its last block, so until then nothing tells its first from a forgery.
 #[test]
-#[should_panic(expected = "a payment that was shown is gone")]
 fn a_payment_that_a_merge_has_brought_stays_if_the_handover_comes_before_the_merge_ends() {
     let stays = |slice| {
         let mut mesh = Mesh::new("LGF");
@@ -254,6 +253,58 @@ fn a_payment_that_a_merge_has_brought_stays_if_the_handover_comes_before_the_mer
     };
     assert!(stays(100), "the control");
     assert!(stays(5), "a payment that was shown is gone");
+}
+
+/// The bundle has a genuine chain, and a forgery under a checkpoint that the handover voids. The handover comes after
+/// each number of blocks in turn, and the power may fail just after it.
+#[test]
+fn a_merge_that_a_handover_interrupts_ends_with_its_signed_chains_and_without_its_forgeries() {
+    for (slice, loses_power) in (1..12).flat_map(|slice| [(slice, false), (slice, true)]) {
+        println!("after {slice} blocks; the power fails: {loses_power}");
+        let mut mesh = Mesh::new("LGF");
+        let old = replace_ledger(&mut mesh, &[]);
+        let (forgery, carrier) = (forge(&mesh, &old, 2, VICTIM), mesh[LEDGER].network().handover().unwrap().clone());
+        let sends = Vec::from_iter((0..10).map(|_| mesh.town.send(GATEWAY, THIEF, 1)));
+        let town = &mesh.town.lattice;
+        let mut packer = Lattice::new(mesh.town.fixture.network.clone(), MemoryStore::default());
+        for at in town.refs(0..town.len()) {
+            packer.insert(&town.id(at), &town.block(at), town.stored_proof(at).as_ref());
+        }
+        packer.insert(&forgery.id, &forgery.block, None);
+        packer.insert_checkpoint(&town.checkpoints_numbered(1).next().unwrap());
+        packer.insert_checkpoint(&forgery.checkpoint);
+        packer.update();
+        let blocks = sends.iter().chain([&forgery.id]).map(|id| packer.find(id).unwrap()).collect();
+        let missing = MissingSet { mark: packer.len(), blocks, checkpoint: 1, ..MissingSet::default() };
+        let bundle = Draft::extract(&packer, &missing).encode();
+
+        mesh[PHONE].sync().unwrap();
+        let mut disk = mesh.disk(PHONE).clone();
+        let mut admission = mesh[PHONE].admit(|lattice| {
+            let mut admission = verify(&bundle, lattice).begin(lattice).unwrap();
+            lattice.store_mut().begin_parts(&mut disk, &admission.rest(&bundle)).unwrap();
+            assert_eq!(admission.advance(lattice, slice), Ok(None));
+            admission
+        });
+        let shown = Vec::from_iter(sends.iter().filter(|send| mesh.is_applied(PHONE, send)));
+        tell(&mut mesh, PHONE, vec![checkpoints(&carrier)]);
+        assert!(shown.iter().all(|send| mesh.is_applied(PHONE, send)));
+        if !loses_power {
+            mesh[PHONE].admit(|lattice| {
+                assert_eq!(admission.complete(lattice), Err(Error::ReplacedKey));
+                lattice.store_mut().end_parts();
+            });
+            assert_eq!(mesh.verdict(PHONE, &forgery.id), None);
+        }
+        // The second start replays a whole log.
+        for _ in 0..2 {
+            mesh[PHONE].sync().unwrap();
+            mesh.cut_power(PHONE);
+            let lattice = mesh[PHONE].lattice();
+            assert!(sends.iter().all(|send| lattice.find(send).is_some_and(|at| lattice.is_provable(at))));
+            assert_eq!(lattice.find(&forgery.id), None);
+        }
+    }
 }
 
 #[test]
@@ -549,4 +600,21 @@ fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_
     mesh.chain(&[LEDGER, GATEWAY, PHONE]);
     mesh.within(120, |mesh| agree(mesh, PHONE));
     assert!(!mesh.is_applied(LEDGER, &forged), "her own signature has made the forged payment hers");
+}
+
+/// The handover comes alone, as a walker would bring it, and the checkpoints that stand only later.
+#[test]
+fn a_victim_who_has_heard_of_the_handover_signs_nothing_after_the_forged_block() {
+    let (mut mesh, forged) = forge_on_the_old_ledger("LGF", PHONE, THIEF);
+    settle_more(&mut mesh, 3);
+    replace_ledger(&mut mesh, &[]);
+    let handover = handover(&mesh);
+    tell(&mut mesh, PHONE, vec![handover]);
+    mesh.throughout(200, |mesh| !mesh[PHONE].may_sign());
+
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.within(120, |mesh| mesh[PHONE].may_sign());
+    let paid = mesh.pay(PHONE, GATEWAY, 1);
+    mesh.within(30, |mesh| mesh.is_final(PHONE, &paid));
+    assert_eq!(mesh.verdict(LEDGER, &forged), None);
 }

@@ -151,6 +151,10 @@ pub trait BlockStore {
     fn compactions(&self) -> u64 {
         0
     }
+    /// If a crash has left a large bundle partly in the store, how many blocks came before that.
+    fn unfinished_merge(&self) -> Option<u32> {
+        None
+    }
     /// The bytes of a snapshot that the lattice gave earlier, if they were kept. See [`crate::Lattice::begin_snapshot`].
     fn snapshot(&self) -> Option<&[u8]> {
         None

@@ -87,19 +87,15 @@ impl<S: BlockStore> Lattice<S> {
         if self.is_switching() {
             self.rebuild();
         }
-        let unproved = self.unproved_since_handover();
-        if !unproved.is_empty() {
-            self.void.extend(unproved);
-            self.checkpoints.resets += 1;
-            self.rebuild();
-        }
+        self.drop_unproved();
     }
 
     /// Works every verdict out again, from the blocks and checkpoints that are not void.
-    fn rebuild(&mut self) {
+    pub(super) fn rebuild(&mut self) {
         let (old, blocks, revisions) = (std::mem::take(&mut self.checkpoints), self.len(), self.revisions());
         replace_with::replace_with_or_abort(self, |old| Self {
             void: old.void,
+            merge: old.merge,
             ..Self::unread(old.network, old.store)
         });
         (self.checkpoints.handover, self.checkpoints.resets) = (old.handover, old.resets);

@@ -81,6 +81,7 @@ pub struct Lattice<S> {
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
+    merge: Option<void::Merge>,
     minted: u64,
     settled_minted: u64,
     visits: u64,
@@ -114,6 +115,9 @@ impl<S: BlockStore> Lattice<S> {
     pub fn new(network: Network, store: S) -> Self {
         let mut lattice = Self::unread(network.with_handover(None), store);
         let seen = lattice.restore().unwrap_or(0);
+        if let Some(first) = lattice.store.unfinished_merge() {
+            lattice.begin_merge(first);
+        }
         lattice.replay(seen);
         if let Some(carrier) = network.handover() {
             lattice.insert_checkpoint(carrier);
@@ -143,6 +147,7 @@ impl<S: BlockStore> Lattice<S> {
             cheats: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
+            merge: None,
             minted: 0,
             settled_minted: 0,
             visits: 0,

@@ -61,6 +61,7 @@ impl<S: BlockStore> Lattice<S> {
             settled_minted,
             visits: _,
             repeats: _,
+            merge: _,
             snapshotting,
         } = self;
         assert!(to_review.is_empty() && rewound.is_empty(), "a snapshot is of a lattice that is up to date");

@@ -4,13 +4,59 @@
 //! payments that nobody signed. Once the new key's repeats count, every block from before the handover needs its owner's
 //! signature or a checkpoint that stands. One that has neither becomes *void*. The store is append-only, so it keeps its
 //! number, but it cannot be found and takes no part in the rule. If it is genuine it can arrive again, with a proof.
+//!
+//! A large bundle goes in by slices, and a chain's signature with its last block. So no block is dropped during a merge.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Lattice;
 use crate::{BlockStore, Fields, LocalBody, Ref};
 
+/// A bundle that is only partly in.
+pub(super) struct Merge {
+    /// How many blocks came before it.
+    first: u32,
+    /// Whether the repeats have counted since, so that blocks are to be dropped when it ends.
+    is_drop_due: bool,
+}
+
 impl<S: BlockStore> Lattice<S> {
+    /// Says that the blocks from number `first` on may lack their proofs until [`Lattice::end_merge`].
+    pub fn begin_merge(&mut self, first: u32) {
+        self.merge.get_or_insert(Merge { first, is_drop_due: false });
+    }
+
+    /// Says that no more of that bundle will come.
+    pub fn end_merge(&mut self) {
+        if self.merge.take().is_some_and(|merge| merge.is_drop_due) && self.has_counted_repeats() {
+            self.drop_unproved();
+        }
+    }
+
+    /// Whether a block has no signature, came before a handover, and has yet to be either kept or dropped.
+    pub fn may_become_void(&self, at: Ref) -> bool {
+        let Some(carrier) = self.checkpoints.handover else { return false };
+        let is_undecided = !self.has_counted_repeats() || self.merge.as_ref().is_some_and(|merge| merge.is_drop_due);
+        let is_earlier = at.0 < self.store.blocks_before(carrier);
+        is_undecided && is_earlier && self.fields(at).seq > 0 && self.stored_proof(at).is_none()
+    }
+
+    pub(super) fn drop_unproved(&mut self) {
+        let len = self.len();
+        if let Some(merge) = &mut self.merge
+            && len > merge.first
+        {
+            merge.is_drop_due = true;
+            return;
+        }
+        let unproved = self.unproved_since_handover();
+        if !unproved.is_empty() {
+            self.void.extend(unproved);
+            self.checkpoints.resets += 1;
+            self.rebuild();
+        }
+    }
+
     /// Whether this number is that of a void block, which is in the store and is not held.
     #[inline]
     pub fn is_void(&self, at: Ref) -> bool {
@@ -48,7 +94,7 @@ impl<S: BlockStore> Lattice<S> {
     ///
     /// A replay must find the same blocks, though compaction has since dropped the signatures that later blocks and
     /// checkpoints made needless. So this reads the store to its end, and not only as far as the replay has come.
-    pub(super) fn unproved_since_handover(&self) -> BTreeSet<Ref> {
+    fn unproved_since_handover(&self) -> BTreeSet<Ref> {
         let Some(carrier) = self.checkpoints.handover else { return BTreeSet::new() };
         let first_later = self.store.blocks_before(carrier);
         let winners = self.unanchored.iter().flat_map(|account| self.unanchored(*account));

@@ -202,6 +202,10 @@ impl<F: File> BlockStore for Log<F> {
         self.compactions
     }
 
+    fn unfinished_merge(&self) -> Option<u32> {
+        if self.rest.is_some() { Some(self.active.whole_blocks()) } else { None }
+    }
+
     fn snapshot(&self) -> Option<&[u8]> {
         Some(snapshot::read(self.snapshot.as_ref()?)?.1)
     }

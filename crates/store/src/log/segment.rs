@@ -125,7 +125,15 @@ impl<F: File> Segment<F> {
 
     /// How many blocks had been pushed before this checkpoint.
     pub fn blocks_before(&self, checkpoint: u32) -> u32 {
-        let start = self.locate(List::Checkpoints, checkpoint);
+        self.blocks_before_unit(self.locate(List::Checkpoints, checkpoint))
+    }
+
+    /// How many blocks had been pushed at the last commit that was not partial.
+    pub fn whole_blocks(&self) -> u32 {
+        self.blocks_before_unit(units(self.whole.0))
+    }
+
+    fn blocks_before_unit(&self, start: u32) -> u32 {
         self.header.first(List::Blocks) + self.lists[List::Blocks as usize].partition_point(|at| *at < start) as u32
     }
 

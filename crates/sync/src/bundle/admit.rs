@@ -32,6 +32,11 @@ pub struct Admission {
     admitted: Admitted,
     /// [`Lattice::resets`] when the checkpoints were last found to be believed.
     resets: u32,
+    /// Whether part of it is in the lattice.
+    is_partly_in: bool,
+    /// If a handover has come since and the checkpoints are no longer believed: for each segment, where the entries end
+    /// that a signature proves. Only those still go in.
+    signed_ends: Option<Vec<u32>>,
 }
 
 impl Verified {
@@ -74,7 +79,8 @@ impl Admission {
     fn new(mut hashed: Hashed, starts: Vec<(u64, Hash, Hash)>, proofs: Vec<u32>, resets: u32) -> Self {
         hashed.shed();
         let refs = vec![Ref(NONE); hashed.hashes.len()];
-        Self { hashed, starts, proofs, refs, done: [0; 3], admitted: Admitted::default(), resets }
+        let admitted = Admitted::default();
+        Self { hashed, starts, proofs, refs, done: [0; 3], admitted, resets, is_partly_in: false, signed_ends: None }
     }
 
     /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
@@ -97,9 +103,14 @@ impl Admission {
             postcard::take_from_bytes(rest).map_err(|_| Error::Corrupt)?;
         let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
         hashed.graph.proofs = kept;
-        let starts = check_checkpoints(&hashed)?;
-        check_against_handover(lattice, &hashed, &starts)?;
-        Ok(Self::new(hashed, starts, proofs, lattice.resets()))
+        let believed = check_checkpoints(&hashed)
+            .and_then(|starts| check_against_handover(lattice, &hashed, &starts).map(|()| starts));
+        let mut admission = Self { is_partly_in: true, ..Self::new(hashed, Vec::new(), proofs, lattice.resets()) };
+        match believed {
+            Ok(starts) => admission.starts = starts,
+            Err(error) => admission.keep_only_signed(error)?,
+        }
+        Ok(admission)
     }
 
     /// Inserts all that is left, and settles.
@@ -108,14 +119,25 @@ impl Admission {
     }
 
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
-    /// It fails only if a handover has come between two slices, and the rest must then be given up.
-    pub fn advance(
+    /// It fails only if a handover has come since it began. The chains that were begun then still get their signatures.
+    pub fn advance(&mut self, lattice: &mut Lattice<impl BlockStore>, slice: usize) -> Result<Option<Admitted>, Error> {
+        let result = self.insert_slice(lattice, slice);
+        if self.is_partly_in && result != Ok(None) {
+            lattice.end_merge();
+        }
+        result
+    }
+
+    fn insert_slice(
         &mut self,
         lattice: &mut Lattice<impl BlockStore>,
         mut slice: usize,
     ) -> Result<Option<Admitted>, Error> {
         if self.resets != lattice.resets() {
-            check_against_handover(lattice, &self.hashed, &self.starts)?;
+            match check_against_handover(lattice, &self.hashed, &self.starts) {
+                Err(error @ Error::ReplacedKey) if self.is_partly_in => self.keep_only_signed(error)?,
+                checked => checked?,
+            }
             self.resets = lattice.resets();
         }
         let before = lattice.len();
@@ -136,12 +158,44 @@ impl Admission {
             }
         }
         self.admitted.blocks += lattice.len() - before;
+        if slice == 0 {
+            self.is_partly_in = true;
+            lattice.begin_merge(before);
+        }
         lattice.update();
-        Ok((slice > 0).then_some(self.admitted))
+        match (slice, &self.signed_ends) {
+            (0, _) => Ok(None),
+            (_, None) => Ok(Some(self.admitted)),
+            (_, Some(_)) => Err(Error::ReplacedKey),
+        }
+    }
+
+    /// Gives up the checkpoints, and the blocks that only they prove. Returns `error` if nothing else is left.
+    fn keep_only_signed(&mut self, error: Error) -> Result<(), Error> {
+        let segments = &self.hashed.segments;
+        let mut ends = vec![0; segments.len()];
+        let signed = (0..segments.len()).filter(|segment| self.proofs[*segment] != NONE);
+        let mut proved = Vec::from_iter(signed.map(|segment| (segment, segments[segment].end)));
+        if proved.is_empty() {
+            return Err(error);
+        }
+        while let Some((segment, end)) = proved.pop() {
+            if ends[segment] == 0
+                && let Target::Entry(base) = self.hashed.graph.bases[segment]
+            {
+                proved.push((segments.partition_point(|parent| parent.end <= base), base + 1));
+            }
+            ends[segment] = ends[segment].max(end);
+        }
+        (self.starts, self.signed_ends) = (Vec::new(), Some(ends));
+        Ok(())
     }
 
     fn insert_entry(&mut self, lattice: &mut Lattice<impl BlockStore>, segment: usize) {
-        let Self { hashed, proofs, refs, .. } = self;
+        let Self { hashed, proofs, refs, signed_ends, .. } = self;
+        if signed_ends.as_ref().is_some_and(|ends| hashed.segments[segment].next >= ends[segment]) {
+            return hashed.segments[segment].advance(&hashed.graph);
+        }
         let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
         let cursor = &hashed.segments[segment];
         let entry = cursor.next as usize;

@@ -101,6 +101,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
         if has_gap { None } else { Some(head) }
     }
 
+    fn may_be_forged(&self, id: &BlockId) -> bool {
+        self.lattice.find(id).is_some_and(|at| self.lattice.may_become_void(at))
+    }
+
     fn holds(&self, id: &BlockId) -> bool {
         self.lattice.find(id).is_some()
     }

@@ -141,7 +141,10 @@ impl Owner {
     }
 
     fn head(&self, view: &dyn View) -> Option<BlockId> {
-        if self.not_yet_inserted.is_empty() { view.head() } else { None }
+        let head = view.head()?;
+        // Her signature on the next block would make a forgery hers.
+        let is_doubtful = Some(head) != self.last_logged && view.may_be_forged(&head);
+        if self.not_yet_inserted.is_empty() && !is_doubtful { Some(head) } else { None }
     }
 }
 
