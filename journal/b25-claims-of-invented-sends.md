@@ -12,4 +12,4 @@ The flood test, unchanged, passed on one core beside three busy loops (one run),
 
 **Still open.** A real node with those claims starts in 0.72 s, against 0.11 s with as many payments. That is within the limit of `claims_of_invented_sends_do_not_make_every_later_checkpoint_dear`,
 but by too little for a busy machine, so that test stays on the list of expected failures.
-The ledger still goes through those receives when it proposes a checkpoint. Waiting sends that are forced one at a time, and a long dead branch, still cost every start: see the other two tests of `start_cost.rs`.
+The ledger still goes through those receives when it proposes a checkpoint.

@@ -134,7 +134,7 @@ impl<S: BlockStore> Lattice<S> {
             if self.height(account) == places.end {
                 self.unanchored.remove(&account);
             }
-            self.finalise_losers(account, places.start);
+            self.finalise_losers(account, places.clone());
             self.bury_missing(account, places);
         }
         blocks

@@ -14,6 +14,8 @@ const LONGEST_SEARCH: u32 = 256;
 const REPLAY_MARGIN: u32 = 1 << 18;
 /// A replay leaves up to this many to be evicted after the start, which is then quicker.
 const REPLAY_BACKLOG: u32 = 1 << 22;
+/// It evicts at least this many at a time, since it must first bring every verdict up to date.
+const REPLAY_BATCH: usize = 1 << 16;
 
 impl<S: BlockStore> Lattice<S> {
     /// Whether the store has archived blocks that [`Lattice::evict`] has yet to look at.
@@ -32,8 +34,11 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     pub(super) fn evict_during_replay(&mut self) {
-        (self.evicted()..self.evictable(REPLAY_MARGIN).saturating_sub(REPLAY_BACKLOG))
-            .for_each(|at| self.evict_next(Ref(at)));
+        let due = self.evicted()..self.evictable(REPLAY_MARGIN).saturating_sub(REPLAY_BACKLOG);
+        if due.len() >= REPLAY_BATCH {
+            self.take_effect();
+            due.for_each(|at| self.evict_next(Ref(at)));
+        }
     }
 
     fn evictable(&self, margin: u32) -> u32 {

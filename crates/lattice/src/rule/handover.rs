@@ -108,7 +108,6 @@ impl<S: BlockStore> Lattice<S> {
             while self.count_next_checkpoint() {}
             self.hold_checkpoint(&self.store.checkpoint(index), index);
             while self.count_next_checkpoint() {}
-            self.take_effect();
             self.evict_during_replay();
         }
         self.replay_to(blocks);

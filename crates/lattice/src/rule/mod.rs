@@ -152,11 +152,13 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// Takes in the blocks that it lacks of its store, and the checkpoints after the first `seen`.
+    ///
+    /// A checkpoint that forces a send rewinds its account. So the rewound accounts are played forward only at the end.
     fn replay(&mut self, seen: u32) {
         for index in seen..self.store.checkpoints() {
             self.replay_before_checkpoint(index);
             self.note_checkpoint(&self.store.checkpoint(index), index);
-            self.update();
+            self.count_checkpoints();
             self.evict_during_replay();
         }
         self.replay_to(self.store.blocks());
@@ -239,12 +241,16 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Brings every verdict and balance up to date with what was inserted.
     pub fn update(&mut self) {
+        self.count_checkpoints();
+        self.take_effect();
+    }
+
+    fn count_checkpoints(&mut self) {
         let had_counted_repeats = self.has_counted_repeats();
         while self.count_next_checkpoint() {}
         if !had_counted_repeats && self.has_counted_repeats() {
             self.finish_handover();
         }
-        self.take_effect();
     }
 
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
@@ -257,7 +263,7 @@ impl<S: BlockStore> Lattice<S> {
     fn replay_before_checkpoint(&mut self, index: u32) {
         self.replay_to(self.store.blocks_before(index));
         if self.pending_checkpoints().next().is_some() {
-            self.update();
+            self.count_checkpoints();
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Only a block's own account matters here. The sources of receives play no part.
 
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
+
 use super::outcome::Outcome;
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, Hash, Record, Ref};
@@ -56,16 +59,23 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Makes final the account's other blocks from `seq` on that new anchors have killed, and all that follows them.
-    pub(super) fn finalise_losers(&mut self, account: Acct, seq: u32) {
-        let others = self.others.range((account, seq, Hash::default())..=(account, u32::MAX, Hash::MAX));
-        for at in others.map(|(_, at)| *at).filter(|at| !self.status(*at).is_final).collect::<Vec<_>>() {
+    /// Makes final the account's other blocks that the new anchors at `places` have killed, and all that follows them.
+    ///
+    /// It stops at the first later place that can have none, so a long branch above that costs nothing.
+    pub(super) fn finalise_losers(&mut self, account: Acct, places: Range<u32>) {
+        let (mut after, mut last_place) = (Included((account, places.start, Hash::default())), places.end);
+        while let Some((&key, &at)) = self.others.range((after, Included((account, last_place, Hash::MAX)))).next() {
+            after = Excluded(key);
+            if self.status(at).is_final {
+                continue;
+            }
             let record = self.record(at);
             if self.is_dead_or_follows_dead(at, &record) {
                 if let Some(prev) = self.is_orphan(at).then(|| self.block(at).prev_id()).flatten() {
                     self.orphans.remove(&(prev, at));
                 }
                 self.lose_for_good(at, &record);
+                last_place = last_place.max(record.seq.saturating_add(1));
             }
         }
     }
