@@ -73,6 +73,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
+| B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |

@@ -252,7 +252,7 @@ Three of those still fail, and `tests/seeds.rs` replays each as an expected fail
 - **32742.** The ledger rejects a send because its money had lost a fork. It then loses its disk, and an old snapshot of its database is put back. The winner, which was
   not yet anchored, seems to be gone with them, and the ledger anchors the loser. The send stays rejected, though its money has come after all.
 - **22490.** After a full disk and an unfinished merge, a gateway's owner is still listening 300 s after the faults end. Her waits add up, and she listens again after she overrules.
-- **35538.** A light witness with no route does not offer a block on a new link within 4 s.
+- **35538.** A light witness with no route does not offer a block on a new link within 4 s. [It is fixed](b04-witness-offers-late.md).
 
 Twelve seeds had failed on earlier trees.
 

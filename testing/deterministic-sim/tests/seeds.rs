@@ -47,7 +47,6 @@ fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "is not offered")]
 fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }

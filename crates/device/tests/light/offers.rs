@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_lattice::{BlockId, Body, Run};
+use kestrel_lattice::{BlockId, Body, Keyring, Run};
 use kestrel_light::{Item, Message as Light};
 use kestrel_proof::{Base, Evidence};
-use kestrel_sync::Peer;
+use kestrel_sync::{Config, Peer};
 use kestrel_wallet::Keep;
 
 use crate::rig::{BALANCE, Mesh};
@@ -79,4 +79,64 @@ fn a_flood_of_payments_makes_few_offers_and_every_payment_reaches_its_payee() {
         assert!(mesh.is_applied(PAYEE, &sends[600]), "the flood has crowded out the customer's payment");
         mesh.within(30, |mesh| sends.iter().all(|send| mesh.is_applied(PAYEE, send)));
     }
+}
+
+/// Says whether one device has offered a block to another. It loses the messages that `is_lost` picks, by their sender.
+fn watch_offers(
+    mesh: &mut Mesh,
+    link: [usize; 2],
+    id: BlockId,
+    is_lost: fn(usize, &Message) -> bool,
+) -> Rc<Cell<bool>> {
+    let is_offered = Rc::new(Cell::new(false));
+    let recorder = Rc::clone(&is_offered);
+    mesh.meddle(move |from, to, message| {
+        if [from, to] == link && matches!(&message, Message::Light(Light::Offer(it)) if it.contains(&Item::Chain(id))) {
+            recorder.set(true);
+        }
+        if is_lost(from, &message) { Vec::new() } else { vec![message] }
+    });
+    is_offered
+}
+
+/// The start finds room for the payment's proof, so its verdict changes before the wallet has looked at what it holds.
+#[test]
+fn a_payee_who_is_the_only_witness_offers_the_payment_after_a_restart_that_changes_its_verdict() {
+    const PAYER: usize = 3;
+    let mut mesh = Mesh::new("Llll");
+    mesh.configure(PAYEE, Config { light_proved_bytes: 0, ..Config::DEFAULT });
+    mesh.join(PAYER, PAYEE);
+    let send = mesh.pay(PAYER, PAYEE, 7);
+    mesh.within(3, |mesh| mesh.is_saved(PAYER, &send));
+    assert!(!mesh.is_applied(PAYEE, &send));
+    mesh.cut_power(PAYEE);
+    let is_offered = watch_offers(&mut mesh, [PAYEE, CARRIER], send, |_, _| false);
+    mesh.join(PAYEE, CARRIER);
+    mesh.within(4, |_| is_offered.get());
+}
+
+#[test]
+fn a_witness_that_drops_the_block_after_its_own_while_it_has_a_route_offers_its_own_when_the_route_goes() {
+    const FULL: usize = 3;
+    const PAYER: usize = 4;
+    const WITNESS: usize = 2;
+    let mut mesh = Mesh::new("LllFl");
+    let holds = |mesh: &Mesh, id| mesh[WITNESS].light_wallet().unwrap().held().holds(&id);
+    mesh.join(PAYER, WITNESS);
+    let witnessed = mesh.pay(PAYER, FULL, 7);
+    mesh.within(3, |mesh| mesh.is_saved(PAYER, &witnessed));
+    let is_offered = watch_offers(&mut mesh, [WITNESS, CARRIER], witnessed, |from, message| {
+        from == PAYER && matches!(message, Message::Owner(_))
+    });
+    let carried = mesh.pay(PAYER, FULL, 8);
+    mesh.within(30, |mesh| holds(mesh, carried));
+    mesh.cut_off(PAYER);
+    mesh.chain(&[FULL, WITNESS, CARRIER]);
+    mesh.wait(300);
+
+    mesh.configure(WITNESS, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    mesh.within(130, |mesh| !holds(mesh, carried));
+    mesh.wait(1);
+    mesh.cut_off(FULL);
+    mesh.within(4, |_| is_offered.get());
 }

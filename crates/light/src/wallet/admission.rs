@@ -161,6 +161,7 @@ impl LightWallet {
         for account in Vec::from_iter(self.held().addresses()) {
             self.note_cheating(account);
             self.watch_tips(clock, account);
+            self.book_first_offer(clock, account);
         }
         self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
