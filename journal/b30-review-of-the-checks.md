@@ -19,7 +19,7 @@ Counts are uses in the seeds 0 to 999.
 | E7 | A saved payment vanishes after any two faults | Narrowed and counted: 121 with both disks lost, 11 with a hostile witness |
 | E8 | "Saved" with one copy | Narrowed and counted: 36 with a lost witness, 79 with a hostile one |
 | E9 | Faults that are never drawn | Still there, but for a stolen ledger key that has been replaced |
-| E10 | Gaps in a light wallet's history | Narrowed to payments to its owner. Not counted |
+| E10 | Gaps in a light wallet's history | Removed. A client looks up each payment that the history lacks, and those are counted |
 | E11 | Overruling a ledger that waits for a hostile key | Still there, and counted. It now applies at every start: 185 |
 | E12 | A rotted disk holds blocks that it cannot prove | Still there. Not counted |
 | E13 | 300 s to settle, and limits on liars | Still there |

@@ -3,6 +3,7 @@
 use std::io;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
+use kestrel_light::Lookup;
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
@@ -144,6 +145,16 @@ impl<D: Disk> Device<D> {
             AnyRole::Full(full) => full.payment(id),
             AnyRole::Light(light) => Some(light.wallet.view().payment(id)?.judgement),
         }
+    }
+
+    /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
+    pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
+        let AnyRole::Light(light) = &mut self.role else {
+            return self.payment(id).map_or(Lookup::Absent, Lookup::Found);
+        };
+        let lookup = light.wallet.look_up_payment(&self.cx.clock, *id);
+        self.sleep.has_news |= lookup == Lookup::Pending;
+        lookup
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says

@@ -23,7 +23,8 @@ pub(crate) fn check_light_log(
         Err(error) => return Err(error),
     };
     let wallet = LightWallet::open(&network, identity.key.clone(), enrolment.clone(), records, [0; 32]);
-    match wallet.witnessed().filter(|id| lattice.find(id).is_none()).count() {
+    // The owner's own are in her wallet log, which both roles read.
+    match wallet.witnessed().filter(|id| id.account != identity.address() && lattice.find(id).is_none()).count() {
         0 => Ok(()),
         stranded => Err(Error::UnsettledInLightLog(stranded)),
     }

@@ -152,6 +152,7 @@ kinds! {
     ProofTooLarge: "proofs of funds that were asked for, and were over the cap",
     Gap: "flushes of a light wallet that had yet to read a gap in its owner's chain",
     HistoryForgotten: "settled payments that a light wallet forgot",
+    LookedUp: "payments that a light wallet's history lacked, and that it found for a client",
     BudgetSpent: "neighbours supplied with all that their budget allows",
     FalseRoute: "false routes announced",
     Swallowed: "queries and reports dropped by a liar",

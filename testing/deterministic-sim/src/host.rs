@@ -37,8 +37,6 @@ pub struct Host {
     pub witnessed: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
     pub page: LightHistory,
-    /// For a light wallet, the payments that a fault has taken from its history.
-    pub lost_payments: BTreeSet<BlockId>,
     /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
     pub shown_final: Vec<BlockId>,
     /// What its clients have asked for.
@@ -94,7 +92,6 @@ impl Host {
             memory: Memory::default(),
             witnessed: BTreeSet::new(),
             page: LightHistory::default(),
-            lost_payments: BTreeSet::new(),
             shown_final: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),

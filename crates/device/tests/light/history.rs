@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_device::Message;
+use kestrel_device::{Lookup, Message};
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof};
+use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof, Verdict};
 use kestrel_proof::{Evidence, Judgement};
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, HeadReply};
@@ -190,8 +190,18 @@ fn a_wallet_that_has_lost_its_disk_gets_back_the_settled_payments_to_its_owner()
     }
 }
 
+/// What a client is told, who asks until there is an answer.
+#[track_caller]
+fn look_up(mesh: &mut Mesh, seconds: u64, send: &BlockId) -> Lookup {
+    mesh.within(seconds, |mesh| mesh[WALLET].look_up_payment(send) != Lookup::Pending);
+    mesh[WALLET].look_up_payment(send)
+}
+
+fn settled(moved: u64) -> Lookup {
+    Lookup::Found(Judgement { verdict: Verdict::Applied, moved, is_final: true })
+}
+
 #[test]
-#[should_panic(expected = "a settled payment is not found")]
 fn a_wallet_finds_a_settled_payment_however_many_have_come_since() {
     let finds_all = |light_history| {
         let mut mesh = Mesh::new("LGll");
@@ -200,14 +210,13 @@ fn a_wallet_finds_a_settled_payment_however_many_have_come_since() {
         mesh.publish();
         mesh.chain(&[LEDGER, GATEWAY, WALLET]);
         mesh.wait(120);
-        sends.iter().all(|send| mesh.is_final(WALLET, send))
+        sends.iter().all(|send| look_up(&mut mesh, 2, send) == settled(1))
     };
     assert!(finds_all(32), "the control");
     assert!(finds_all(8), "a settled payment is not found");
 }
 
 #[test]
-#[should_panic(expected = "the losers have not reached the ledger")]
 fn losers_that_only_the_wallet_log_has_reach_the_ledger_however_long_ago_the_fork_was() {
     let reach_ledger = |winners| {
         let (mut mesh, losers) = lose_light_log_after_a_fork(winners);
@@ -247,8 +256,128 @@ fn doubtful_payment_loses(later_blocks: usize) -> Option<Judgement> {
 }
 
 #[test]
-#[should_panic(expected = "a payment that was shown is not found")]
 fn a_doubtful_payment_ends_as_lost_however_much_its_payer_has_signed_since() {
     assert_eq!(doubtful_payment_loses(300), Some(Judgement::DEAD), "the control");
     assert_eq!(doubtful_payment_loses(3000), Some(Judgement::DEAD), "a payment that was shown is not found");
+}
+
+/// The history has its shipped size.
+#[test]
+fn a_payment_is_found_after_9000_later_ones_and_is_never_denied_meanwhile() {
+    let mut mesh = Mesh::new("LGll");
+    let sends = Vec::from_iter((0..9001).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    let not_hers = mesh.town.send(STRANGER, GATEWAY, 1);
+    let never_signed = BlockId { hash: not_hers.hash, ..sends[0] };
+    mesh.publish();
+    assert_eq!(mesh[WALLET].look_up_payment(&never_signed), Lookup::Absent, "a whole history needs to ask nobody");
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(3600, |mesh| mesh[WALLET].view().unwrap().balance().settled == BALANCE + 9001);
+    let forgotten = Vec::from_iter(sends.iter().copied().filter(|send| mesh[WALLET].payment(send).is_none()));
+    assert!(forgotten.len() > 1024, "{} are forgotten, which can all be looked up at once", forgotten.len());
+
+    mesh.cut_power(WALLET);
+    mesh.throughout(30, |mesh| mesh[WALLET].look_up_payment(&never_signed) == Lookup::Pending);
+    mesh.join(GATEWAY, WALLET);
+    assert_eq!([never_signed, not_hers].map(|id| look_up(&mut mesh, 5, &id)), [Lookup::Absent; 2]);
+    let listed = mesh[WALLET].view().unwrap().next_number();
+    assert_eq!(look_up(&mut mesh, 5, &forgotten[0]), settled(1));
+    let mut unanswered = forgotten;
+    mesh.within(60, |mesh| {
+        unanswered.retain(|send| {
+            let answer = mesh[WALLET].look_up_payment(send);
+            assert!([Lookup::Pending, settled(1)].contains(&answer), "{answer:?}");
+            answer == Lookup::Pending
+        });
+        unanswered.is_empty()
+    });
+    assert_eq!(mesh[WALLET].view().unwrap().next_number(), listed, "a look-up has put an old payment on her page");
+    assert_eq!(mesh.balance(WALLET), BALANCE + 9001);
+    mesh.assert_nobody_cheated();
+}
+
+/// Payments that brought her nothing are the first to be forgotten, and her chain has no receive of them.
+#[test]
+fn a_forgotten_payment_that_had_lost_is_still_lost() {
+    for later_blocks in [0, 3000] {
+        let mut mesh = Mesh::new("LGll");
+        mesh.configure(
+            WALLET,
+            Config { light_history: 8, light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT },
+        );
+        mesh.join(PAYER, GATEWAY);
+        let loser = mesh.pay(PAYER, WALLET, 700);
+        mesh.within(5, |mesh| mesh.is_applied(GATEWAY, &loser));
+        mesh.cut_off(PAYER);
+        (0..=later_blocks).for_each(|_| _ = mesh.town.send(PAYER, STRANGER, 1));
+        (0..20).for_each(|_| _ = mesh.town.send(STRANGER, WALLET, 1));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        mesh.wait(120);
+        assert_eq!(mesh[WALLET].payment(&loser), None);
+        assert_eq!(look_up(&mut mesh, 5, &loser), Lookup::Found(Judgement::DEAD));
+    }
+}
+
+#[test]
+fn a_restored_wallet_finds_the_settled_payments_that_its_history_had_no_room_for() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.configure(WALLET, Config { light_history: 8, light_page_blocks: 16, proof_bytes: 4096, ..Config::DEFAULT });
+    let sends = settle_incomes(&mut mesh);
+    mesh.lose_disk(WALLET);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+    mesh.within(60, |mesh| mesh[WALLET].may_sign());
+    for (send, cents) in sends.iter().zip(1..) {
+        assert_eq!(look_up(&mut mesh, 10, send), settled(1 + cents % 7));
+    }
+}
+
+#[test]
+fn a_look_up_is_not_answered_by_a_node_that_is_behind_the_wallet() {
+    let mut mesh = Mesh::new("LGGl");
+    const KIOSK: usize = 2;
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    let sends = Vec::from_iter((0..20).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(120);
+    let forgotten = *sends.iter().find(|send| mesh[WALLET].payment(send).is_none()).unwrap();
+    mesh.cut_off(WALLET);
+    mesh.join(KIOSK, WALLET);
+    mesh.throughout(120, |mesh| mesh[WALLET].look_up_payment(&forgotten) == Lookup::Pending);
+    mesh.join(GATEWAY, WALLET);
+    assert_eq!(look_up(&mut mesh, 130, &forgotten), settled(1));
+}
+
+/// The losers fill several pages of the gap, and reach beyond her leaf. The power fails again and again while she reads it.
+#[test]
+fn a_long_dead_branch_reaches_the_ledger_through_power_cuts() {
+    for (losing, winning) in [(1500, 1200), (40, 1200), (300, 330)] {
+        let mut mesh = Mesh::new("LGll");
+        let losers = Vec::from_iter((0..losing).map(|_| mesh.pay(WALLET, STRANGER, 1)));
+        mesh.step();
+        let disk = mesh.backup(WALLET);
+        disk.tamper(|name, bytes, _| {
+            if name.starts_with("light-") {
+                bytes.clear();
+            }
+        });
+        (0..winning).for_each(|_| _ = mesh.town.send(WALLET, STRANGER, 2));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.start_from(WALLET, disk);
+        mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+        let gap = |mesh: &mut Mesh| mesh[WALLET].light_wallet().unwrap().gap();
+        mesh.within(60, |mesh| gap(mesh).is_some());
+        while let Some(before) = gap(&mut mesh) {
+            mesh.within(60, |mesh| gap(mesh) != Some(before));
+            assert!(mesh[WALLET].keep_all());
+            mesh.cut_power(WALLET);
+            mesh.join(GATEWAY, WALLET);
+        }
+        for node in [LEDGER, WALLET] {
+            mesh.within(300, |mesh| losers.iter().rev().all(|send| mesh[node].payment(send) == Some(Judgement::DEAD)));
+        }
+        mesh.within(300, |mesh| mesh.witnessed(WALLET) == 0 && mesh[WALLET].may_sign());
+    }
 }

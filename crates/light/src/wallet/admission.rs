@@ -72,11 +72,17 @@ impl LightWallet {
                 if last.seq == anchored.seq && last != anchored {
                     self.dead_tips.insert(last);
                 }
+                if is_displaced && !held.holds(&last) {
+                    self.losers.lost.insert(last, run.clone());
+                } else if !held.holds(&last) && self.payments.memory.gap.is_some_and(|gap| gap.spans(last.seq)) {
+                    self.losers.undecided.insert(last, run.clone());
+                }
                 return true;
             }
             if self.dead_tips.contains(&prev) {
                 self.dead_tips.remove(&prev);
                 self.dead_tips.insert(last);
+                self.losers.lost.insert(last, run.clone());
                 return true;
             }
         }
@@ -145,6 +151,7 @@ impl LightWallet {
         {
             self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
             self.dead_tips.clear();
+            self.lookups = Default::default();
         }
         changes
     }

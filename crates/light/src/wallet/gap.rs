@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{BlockId, Body, Keyring, Run};
+use kestrel_lattice::{BlockId, Body, Keyring, Network, Run};
 use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,10 @@ impl Gap {
     pub(super) fn between(after: u32, last: BlockId) -> Option<Self> {
         if after < last.seq { Some(Self { after, last }) } else { None }
     }
+
+    pub(super) fn spans(&self, seq: u32) -> bool {
+        self.after < seq && seq <= self.last.seq
+    }
 }
 
 impl LightWallet {
@@ -36,9 +40,9 @@ impl LightWallet {
             return;
         }
         while let Some(gap) = self.payments.memory.gap
-            && let Some(index) = evidence.runs.iter().position(|run| self.ends_at(run, &gap.last))
+            && let Some(page) = take_run(self.held().network(), evidence, &gap.last)
         {
-            self.read_page(gap, &evidence.runs.remove(index));
+            self.read_page(clock, gap, &page);
         }
         if self.payments.memory.gap != before {
             self.review(clock, false);
@@ -46,15 +50,11 @@ impl LightWallet {
         }
     }
 
-    pub(super) fn ends_at(&self, run: &Run, id: &BlockId) -> bool {
-        let is_as_long = run.seq > 0 && u64::from(run.seq) + run.bodies.len() as u64 == u64::from(id.seq) + 1;
-        run.account == id.account && is_as_long && run.last_id(self.held().network()).is_ok_and(|last| last == *id)
-    }
-
-    fn read_page(&mut self, gap: Gap, page: &Run) {
+    fn read_page(&mut self, clock: &Clock, gap: Gap, page: &Run) {
         let undecided: BTreeSet<u32> = self.payments.open_own_blocks().map(|id| id.seq).collect();
         let blocks = Vec::from_iter(page.blocks(self.held().network()).filter(|(id, _)| id.seq > gap.after));
         for (id, block) in blocks.into_iter().rev() {
+            self.losers.note_anchored(id);
             let send = match block.body {
                 Body::Receive { source } => source,
                 _ => id,
@@ -65,6 +65,7 @@ impl LightWallet {
                 self.payments.note_anchored(id, block.body);
             }
         }
+        self.keep_losers(clock);
         self.payments.invalidate_all(&self.holdings.held);
         self.payments.memory.gap = page.prev_id().and_then(|prev| Gap::between(gap.after, prev));
         self.records.push(Record::Gap(self.payments.memory.gap));
@@ -80,4 +81,14 @@ impl LightWallet {
         }
         self.records.push(Record::Gap(self.payments.memory.gap));
     }
+}
+
+/// Takes the run that ends at this block out of some evidence. The id vouches for all of it, signed or not.
+pub(super) fn take_run(network: &Network, evidence: &mut Evidence, id: &BlockId) -> Option<Run> {
+    let ends_at_id = |run: &Run| {
+        let is_as_long = run.seq > 0 && u64::from(run.seq) + run.bodies.len() as u64 == u64::from(id.seq) + 1;
+        run.account == id.account && is_as_long && run.last_id(network).is_ok_and(|last| last == *id)
+    };
+    let index = evidence.runs.iter().position(ends_at_id)?;
+    Some(evidence.runs.remove(index))
 }

@@ -3,10 +3,11 @@
 //! Her chain gives her receives back, but a receive names only the id of its send. So when the wallet has nothing else to
 //! ask, it fetches those sends. The id vouches for the send, and her leaf says how the receive ended. Nothing waits for this.
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{BlockId, Body, Keyring};
 use kestrel_proof::{Evidence, Terms};
 
 use super::LightWallet;
+use super::gap::take_run;
 use crate::query::MOST_WANTS;
 use crate::{Item, Want};
 
@@ -37,10 +38,10 @@ impl LightWallet {
         }
         let mut has_found_any = false;
         for send in &asked {
-            let Some(index) = evidence.runs.iter().position(|run| self.ends_at(run, send)) else { continue };
+            let Some(mut run) = take_run(self.held().network(), evidence, send) else { continue };
             has_found_any = true;
             self.payments.unseen.remove(send);
-            if let Some(Body::Send { to, amount, minute }) = evidence.runs.remove(index).bodies.pop() {
+            if let Some(Body::Send { to, amount, minute }) = run.bodies.pop() {
                 self.list_old_payment(*send, Terms { to, amount, minute });
             }
         }

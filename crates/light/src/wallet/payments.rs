@@ -231,6 +231,39 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
+    /// Whether a send with no listed entry may be a payment to the owner that a limit or a lost disk has kept out.
+    pub fn may_lack(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        let has_forgotten = self.entries.len() < self.next_number as usize;
+        has_forgotten
+            || self.entries.contains_key(send)
+            || !self.memory.would_remember(held, send)
+            || !self.has_room_to_list(send)
+    }
+
+    /// The amount of an open payment that she cannot tell from an old one, if its payer has signed too much since for the
+    /// blocks up to his leaf to be shown. She has claimed it long ago, or it has lost.
+    pub fn amount_beyond_links(&self, held: &PartialLattice, send: &BlockId) -> Option<Amount> {
+        let entry = self.get(send)?;
+        let is_doubtful = entry.claim.is_none() && !entry.judgement.is_final && !entry.is_first_claim;
+        let links = held.newest(&send.account)?.head.seq.saturating_sub(send.seq);
+        if send.account == self.owner || !is_doubtful || links <= MOST_LINKS || !held.is_unlisted(&self.owner, send) {
+            return None;
+        }
+        Some(entry.terms?.amount)
+    }
+
+    /// Gives such a payment the final verdict that a search of her chain has found, and her receive if it had one.
+    pub fn decide(&mut self, send: BlockId, judgement: Judgement, claim: Option<BlockId>) -> Option<Record> {
+        let old = *self.get(&send)?;
+        if old.closed_at.is_some() || old.claim.is_some() || old.judgement.is_final {
+            return None;
+        }
+        let entry = Entry { judgement, ..claim.map_or(old, |claim| old.with_earlier_claim(claim)) };
+        self.store(send, entry);
+        self.invalidate(send);
+        Some(Record::Entry(send, entry))
+    }
+
     /// Has the next review look at a send.
     pub fn invalidate(&mut self, send: BlockId) {
         self.stale.insert(send);
@@ -501,22 +534,7 @@ impl Payments {
         if self.is_over(held, send, &entry) {
             return Some(Entry { closed_at: Some(held.last_root()), ..entry });
         }
-        if self.is_beyond_proof(held, send, &entry) {
-            let closed_at = Some(held.last_root());
-            return Some(Entry { terms: None, judgement: Judgement::WAITING, closed_at, ..entry });
-        }
         Some(entry)
-    }
-
-    /// Whether this is an old payment that has been shown to her again, and whose payer has signed too much since for anybody
-    /// to prove how it ended. She has claimed it long ago or it has lost, so it is taken out of her history again.
-    fn is_beyond_proof(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
-        let is_undecided = send.account != self.owner && entry.claim.is_none() && !entry.judgement.is_final;
-        if !is_undecided || entry.is_first_claim || self.memory.lacking().is_some() {
-            return false;
-        }
-        let anchored = held.newest(&send.account).map_or(0, |base| base.head.seq);
-        anchored.saturating_sub(send.seq) > MOST_LINKS && held.is_unlisted(&self.owner, send)
     }
 
     /// The final verdict on a send, if it or her claim of it was in a gap, and her leaf speaks of that sequence number.

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
+use kestrel_device::Lookup;
 use kestrel_lattice::{BadText, BlockId, Hash};
 use kestrel_proof::Judgement;
 use kestrel_store::Folder;
@@ -141,19 +142,35 @@ pub async fn find_order(
     (status = 200, description = "It is held here", body = Payment),
     (status = 404, description = "It is not held here"),
     (status = 422, description = "That is no block id"),
-    (status = 503, description = "It is not final here, and this node has not caught up since it started"),
+    (status = 503, description = "It is not final here, and this node has not caught up since it started. \
+        Or a light wallet may have forgotten it, and has yet to hear from a full node"),
     (status = 507, description = "The disk is full, and its verdict might not outlast a crash"),
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = handle.with(move |device| match device.payment(&id) {
-        Some(judgement) if judgement.is_final || device.has_compared() => {
-            describe(device, &id).ok_or_else(Problem::not_durable)
+    let began = Instant::now();
+    loop {
+        let may_wait = began.elapsed() < WAIT_FOR_WITNESS;
+        if let Some(payment) = handle.with(move |device| try_look_up(device, &id, may_wait)).await?? {
+            return Ok(Json(payment));
         }
-        None if device.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment")),
+        tokio::time::sleep(ASK_AGAIN).await;
+    }
+}
+
+/// None if a light wallet is asking a full node, and the client may wait for that.
+fn try_look_up(device: &mut Device<Folder>, id: &BlockId, may_wait: bool) -> Result<Option<Payment>, Problem> {
+    match device.look_up_payment(id) {
+        Lookup::Found(judgement) if judgement.is_final || device.has_compared() => {
+            describe_as(device, id, judgement).map(Some).ok_or_else(Problem::not_durable)
+        }
+        Lookup::Absent if device.has_compared() => {
+            Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
+        }
+        Lookup::Pending if device.has_compared() && may_wait && device.route().is_some() => Ok(None),
+        Lookup::Pending if device.has_compared() => Err(Problem::looking_up()),
         _ => Err(Problem::not_caught_up()),
-    });
-    payment.await?.map(Json)
+    }
 }
 
 /// Waits a short while for a payment to be saved. Take `saved` from [`Handle::saved`] before it is signed.
@@ -199,7 +216,11 @@ fn recall(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Problem>
 /// None if it is final, and a full disk keeps that from being durable.
 fn describe(device: &mut Device<Folder>, id: &BlockId) -> Option<Payment> {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
-    let Judgement { verdict, is_final, moved } = device.payment(id).unwrap_or(Judgement::WAITING);
+    describe_as(device, id, device.payment(id).unwrap_or(Judgement::WAITING))
+}
+
+fn describe_as(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> Option<Payment> {
+    let Judgement { verdict, is_final, moved } = judgement;
     if is_final && !device.keep_final() {
         return None;
     }

@@ -41,6 +41,12 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
     }
 
+    /// In place of 404, while a light wallet asks about a payment that its history may have lost.
+    pub fn looking_up() -> Self {
+        let detail = "this light wallet's history may have lost that payment, so it is asking a full node; try again";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("looking-up")
+    }
+
     /// In place of a final verdict or a balance, while [`crate::Device::keep_final`] finds no room to make that durable.
     pub fn not_durable() -> Self {
         let detail = "the disk is full, so this device cannot record what has become final; free some room";

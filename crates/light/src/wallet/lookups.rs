@@ -1,0 +1,295 @@
+//! How a light wallet finds out what became of a payment to its owner, when its history cannot say.
+//!
+//! The history is bounded, so it may have forgotten a settled payment that a client asks about. And a payment that she
+//! cannot tell from an old one may be too far back in its payer's chain for the blocks up to his leaf to be shown. In both
+//! cases her own chain decides. If it has a receive of the send, her leaf says how that ended. If it has none, and her leaf
+//! does not list the send, the send has brought her nothing. So the wallet searches her chain, a page at a time from her
+//! leaf down. No verdict rests on a node's word, and nothing here is kept on disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Amount, BlockId, Body, Keyring, Run};
+use kestrel_proof::{Evidence, Judgement};
+use kestrel_sync::{Clock, Timer};
+use kestrel_wallet::View;
+
+use super::LightWallet;
+use super::gap::take_run;
+use super::queries::Asked;
+use crate::query::MOST_WANTS;
+use crate::relay::kilobytes;
+use crate::{Confirmation, Destination, Item, Want};
+
+/// So many payments are looked up at a time. Any other waits for its turn.
+const MOST_LOOKUPS: usize = 1024;
+/// A report with so much evidence may have had room for only its first want.
+const FULL_REPORT_BYTES: usize = 16 << 10;
+
+/// What a device can say of a payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lookup {
+    /// How it stands.
+    Found(Judgement),
+    /// The device has no such payment, and has forgotten none that it could be.
+    Absent,
+    /// A light wallet may have forgotten it, and is asking a full node.
+    Pending,
+}
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    sought: BTreeMap<BlockId, Sought>,
+    /// The last block of the next page of the owner's chain, while that is being searched.
+    next_page: Option<(BlockId, Retry)>,
+}
+
+struct Sought {
+    stage: Stage,
+    retry: Retry,
+    wanted_at: Duration,
+    /// Whether its answer has been read. Those make room first, or a client with many would lose each before its turn.
+    is_told: bool,
+}
+
+/// How far a look-up has come. The amount is the send's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// It needs the send itself, and a node's hint that this is final.
+    Send,
+    /// It needs the payer's leaf, and the owner's.
+    Leaves(Amount),
+    /// Those have not decided it, so it waits for the next search.
+    Queued(Amount),
+    Searching(Amount),
+    /// Her chain has this anchored receive of it, or none. The leaves may be needed again.
+    Searched(Amount, Option<BlockId>),
+    Final(Judgement),
+    /// It was no payment to her at this time.
+    Absent(Duration),
+}
+
+/// When to ask again, after answers that were of no use.
+#[derive(Clone, Copy, Default)]
+struct Retry {
+    due_at: Duration,
+    repeats: u32,
+}
+
+impl Retry {
+    fn put_off(&mut self, clock: &Clock) {
+        self.due_at = clock.now() + Timer::ProofRetry.backoff(Timer::IdleQuery, self.repeats);
+        self.repeats += 1;
+    }
+}
+
+impl Sought {
+    fn is_over(&self) -> bool {
+        matches!(self.stage, Stage::Final(_) | Stage::Absent(_))
+    }
+
+    fn is_searching(&self) -> bool {
+        matches!(self.stage, Stage::Searching(_))
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        if self.stage != stage {
+            (self.stage, self.retry) = (stage, Retry::default());
+        }
+    }
+}
+
+impl Lookups {
+    /// Begins a look-up, unless it has begun or there is no room. Returns how far it has come.
+    fn want(&mut self, clock: &Clock, send: BlockId, first: Stage) -> Stage {
+        if self.sought.len() == MOST_LOOKUPS && !self.sought.contains_key(&send) {
+            let over = self.sought.iter().filter(|(_, it)| it.is_over());
+            let Some((&oldest, _)) = over.min_by_key(|(_, it)| (!it.is_told, it.wanted_at)) else { return first };
+            self.sought.remove(&oldest);
+        }
+        let now = clock.now();
+        let sought = self.sought.entry(send).or_insert(Sought {
+            stage: first,
+            retry: Retry::default(),
+            wanted_at: now,
+            is_told: false,
+        });
+        sought.wanted_at = now;
+        if matches!(sought.stage, Stage::Absent(at) if now > at + Timer::IdleQuery.period()) {
+            sought.enter(first);
+        }
+        sought.is_told = sought.is_over();
+        sought.stage
+    }
+
+    /// What the next query asks for. A page of her chain takes a whole report.
+    pub fn wants(&self, clock: &Clock, page_blocks: u16) -> Asked {
+        let mut asked = Asked::default();
+        for (&send, sought) in &self.sought {
+            let item = match sought.stage {
+                Stage::Send => Item::Tail(send, 1),
+                Stage::Leaves(_) | Stage::Searched(..) => Item::Payment(send),
+                _ => continue,
+            };
+            if asked.looked_up.len() < MOST_WANTS && clock.reached(sought.retry.due_at) {
+                asked.looked_up.push(send);
+                asked.wants.push(Want { item, known: None });
+            }
+        }
+        if let Some((last, retry)) = self.next_page
+            && asked.wants.is_empty()
+            && clock.reached(retry.due_at)
+        {
+            asked.wants.push(Want { item: Item::Tail(last, page_blocks), known: None });
+        }
+        asked
+    }
+}
+
+impl LightWallet {
+    /// How a payment from or to the owner stands. If the history may have lost it, this begins to ask a full node.
+    pub fn look_up_payment(&mut self, clock: &Clock, send: BlockId) -> Lookup {
+        if let Some(payment) = self.view().payment(&send) {
+            return Lookup::Found(payment.judgement);
+        }
+        if self.payments.memory.lacking().is_some() {
+            return Lookup::Pending;
+        }
+        if send.account == self.me || send.seq == 0 || !self.payments.may_lack(self.held(), &send) {
+            return Lookup::Absent;
+        }
+        match self.lookups.want(clock, send, Stage::Send) {
+            Stage::Final(judgement) => Lookup::Found(judgement),
+            Stage::Absent(_) => Lookup::Absent,
+            _ => Lookup::Pending,
+        }
+    }
+
+    /// Takes the sends and the page that look-ups have asked for out of a report's evidence.
+    pub(super) fn read_lookups(
+        &mut self,
+        clock: &Clock,
+        asked: &Asked,
+        (confirmation, destination): (&Confirmation, Destination),
+        evidence: &mut Evidence,
+    ) {
+        // A node that is behind this wallet may lack a payment that she has seen settled.
+        let is_level = destination == Destination::Ledger || confirmation.root >= self.root.map_or(0, |it| it.number);
+        let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
+        for (index, send) in asked.looked_up.iter().enumerate() {
+            let Some(sought) = self.lookups.sought.get_mut(send) else { continue };
+            if index == 0 || !may_be_full {
+                sought.retry.put_off(clock);
+            }
+            if sought.stage != Stage::Send {
+                continue;
+            }
+            let Some(standing) = confirmation.blocks.iter().find(|standing| standing.id == *send) else { continue };
+            let run = take_run(self.holdings.held.network(), evidence, send);
+            match run.as_ref().and_then(|run| run.bodies.last()) {
+                Some(Body::Send { to, amount, .. }) if *to == self.me => {
+                    if standing.judgement.is_some_and(|theirs| theirs.is_final) {
+                        sought.enter(Stage::Leaves(*amount));
+                    }
+                }
+                Some(_) => sought.enter(Stage::Absent(clock.now())),
+                None if standing.judgement.is_none() && destination.is_trusted() && is_level => {
+                    sought.enter(Stage::Absent(clock.now()));
+                }
+                None => {}
+            }
+        }
+        if let Some((last, mut retry)) = self.lookups.next_page
+            && asked.wants.iter().any(|want| matches!(want.item, Item::Tail(id, _) if id == last))
+        {
+            retry.put_off(clock);
+            self.lookups.next_page = Some((last, retry));
+            let bytes = evidence.bytes();
+            if let Some(page) = take_run(self.held().network(), evidence, &last) {
+                self.search_page(clock, &page, bytes);
+            }
+        }
+    }
+
+    fn search_page(&mut self, clock: &Clock, page: &Run, bytes: usize) {
+        for (id, block) in page.blocks(self.holdings.held.network()) {
+            if let Some(sought) = block.source_id().and_then(|send| self.lookups.sought.get_mut(&send))
+                && let Stage::Searching(amount) = sought.stage
+            {
+                sought.enter(Stage::Searched(amount, Some(id)));
+            }
+        }
+        let earlier = page.prev_id().filter(|prev| prev.seq > 0);
+        self.lookups.next_page = None;
+        for (send, sought) in &mut self.lookups.sought {
+            let Stage::Searching(amount) = sought.stage else { continue };
+            match earlier {
+                Some(last) => self.lookups.next_page = Some((last, Retry::default())),
+                None => sought.enter(Stage::Searched(amount, None)),
+            }
+            // A payer can show her any number of payments that need a search.
+            if self.payments.get(send).is_some_and(|entry| entry.closed_at.is_none()) {
+                self.wasted.spend(clock.now(), send.account, kilobytes(bytes));
+            }
+        }
+    }
+
+    /// Takes every look-up as far as the evidence allows, after a report on these watched blocks.
+    pub(super) fn advance_lookups(&mut self, clock: &Clock, watched: impl Iterator<Item = BlockId>) {
+        for send in watched {
+            if let Some(amount) = self.payments.amount_beyond_links(self.held(), &send)
+                && self.wasted.left(clock.now(), &send.account) > 0
+            {
+                self.lookups.want(clock, send, Stage::Leaves(amount));
+            }
+        }
+        self.lookups.sought.retain(|_, sought| clock.now() < sought.wanted_at + Timer::LongestUnconfirmed.period());
+
+        let (held, me, mut decided) = (&self.holdings.held, &self.me, Vec::new());
+        for (send, sought) in &mut self.lookups.sought {
+            // It may have come back into the history, and may be forgotten again before the client asks.
+            if let Some(entry) = self.payments.get(send).filter(|it| it.terms.is_some() && it.judgement.is_final) {
+                sought.enter(Stage::Final(entry.judgement));
+            }
+            let judgement = match sought.stage {
+                Stage::Leaves(_) => Some(held.judge_payment(me, send)),
+                Stage::Searched(amount, Some(claim)) => held.judge_by_anchored_claim(&claim, send, amount),
+                Stage::Searched(_, None) => Some(held.judge_first_claim(me, send, u32::MAX)),
+                _ => continue,
+            };
+            match (judgement.filter(|judgement| judgement.is_final), sought.stage) {
+                (Some(judgement), stage) => {
+                    sought.enter(Stage::Final(judgement));
+                    if let Stage::Searched(_, claim) = stage {
+                        decided.extend(self.payments.decide(*send, judgement, claim));
+                    }
+                }
+                // She cannot claim it after this leaf, so a search from this leaf or a later one misses nothing.
+                (None, Stage::Leaves(amount)) if held.is_unlisted(me, send) => sought.enter(Stage::Queued(amount)),
+                (None, _) => {}
+            }
+        }
+        if !decided.is_empty() {
+            self.records.extend(decided);
+            self.review(clock, false);
+        }
+        self.begin_search_of_own_chain();
+    }
+
+    fn begin_search_of_own_chain(&mut self) {
+        let Some(head) = self.held().leaves(&self.me).next().map(|proof| proof.leaf.head) else { return };
+        if self.lookups.sought.values().any(Sought::is_searching) {
+            return;
+        }
+        self.lookups.next_page = None;
+        for sought in self.lookups.sought.values_mut() {
+            let Stage::Queued(amount) = sought.stage else { continue };
+            if head.seq == 0 {
+                sought.enter(Stage::Searched(amount, None));
+            } else {
+                sought.enter(Stage::Searching(amount));
+                self.lookups.next_page = Some((head, Retry::default()));
+            }
+        }
+    }
+}
