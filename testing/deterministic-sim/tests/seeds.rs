@@ -46,7 +46,6 @@ fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_bac
 }
 
 #[test]
-#[should_panic(expected = "is not offered")]
 fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }
