@@ -187,6 +187,9 @@ fn a_wallet_that_learns_of_a_new_ledger_key_drops_the_old_key_s_leaves_and_signs
     line.devices[WALLET].receive(Peer(1), &forged, now);
     assert_eq!((leaves(&line), line.devices[WALLET].may_sign()), (vec![2, 1], true));
     line.devices[WALLET].receive(Peer(1), &true_one, now);
+    assert!(!line.devices[WALLET].may_sign());
+    // No certified node can answer for her account now.
+    line.devices[WALLET].link_down(Peer(1));
     line.run(30);
     assert_eq!((leaves(&line), line.devices[WALLET].may_sign()), (vec![1], false));
 }

@@ -247,7 +247,8 @@ pub fn rare_messages() -> Vec<Message> {
         GatewayMessage::Ask { with_list: true },
         GatewayMessage::Held { highest: u64::MAX, list },
     ];
-    gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).collect()
+    let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_device::Lane::Urgent });
+    gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).chain(restarts).collect()
 }
 
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
