@@ -3,6 +3,7 @@
 use std::io;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
+use kestrel_light::Lookup;
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
@@ -80,7 +81,11 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+        let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
+        if let AnyRole::Light(light) = &mut self.role {
+            light.wallet.end_look_up(&order.to);
+        }
+        Ok(id)
     }
 
     /// Begins to find out whether an address may be paid. None while a certified node is being asked.
@@ -146,6 +151,16 @@ impl<D: Disk> Device<D> {
             AnyRole::Full(full) => full.payment(id),
             AnyRole::Light(light) => Some(light.wallet.view().payment(id)?.judgement),
         }
+    }
+
+    /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
+    pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
+        let AnyRole::Light(light) = &mut self.role else {
+            return self.payment(id).map_or(Lookup::Absent, Lookup::Found);
+        };
+        let lookup = light.wallet.look_up_payment(&self.cx.clock, *id);
+        self.sleep.has_news |= lookup == Lookup::Pending;
+        lookup
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
