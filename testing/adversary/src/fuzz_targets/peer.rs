@@ -247,7 +247,7 @@ pub fn rare_messages() -> Vec<Message> {
         GatewayMessage::Ask { with_list: true },
         GatewayMessage::Held { highest: u64::MAX, list },
     ];
-    let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_device::Lane::Urgent });
+    let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_node::Lane::Urgent });
     gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).chain(restarts).collect()
 }
 
