@@ -249,8 +249,7 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | a37a18c | 8,000 from 30000 | 2: 32742 and 35538. |
 
 Three of those still fail, and `tests/seeds.rs` replays each as an expected failure. They were read from their traces, and no fix was tried.
-- **32742.** The ledger rejects a send because its money had lost a fork. It then loses its disk, and an old snapshot of its database is put back. The winner, which was
-  not yet anchored, seems to be gone with them, and the ledger anchors the loser. The send stays rejected, though its money has come after all.
+- **32742** has been [fixed](b05-loser-anchored.md) since.
 - **22490.** After a full disk and an unfinished merge, a gateway's owner is still listening 300 s after the faults end. Her waits add up, and she listens again after she overrules.
 - **35538.** A light witness with no route does not offer a block on a new link within 4 s.
 

@@ -33,7 +33,7 @@ pub fn gather<S: BlockStore>(
 ) -> (Content, Kept) {
     let records = postings.iter().map(|(at, _)| lattice.record(*at));
     let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
-    let earlier = advanced.keys().flat_map(|account| lattice.unsettled_receives(*account));
+    let earlier = advanced.keys().flat_map(|account| lattice.unsettled_receives_of_held(*account));
     let unpaid = postings.iter().filter(|(_, posting)| posting.change == 0).map(|(at, _)| *at).chain(earlier);
     let sources = unpaid.filter_map(|at| lattice.source(at, &lattice.record(at)));
     let mut queue: Vec<Ref> = sources.filter(|source| lattice.status(*source).verdict == Verdict::Lost).collect();

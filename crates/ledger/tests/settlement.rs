@@ -390,6 +390,107 @@ fn brought_by_gateway(fixture: &Fixture, old: &Process, database: &mut dyn Datab
     process
 }
 
+/// Anchors these heads as an earlier version did, which rejected a send before the fork behind that was anchored.
+fn anchor_as_before(process: &mut Process, fixture: &Fixture, database: &mut dyn Database, head: BlockId) {
+    let (number, prev) = process.lattice.last_checkpoint();
+    process.lattice.insert_checkpoint(&Checkpoint::sign(
+        &fixture.network,
+        &fixture.ledger,
+        number + 1,
+        prev,
+        vec![head],
+    ));
+    process.lattice.update();
+    process.finish(database);
+    assert!(database.tip().expect("the database answers").number > number);
+    assert_eq!(process.settlement.state(), State::Signing);
+}
+
+/// The cheat shows the winning rival only to the ledger. That rival may be a waiting send, or may find no room in the
+/// checkpoint. The ledger then loses both its disks, after any checkpoint, and a gateway brings back what is anchored.
+#[test]
+fn a_rejected_send_s_money_never_wins_after_the_ledger_has_lost_both_its_disks() {
+    for rival_waits in [false, true] {
+        let economy = Economy::new(0);
+        let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+        let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
+        economy.show(&mut process.lattice);
+        let invented = Body::Receive { source: BlockId { seq: 9, ..economy.blocks[2].0 } };
+        let fork = add(&mut process, fixture, 0, economy.blocks[ACCOUNTS as usize].0, invented);
+        process.finish(&mut database);
+        let loser = add(&mut process, fixture, 0, fork, send(to(1), 10));
+        let claim = add(&mut process, fixture, 1, economy.blocks[1].0, Body::Receive { source: loser });
+        let mut spent = claim;
+        for _ in 0..SETTINGS.most {
+            spent = add(&mut process, fixture, 1, spent, send(to(2), 1));
+        }
+        let rivals = (if rival_waits { 2000.. } else { 11.. }).map(|cents| send(to(3), cents));
+        let rival = rivals.into_iter().find(|body| fixture.network.id(&Block::after(&fork, body.clone())) < loser);
+        let rival = add(&mut process, fixture, 0, fork, rival.unwrap());
+        process.finish(&mut database);
+        assert_eq!(process.settlement.force(&process.lattice, rival), rival_waits);
+        process.finish(&mut database);
+        assert!(process.lattice.status(process.lattice.find(&spent).unwrap()).is_final);
+        audit(&mut database, &process.lattice);
+
+        for checkpoints in 0..=process.checkpoints().len() {
+            let mut restored = brought_by_gateway(fixture, &process, &mut database, checkpoints);
+            for (id, block, signature) in &economy.blocks {
+                restored.lattice.insert(id, block, signature.as_ref());
+            }
+            for id in [fork, loser] {
+                let block = process.lattice.block(process.lattice.find(&id).unwrap());
+                add(&mut restored, fixture, 0, block.prev_id().unwrap(), block.body);
+            }
+            restored.finish(&mut in_memory(&fixture.network));
+            let lattice = &restored.lattice;
+            let has_rejected = lattice.refs(0..lattice.len()).any(|at| lattice.status(at).verdict == Verdict::Unfunded);
+            let has_won = lattice.is_anchored(lattice.find(&loser).unwrap());
+            assert!(!(has_rejected && has_won), "after {checkpoints} checkpoints; the rival waits: {rival_waits}");
+        }
+    }
+}
+
+/// Account 1 is the victim. Its later payment is good, and waits behind the rejected one.
+#[test]
+fn a_rival_that_waits_holds_up_only_the_sends_that_need_money_from_behind_it_and_only_for_the_cheat_s_hour() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    let mut heads: Vec<BlockId> = economy.blocks[..ACCOUNTS as usize].iter().map(|(id, ..)| *id).collect();
+    heads[0] = economy.blocks[ACCOUNTS as usize].0;
+    let mut extend = |process: &mut Process, account: u64, body| {
+        heads[account as usize] = add(process, fixture, account, heads[account as usize], body);
+        heads[account as usize]
+    };
+    let grants = [1, 2].map(|payee| extend(&mut process, 0, send(to(payee), 50)));
+    let fork = extend(&mut process, 5, Body::Receive { source: BlockId { seq: 99, ..grants[0] } });
+    let loser =
+        [10, 20].map(|cents| add(&mut process, fixture, 5, fork, send(to(1), cents))).into_iter().max().unwrap();
+    extend(&mut process, 1, Body::Receive { source: loser });
+    let bounced = extend(&mut process, 1, send(to(3), 10));
+    extend(&mut process, 1, Body::Receive { source: grants[0] });
+    let good = extend(&mut process, 1, send(to(2), 30));
+    extend(&mut process, 2, Body::Receive { source: good });
+    extend(&mut process, 2, Body::Receive { source: grants[1] });
+    let covered = extend(&mut process, 2, send(to(3), 50));
+    let dependent = extend(&mut process, 2, send(to(3), 30));
+    // More blocks wait than a checkpoint has room for, and they are older than the last.
+    (0..3 * SETTINGS.most).for_each(|_| _ = extend(&mut process, 1, send(to(4), 1)));
+    let unrelated = extend(&mut process, 0, send(to(4), 1));
+    process.finish(&mut database);
+    let status = |process: &Process, id| process.lattice.status(process.lattice.find(&id).unwrap());
+    let finality = [bounced, good, covered, dependent, unrelated].map(|id| status(&process, id).is_final);
+    assert_eq!(finality, [false, false, true, false, true]);
+
+    (0..SETTINGS.cheat_deadline.as_secs()).for_each(|_| process.step(&mut database).unwrap());
+    process.finish(&mut database);
+    let outcomes = [bounced, good, dependent].map(|id| (status(&process, id).verdict, status(&process, id).is_final));
+    assert_eq!(outcomes, [(Verdict::Unfunded, true), (Verdict::Applied, true), (Verdict::Applied, true)]);
+    audit(&mut database, &process.lattice);
+}
+
 /// Two entries each keep a fork of one chain, and only the first has the chain's start. A later checkpoint decides the
 /// first fork. A ledger that does not count that checkpoint yet still needs the first entry to read the second.
 #[test]
@@ -405,13 +506,14 @@ fn a_loser_does_not_win_however_many_checkpoints_a_gateway_brings_first() {
     };
     let mut fork = extend(&mut process, 1, Body::Receive { source: BlockId { seq: 9, ..economy.blocks[0].0 } });
     let mut forks = Vec::new();
+    process.finish(&mut database);
     for _ in 0..2 {
         let mut rivals = [10, 20].map(|cents| add(&mut process, fixture, 1, fork, send(to(2), cents)));
         rivals.sort();
         let [winner, loser] = rivals;
         extend(&mut process, 2, Body::Receive { source: loser });
-        extend(&mut process, 2, send(to(3), 10));
-        process.finish(&mut database);
+        let bounced = extend(&mut process, 2, send(to(3), 10));
+        anchor_as_before(&mut process, fixture, &mut database, bounced);
         extend(&mut process, 3, send(to(4), 1));
         process.finish(&mut database);
         forks.push((winner, loser));
@@ -451,11 +553,12 @@ fn a_rival_that_loses_in_its_turn_does_not_win_at_a_ledger_that_has_lost_its_blo
     let mut rivals = [10, 20, 30].map(|cents| send(to(2), cents));
     rivals.sort_by_key(|body| std::cmp::Reverse(fixture.network.id(&Block::after(&fork, body.clone()))));
     let (mut payee, mut losers) = (economy.blocks[2].0, Vec::new());
+    process.finish(&mut database);
     for pair in rivals.windows(2) {
         let [loser, _] = [0, 1].map(|side| add(&mut process, fixture, 1, fork, pair[side].clone()));
         let claim = add(&mut process, fixture, 2, payee, Body::Receive { source: loser });
         payee = add(&mut process, fixture, 2, claim, send(to(3), 10));
-        process.finish(&mut database);
+        anchor_as_before(&mut process, fixture, &mut database, payee);
         losers.push(loser);
     }
 

@@ -35,7 +35,6 @@ fn replay(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "which had lost when a send was rejected")]
 fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_back() {
     replay(32742);
 }

@@ -107,6 +107,11 @@ impl Claims {
         self.of_missing.keys().map(|(id, _)| *id)
     }
 
+    /// The claims that wait for those ids, each with its account.
+    pub fn claims_of_missing(&self) -> impl Iterator<Item = (Acct, Ref)> {
+        self.of_missing.iter().map(|((_, account), claim)| (*account, *claim))
+    }
+
     fn set(&mut self, source: Source, account: Acct, claim: Option<Ref>) {
         match (source, claim) {
             (Source::Payment { send, .. }, _) => *self.by_payee.get_mut(send) = claim.unwrap_or(NOBODY),

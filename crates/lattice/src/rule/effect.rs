@@ -90,10 +90,14 @@ impl<S: BlockStore> Lattice<S> {
             self.revise_anchored_receive(at, &record, old, new);
             if source_is_final {
                 self.unsettled_receives.remove(&(account, at));
+                self.unsettled_of_held.remove(&(account, at));
                 self.settle_receive(account, record.seq, new.moved);
                 self.set_final(at, &record);
             } else {
                 self.unsettled_receives.insert((account, at));
+                if self.source(at, &record).is_some() {
+                    self.unsettled_of_held.insert((account, at));
+                }
             }
         }
     }

@@ -145,7 +145,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Notes a send that has just been anchored short, and takes what it forfeits of the provisional money before it.
     pub(super) fn add_short_send(&mut self, account: Acct, seq: u32, shortfall: u64) {
         let mut lien = self.liens.remove(&account).unwrap_or_else(|| {
-            let provisional_since = self.unsettled_receives(account).map(|at| i128::from(self.moved(at))).sum();
+            let provisional_since = self.unsettled_receives_of_held(account).map(|at| i128::from(self.moved(at))).sum();
             Lien { provisional_since, ..Lien::default() }
         });
         lien.push(seq, shortfall);

@@ -16,6 +16,7 @@ mod lien;
 mod order;
 mod outcome;
 mod postings;
+mod postpone;
 mod propose;
 mod read;
 mod snapshot;
@@ -68,6 +69,8 @@ pub struct Lattice<S> {
     to_review: Vec<Ref>,
     /// The anchored receives whose source is not final.
     unsettled_receives: BTreeSet<(Acct, Ref)>,
+    /// Those of them whose source is held. One key can leave any number of the others, so no checkpoint may visit those.
+    unsettled_of_held: BTreeSet<(Acct, Ref)>,
     /// For each account that has an anchored `unfunded` send, what decides its forfeits.
     liens: BTreeMap<Acct, Lien>,
     /// How much of the late money that a checkpoint brought an account was forfeited, unless that is zero.
@@ -136,6 +139,7 @@ impl<S: BlockStore> Lattice<S> {
             claims: Claims::default(),
             to_review: Vec::new(),
             unsettled_receives: BTreeSet::new(),
+            unsettled_of_held: BTreeSet::new(),
             liens: BTreeMap::new(),
             withheld: BTreeMap::new(),
             rewound: VecDeque::new(),

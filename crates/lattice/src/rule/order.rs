@@ -33,7 +33,7 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
     /// A list that follows all that is anchored now.
     pub fn after_anchored(lattice: &'a Lattice<S>, is_included: impl Fn(Ref) -> bool + 'a) -> Self {
         let late_sends =
-            |account| lattice.unsettled_receives(account).filter_map(|at| lattice.claimed_send(at)).collect();
+            |account| lattice.unsettled_receives_of_held(account).filter_map(|at| lattice.claimed_send(at)).collect();
         Self::new(lattice, |account| lattice.anchored(account), late_sends, is_included)
     }
 

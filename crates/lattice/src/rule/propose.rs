@@ -3,12 +3,14 @@
 //! It anchors winners oldest first, each after the send that it claims, and each account only up to its first waiting
 //! send. So anchoring changes no verdict, and no payment is rejected merely because its money was slow to arrive.
 //! The exception is a waiting send that is *forced*: anchored all the same, and judged by the money that has come.
+//! A send that is rejected because its money has lost a fork waits until that fork is anchored: see `postpone`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use super::lien::LateMoney;
 use super::order::CausalOrder;
+use super::postpone::Postponed;
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, LocalBody, Posting, Ref};
 
@@ -45,12 +47,34 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The same, but first it forces all the sends that are overdue, or else one that is to be forced alone.
     pub fn propose_forcing(&self, most: usize, forcing: impl Fn(Ref) -> Forcing) -> Proposal {
+        let (mut postponed, mut is_partial) = (Postponed::default(), false);
+        let (blocks, mut heads) = loop {
+            let (blocks, heads) = self.choose(most, &forcing, &postponed);
+            is_partial |= blocks.len() >= most;
+            if !postponed.extend(self, &blocks) {
+                break (blocks, heads);
+            }
+        };
+        heads.sort_unstable();
+        let number = self.last_checkpoint().0 + 1;
+        let forced: Vec<Ref> = blocks.iter().copied().filter(|at| self.is_waiting_send(*at)).collect();
+        let predicted = if forced.is_empty() { BTreeMap::new() } else { self.predict_sends(&blocks, |_, _| true) };
+        let moved = |at| predicted.get(&at).copied().unwrap_or_else(|| self.moved(at));
+        let withheld = |payee, late: &[LateMoney]| self.would_withhold(payee, late);
+        let postings = self.postings(number, blocks, |account| self.anchored(account), moved, withheld);
+        Proposal { heads, postings, forced, is_partial }
+    }
+
+    /// The blocks to anchor, in causal order, and their heads.
+    fn choose(&self, most: usize, forcing: impl Fn(Ref) -> Forcing, postponed: &Postponed) -> (Vec<Ref>, Vec<BlockId>) {
+        let forcing = |send| if postponed.contains(self, send) { Forcing::NotYet } else { forcing(send) };
         let overdue: Vec<Ref> = self.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
         let upstream = self.waiting_upstream(&overdue);
         // Whatever a decided send needs is decided too, or is a waiting receive, which can be anchored before its source.
         // So the search meets no waiting send but those that an overdue one waits for.
         let is_decided = |send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded);
-        let mut order = CausalOrder::after_anchored(self, |send| is_decided(send) || upstream.contains(&send));
+        let is_included = |send| (is_decided(send) || upstream.contains(&send)) && !postponed.contains(self, send);
+        let mut order = CausalOrder::after_anchored(self, is_included);
         for &send in &overdue {
             let fields = self.fields(send);
             order.extend_to(fields.account, fields.seq + 1, most);
@@ -70,27 +94,24 @@ impl<S: BlockStore> Lattice<S> {
             && let Some(Reverse((at, end))) = turns.pop()
         {
             let record = self.record(at);
-            let end = end.unwrap_or_else(|| self.decided_height(record.account));
+            let end = end.unwrap_or_else(|| self.decided_height(record.account).min(postponed.limit(record.account)));
             order.extend_to(record.account, end.min(record.seq + 1), most);
             let next = order.height(record.account);
             turns.extend(self.winner(record.account, next).filter(|_| next < end).map(|at| Reverse((at, Some(end)))));
         }
 
-        let mut heads: Vec<BlockId> = order.heads().map(|head| self.id(head)).collect();
-        heads.sort_unstable();
-        let (number, is_partial) = (self.last_checkpoint().0 + 1, order.len() >= most);
-        let blocks = order.into_blocks();
-        let forced: Vec<Ref> = blocks.iter().copied().filter(|at| self.is_waiting_send(*at)).collect();
-        let predicted = if forced.is_empty() { BTreeMap::new() } else { self.predict_sends(&blocks) };
-        let moved = |at| predicted.get(&at).copied().unwrap_or_else(|| self.moved(at));
-        let withheld = |payee, late: &[LateMoney]| self.would_withhold(payee, late);
-        let postings = self.postings(number, blocks, |account| self.anchored(account), moved, withheld);
-        Proposal { heads, postings, forced, is_partial }
+        let heads = order.heads().map(|head| self.id(head)).collect();
+        (order.into_blocks(), heads)
     }
 
     /// The winning sends that are waiting, oldest first.
     pub fn waiting_sends(&self) -> impl Iterator<Item = Ref> {
-        self.waiting().filter(|at| self.is_waiting_send(*at) && self.is_winner(*at))
+        // One key can leave any number of anchored receives waiting, so the search goes by account.
+        let accounts = self.unanchored.iter().filter(|account| self.of(**account).waiting_sends > 0);
+        let winners = accounts.flat_map(|account| self.unanchored(*account)).copied();
+        let mut sends: Vec<Ref> = winners.filter(|at| self.is_waiting_send(*at)).collect();
+        sends.sort_unstable();
+        sends.into_iter()
     }
 
     fn is_waiting_send(&self, at: Ref) -> bool {
@@ -148,7 +169,7 @@ impl<S: BlockStore> Lattice<S> {
             }
             let (account, seq) = (self.record(send).account, self.record(send).seq);
             if !searched.contains_key(&account) {
-                queue.extend(self.unsettled_receives(account).filter_map(|at| self.waiting_source(at)));
+                queue.extend(self.unsettled_receives_of_held(account).filter_map(|at| self.waiting_source(at)));
             }
             let height = searched.entry(account).or_insert(self.anchored(account));
             let earlier = (*height..seq).filter_map(|seq| self.winner(account, seq));
@@ -164,7 +185,7 @@ impl<S: BlockStore> Lattice<S> {
     fn waiting_sources(&self, send: Ref) -> impl Iterator<Item = Ref> {
         let (account, seq) = (self.record(send).account, self.record(send).seq);
         let unanchored = (self.anchored(account)..seq).filter_map(move |seq| self.winner(account, seq));
-        self.unsettled_receives(account).chain(unanchored).filter_map(|at| self.waiting_source(at))
+        self.unsettled_receives_of_held(account).chain(unanchored).filter_map(|at| self.waiting_source(at))
     }
 
     /// The winning send that this block waits for, if it is a waiting receive.
@@ -176,7 +197,13 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// What each send among these blocks, which are in causal order, will move if the next checkpoint anchors them.
-    fn predict_sends(&self, blocks: &[Ref]) -> BTreeMap<Ref, u64> {
+    ///
+    /// Each block is first shown to `is_kept`, a send with what it would move. One that is refused is left out.
+    pub(super) fn predict_sends(
+        &self,
+        blocks: &[Ref],
+        mut is_kept: impl FnMut(Ref, Option<u64>) -> bool,
+    ) -> BTreeMap<Ref, u64> {
         let mut moved = BTreeMap::new();
         let mut balances: BTreeMap<Acct, u64> = BTreeMap::new();
         let mut late: BTreeMap<Acct, Vec<LateMoney>> = BTreeMap::new();
@@ -189,6 +216,13 @@ impl<S: BlockStore> Lattice<S> {
                 let arrived: u64 = late.iter().map(|money| money.cents).sum();
                 self.final_balance(fields.account) + arrived - self.would_withhold(fields.account, &late)
             });
+            let sent = match fields.body {
+                LocalBody::Send { amount, .. } => Some(amount.cents().min(*balance)),
+                _ => None,
+            };
+            if !is_kept(at, sent) {
+                continue;
+            }
             match fields.body {
                 LocalBody::Open | LocalBody::Mint { .. } => *balance += self.moved(at),
                 LocalBody::Receive { .. } => match self.claimed_send(at) {

@@ -254,6 +254,11 @@ impl<S: BlockStore> Lattice<S> {
     pub fn unsettled_receives(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.unsettled_receives.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)
     }
+
+    /// Those of them whose source is held.
+    pub fn unsettled_receives_of_held(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.unsettled_of_held.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)
+    }
 }
 
 /// About blocks.

@@ -50,6 +50,7 @@ impl<S: BlockStore> Lattice<S> {
             claims,
             to_review,
             unsettled_receives,
+            unsettled_of_held: _,
             liens,
             withheld,
             rewound,
@@ -114,6 +115,8 @@ impl<S: BlockStore> Lattice<S> {
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
         (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
+        let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
+        self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();
         if self.checkpoints.handover.is_some() {
             self.void = self.statuses.void();
         }

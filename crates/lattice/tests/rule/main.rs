@@ -101,13 +101,17 @@ fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &
     let forcing = |send: Ref| forcings[send.0 as usize % 3];
     let proposal = ledger.propose_forcing(most, forcing);
     let overdue: Vec<Ref> = ledger.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
-    assert!(proposal.is_partial || overdue.iter().all(|send| proposal.forced.contains(send)));
     assert!(!overdue.is_empty() || proposal.forced.len() <= 1);
     assert!(proposal.postings.len() <= most);
     let outcome = |ledger: &Lattice<_>, at| (ledger.status(at).verdict, ledger.moved(at));
     let before: Vec<_> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
     let checkpoint = anchor(fixture, ledger, proposal.heads);
+    for send in overdue.iter().filter(|send| !proposal.is_partial && !proposal.forced.contains(send)) {
+        assert!(rests_on_open_loser(ledger, *send), "an overdue send is left");
+    }
     for (at, was) in before {
+        let is_rejected = was.0 == Verdict::Unfunded && proposal.postings.iter().any(|(posted, _)| *posted == at);
+        assert!(!is_rejected || !follows_claim_of_open_loser(ledger, at), "a rejection rests on an open fork");
         assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting);
         if proposal.forced.contains(&at) {
             assert_eq!(was.0, Verdict::Waiting);
@@ -121,6 +125,32 @@ fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &
     posted.sort_by_key(|(at, _)| *at);
     assert_eq!(proposed, posted);
     checkpoint
+}
+
+fn sources_before(ledger: &Lattice<MemoryStore>, at: Ref) -> impl Iterator<Item = Ref> {
+    ledger.lineage(at).filter_map(|at| ledger.source(at, &ledger.record(at)))
+}
+
+/// Whether this is a send after a receive whose source has lost, but not for good.
+fn follows_claim_of_open_loser(ledger: &Lattice<MemoryStore>, at: Ref) -> bool {
+    let is_open_loser = |at| ledger.status(at).verdict == Verdict::Lost && !ledger.status(at).is_final;
+    matches!(ledger.block(at).body, Body::Send { .. }) && sources_before(ledger, at).any(is_open_loser)
+}
+
+/// Whether a block's past has such a send that is rejected and is not anchored.
+fn rests_on_open_loser(ledger: &Lattice<MemoryStore>, at: Ref) -> bool {
+    let (mut queue, mut seen) = (vec![at], std::collections::BTreeSet::new());
+    while let Some(at) = queue.pop() {
+        let is_rejected = ledger.status(at).verdict == Verdict::Unfunded && !ledger.is_anchored(at);
+        if is_rejected && follows_claim_of_open_loser(ledger, at) {
+            return true;
+        }
+        let record = ledger.record(at);
+        queue.extend(
+            ledger.prev(at, &record).into_iter().chain(ledger.source(at, &record)).filter(|it| seen.insert(*it)),
+        );
+    }
+    false
 }
 
 /// Anchors any branches, lost and waiting ones too, with no regard for their sources.

@@ -2,8 +2,8 @@
 //!
 //! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exceptions are the
 //! waiting sends whose deadline, if one is set, has passed, each after all the waiting sends upstream of it, and one send a checkpoint
-//! that the agency has named, or of a proven cheat whose shorter deadline has. And once the ledger has anchored a
-//! receive whose source had lost, that source never wins.
+//! that the agency has named, or of a proven cheat whose shorter deadline has. And a send is rejected for want of
+//! money that has lost a fork only when that fork is anchored.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -93,15 +93,22 @@ impl World {
                 }
                 Body::Receive { source } if outcome.moved > 0 => {
                     let is_posted = posted.contains(&source) || self.oracle.is_anchored(&source);
-                    ensure!(is_posted, "checkpoint {number} anchors {id:?} before its source");
+                    let may_wait = || self.rests_on_loser(view, &source);
+                    ensure!(is_posted || may_wait(), "checkpoint {number} anchors {id:?} before its source");
                 }
                 _ => {}
             }
             posted.insert(*id);
         }
-        // Left to chance, a ledger would seldom lose its disk between relying on a rival and anchoring it.
-        let is_open = |id: &BlockId| posted.range(super::place(id)).next().is_none();
-        if decision.written_off.iter().any(is_open) && !self.is_healed && self.random.percent(70) {
+        for loser in &decision.written_off {
+            let is_beaten = |(id, _): (&BlockId, _)| posted.range(super::place(id)).any(|winner| winner != id);
+            ensure!(
+                self.oracle.chain(loser).any(is_beaten),
+                "checkpoint {number} rejects a send for want of {loser:?}, which could still win"
+            );
+        }
+        // Left to chance, a ledger would seldom lose its disk just after relying on a rival.
+        if !decision.written_off.is_empty() && !self.is_healed && self.random.percent(70) {
             let (host, delay) = (view.host, Duration::from_millis(self.random.skewed(0..=1500)));
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.wipe(host) });
         }
@@ -131,6 +138,27 @@ impl World {
         self.coverage.note(if is_honest { Event::ForcedHonest } else { Event::ForcedAccomplice });
         self.coverage.note_if(waited < deadline, Event::ForcedUpstream);
         Ok(())
+    }
+
+    /// Whether a block's past has an unsettled send that is rejected, after a claim of a loser that could still win. Such
+    /// a block may have to wait for that fork, and its claim need not.
+    fn rests_on_loser(&self, view: &View, id: &BlockId) -> bool {
+        let has = |id: &BlockId, verdict| view.outcomes.get(id).is_some_and(|it| it.verdict == verdict);
+        let (mut found, mut queue) = (BTreeSet::from([*id]), vec![*id]);
+        while let Some(head) = queue.pop() {
+            let mut is_before_rejection = false;
+            for (id, block) in self.oracle.chain(&head) {
+                is_before_rejection |= matches!(block.body, Body::Send { .. }) && has(id, Verdict::Unfunded);
+                let Some(source) = block.source_id().filter(|it| view.outcomes.contains_key(it)) else { continue };
+                if is_before_rejection && has(&source, Verdict::Lost) {
+                    return true;
+                }
+                if found.insert(source) {
+                    queue.push(source);
+                }
+            }
+        }
+        false
     }
 
     /// No ledger can have seen this block wait for longer.
