@@ -50,7 +50,12 @@ Each finding has a test in `waits.rs` that failed first.
 
 These held: her block on an uncertified node along the route, on a certified node beside the route, and in a bundle that her neighbour was admitting.
 
-Two are still open, as tests that are expected to fail.
-- A ledger that is not signing gets her block from another gateway after it has answered her, and she does not hear of that block for some seconds. If she pays then, she forks.
+**A block that reached the ledger after it had answered.** The ledger tells its gateways of blocks only in checkpoints, and it answered a head query once. If it was not signing,
+she heard nothing for some seconds, and forked if she paid then. Now the node that has answered keeps the query for five minutes, and closes it on getting a later block of hers.
+She asks again, and a full phone fetches the block that the answer names. A second report would not do, since a node on the way back could not correct it.
+The tests are `a_ledger_that_gets_her_block…` and `an_owner_stops_within_two_seconds…` (three roads, both roles, with a bundle or without). It costs one more query for each
+broken route until she first signs, at most one in two minutes after the first few. No message has changed. A block that comes later still reaches her as any other does.
+
+Still open, as a test that is expected to fail:
 - A light wallet cannot fetch more than about a thousand unsettled blocks of her own from a node that got them in one bundle, which has only the last signature.
   She waits, and does not fork.

@@ -482,9 +482,8 @@ fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
     }
 }
 
-/// The ledger tells its gateways of blocks in checkpoints, and answers a head query only once.
+/// The ledger tells its gateways of blocks only in checkpoints.
 #[test]
-#[should_panic(expected = "she has signed one sequence number twice")]
 fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_is_not_signing() {
     let mut mesh = Mesh::new("LGGlF");
     mesh.is_settling = false;
@@ -499,6 +498,40 @@ fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_i
     mesh.within(3, |mesh| mesh.is_applied(LEDGER, &saved));
     mesh.wait(4);
     assert_ne!(mesh.pay(OWNER, NO_DEVICE, 8).seq, saved.seq, "she has signed one sequence number twice");
+}
+
+/// The same from any distance, however the block comes, and again for a second block.
+#[test]
+fn an_owner_stops_within_two_seconds_of_the_ledger_getting_a_block_that_she_has_forgotten() {
+    for road in [&[LEDGER, OWNER][..], &[LEDGER, KIOSK, OWNER], &[LEDGER, KIOSK, RELAY, OWNER]] {
+        for (in_bundle, kiosk_has_one) in [(false, false), (true, false), (false, true)] {
+            for_both_roles(|mut mesh| {
+                println!("{road:?}, in a bundle: {in_bundle}, the kiosk has one: {kiosk_has_one}");
+                mesh.is_settling = false;
+                let old = mesh.backup(OWNER);
+                if kiosk_has_one {
+                    mesh.join(KIOSK, OWNER);
+                    let first = mesh.pay(OWNER, NO_DEVICE, 1);
+                    mesh.within(3, |mesh| mesh.is_saved(OWNER, &first));
+                    mesh.cut_off(OWNER);
+                }
+                mesh.join(GATEWAY, OWNER);
+                let saved = (0..20).map(|_| mesh.pay(OWNER, NO_DEVICE, 7)).last().unwrap();
+                mesh.within(5, |mesh| mesh.is_saved(OWNER, &saved));
+                mesh.start_from(OWNER, old);
+                if in_bundle {
+                    use_small_bundles(&mut mesh, &[LEDGER, GATEWAY]);
+                }
+                mesh.chain(road);
+                mesh.within(30, |mesh| mesh[OWNER].may_sign());
+                mesh.wait(20);
+                mesh.join(LEDGER, GATEWAY);
+                mesh.within(10, |mesh| mesh.is_applied(LEDGER, &saved));
+                mesh.wait(2);
+                pays_after(&mut mesh, 60, &saved);
+            });
+        }
+    }
 }
 
 /// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
