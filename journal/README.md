@@ -74,6 +74,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
+| B5 | [A restored ledger anchored the money for whose loss it had rejected a send](b05-loser-anchored.md) |
+| B5 | [A ledger's folder from before a restore halted the mesh](b05-old-folder.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |

@@ -28,10 +28,9 @@ process reads it from there. A refused `restore` no longer marks a sound databas
   then exactly as after a crash. Refusing a new gateway until an old one has recorded it would close this, except for the first gateway. It would
   also stop settlement whenever a new kiosk replaces a drowned one, so it was not done.
 - The gateways that held the lost checkpoints lose their disks too. They then answer just as after a plain crash of the ledger.
-- A whole old folder, database and log, that returns after a restored ledger has used its numbers again. That would need the ledger to withhold its
-  checkpoints from every link until all gateways agree with them.
+- A whole old folder that returns after its numbers have been used again, while every gateway that knows better is cut off: see [its own entry](b05-old-folder.md).
 
-**Tests.** `ledger/tests/listening.rs` (the first two open cases are expected to fail there), `kestrel/tests/ledger/backup.rs` (the third), `kestrel/tests/ledger_faults.rs`, and
+**Tests.** `ledger/tests/listening.rs` (the first two open cases are expected to fail there), `kestrel/tests/ledger/backup.rs`, `kestrel/tests/ledger_faults.rs`, and
 the B5 cases in `regressions/`. The deterministic simulation runs the default settings, and puts snapshots back unannounced with their old lists and old
 block logs. It counts the two open cases that it steps round, and each overrule of a hostile key. The scenario `ledger-backup` again destroys both disks while the ledger
 may have a checkpoint that no gateway has got. Its check lets the ledger anchor the blocks of those last seconds again under other numbers, and counts

@@ -75,7 +75,8 @@ impl<D: Disk> Device<D> {
         let links = self.cx.neighbours.iter().filter(move |(peer, it)| !peer.is_circuit() && it.address != me);
         let has_tip = |peer: Peer| self.full().is_some_and(|full| full.gossip.tip(peer).is_some());
         let nodes = links.filter(move |(peer, it)| it.is_light || it.gateway.answer.is_some() || has_tip(**peer));
-        nodes.map(|(_, neighbour)| (neighbour.address, neighbour.gateway.answer.clone()))
+        let unchecked = self.tip_check.gateways().filter(move |gateway| *gateway != me).map(|gateway| (gateway, None));
+        nodes.map(|(_, neighbour)| (neighbour.address, neighbour.gateway.answer.clone())).chain(unchecked)
     }
 
     pub(crate) fn hear_gateway_message(&mut self, peer: Peer, message: GatewayMessage) {

@@ -207,7 +207,6 @@ fn a_block_log_from_before_a_restore_is_refused_and_raises_no_alarm() {
 
 /// The same, but the database comes back with the log. The ledger then agrees with itself, as after any crash.
 #[test]
-#[should_panic(expected = "the old folder has raised the alarm")]
 fn a_whole_folder_from_before_a_restore_raises_no_alarm() {
     let valley = Valley::forge();
     valley.copy("net/ledger", "empty");

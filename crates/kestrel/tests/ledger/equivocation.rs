@@ -74,8 +74,11 @@ fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_
     settled(&[&ledger, &far, &far_phone]);
     drop((ledger, far, far_phone));
     let finals = ["phone3", "phone4"].map(|data| valley.output(&format!("dump --data {data}")).unwrap());
-    let near = valley.gateway(1);
+    // A ledger that is still listening would stop at the other side's checkpoint, and raise no alarm.
     let ledger = valley.ledger("");
+    PATIENCE.until(|| valley.output("settlement overrule --data net/ledger").is_ok());
+    PATIENCE.until(|| ledger.status().is_some_and(|status| status["settlement"] == "signing"));
+    let near = valley.gateway(1);
     PATIENCE.until(|| near.status().is_some_and(|status| status["equivocation"].is_u64()));
     drop((ledger, near));
 

@@ -1,0 +1,245 @@
+//! A ledger that has just started shows its checkpoints to nobody before it has compared them with its gateways'.
+//!
+//! Its whole folder may be from before a restore, with checkpoints that no living node has, and whose numbers have been
+//! signed again since. To show one would raise the alarm of an equivocation, and nothing more would become final. So each
+//! new link is *unchecked* at first: the ledger keeps what it hears there, and only asks for checkpoints.
+//!
+//! | The other end has | The ledger |
+//! |---|---|
+//! | the ledger's last checkpoint | opens every link, since that checkpoint is public |
+//! | only earlier ones, or none | opens this link once every gateway in reach has had time to link |
+//! | a rival of one | stops, and records that, so that it stops at every later start too |
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockStore, Chain, Checkpoint, Hash, Lattice, PublicKey};
+use kestrel_store::{Disk, RecordLog};
+use kestrel_sync::{Peer, Timer, gossip};
+
+use crate::{Device, Message, SettlementState};
+
+/// The file in which a ledger records the rival that has stopped it.
+const RIVAL_FILE: &str = "rival-checkpoint.log";
+/// An unchecked link that brings more bytes than this is closed.
+const MOST_KEPT_BYTES: usize = 1 << 20;
+
+/// The ledger's address, and the number and hash of a checkpoint.
+type Rival = (Address, u64, Hash);
+
+#[derive(Default)]
+pub(crate) struct TipCheck {
+    stage: Stage,
+    links: BTreeMap<Peer, UncheckedLink>,
+}
+
+#[derive(Default, Clone, Copy)]
+enum Stage {
+    #[default]
+    BeforeFirstLink,
+    /// No gateway has shown that it holds checkpoint number `tip`, which was the last when the first link came up.
+    Comparing {
+        tip: u64,
+        since: Duration,
+    },
+    Over,
+}
+
+struct UncheckedLink {
+    key: PublicKey,
+    answer: Answer,
+    kept: Vec<Vec<u8>>,
+    kept_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    Silent,
+    /// It has been asked for the checkpoint with this number.
+    Asked(u64),
+    NoRival,
+}
+
+impl TipCheck {
+    pub fn links(&self) -> impl Iterator<Item = (Peer, &PublicKey)> {
+        self.links.iter().map(|(peer, link)| (*peer, &link.key))
+    }
+
+    /// The unchecked links whose other ends act as nodes.
+    pub fn gateways(&self) -> impl Iterator<Item = Address> {
+        self.links.values().filter(|link| link.answer != Answer::Silent).map(|link| link.key.address())
+    }
+
+    pub fn is_unchecked(&self, peer: Peer) -> bool {
+        self.links.contains_key(&peer)
+    }
+
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Takes a new link as unchecked, and says whether it has.
+    pub(crate) fn begin_tip_check(&mut self, peer: Peer, key: PublicKey) -> bool {
+        if !self.has_tip_to_check() {
+            self.tip_check.stage = Stage::Over;
+        }
+        if let Stage::BeforeFirstLink = self.tip_check.stage {
+            let (tip, since) = (self.lattice().last_checkpoint().0, self.cx.clock.now());
+            self.tip_check.stage = Stage::Comparing { tip, since };
+            self.stop_at_recorded_rival();
+        }
+        if let Stage::Over = self.tip_check.stage {
+            return false;
+        }
+        let link = UncheckedLink { key, answer: Answer::Silent, kept: Vec::new(), kept_bytes: 0 };
+        self.tip_check.links.insert(peer, link);
+        true
+    }
+
+    /// A ledger that signs has heard all its gateways, or has been overruled.
+    fn has_tip_to_check(&self) -> bool {
+        let Some(report) = self.settlement() else { return false };
+        report.state != SettlementState::Signing
+            && self.lattice().last_checkpoint().0 > 0
+            && self.equivocation().is_none()
+    }
+
+    pub(crate) fn hear_unchecked(&mut self, peer: Peer, bytes: &[u8]) {
+        self.sleep.has_news = true;
+        let mut answer = self.tip_check.links[&peer].answer;
+        let mut is_kept = true;
+        match (Message::decode(bytes), self.tip_check.stage) {
+            (Some(Message::Light(kestrel_light::Message::Hello(hello))), _) if hello.is_light => {
+                answer = Answer::NoRival;
+            }
+            // It shows that the ledger has lost checkpoints, and this link may not last.
+            (Some(Message::Light(kestrel_light::Message::Root(root))), Stage::Comparing { tip, .. })
+                if root.number > tip =>
+            {
+                self.role.hear_root(peer, root);
+            }
+            (Some(Message::Gossip(gossip::Message::Tip { number, hash })), Stage::Comparing { tip, .. })
+                if answer == Answer::Silent =>
+            {
+                answer = self.compare_tip(peer, tip, number, hash);
+            }
+            (Some(Message::Gossip(gossip::Message::Checkpoints(checkpoints))), Stage::Comparing { tip, .. }) => {
+                self.compare_checkpoints(tip, &checkpoints);
+                if let Answer::Asked(number) = answer
+                    && (checkpoints.is_empty() || checkpoints.iter().any(|it| it.number == number))
+                {
+                    // It may be large, and the gossip fetches whatever of it is new.
+                    (answer, is_kept) = (Answer::NoRival, false);
+                }
+            }
+            _ => {}
+        }
+        let link = self.tip_check.links.get_mut(&peer).expect("only an unchecked link is heard here");
+        link.answer = answer;
+        if is_kept {
+            link.kept_bytes += bytes.len() + size_of::<Vec<u8>>();
+            link.kept.push(bytes.to_vec());
+        }
+        if link.kept_bytes > MOST_KEPT_BYTES {
+            self.hang_up(peer);
+        }
+    }
+
+    /// Opens the links that have passed.
+    pub(crate) fn poll_tip_check(&mut self) {
+        if self.tip_check.links.is_empty() || self.cx.failure.is_some() {
+            return;
+        }
+        if !self.has_tip_to_check() {
+            self.tip_check.stage = Stage::Over;
+        }
+        let passed = match self.tip_check.stage {
+            Stage::Comparing { since, .. } if !self.cx.clock.expired(Timer::TipCheck, since) => return,
+            Stage::Comparing { .. } => {
+                self.tip_check.links.extract_if(.., |_, link| link.answer == Answer::NoRival).collect()
+            }
+            Stage::BeforeFirstLink | Stage::Over => std::mem::take(&mut self.tip_check.links),
+        };
+        for (peer, link) in passed {
+            self.add_neighbour(peer, link.key);
+            for bytes in link.kept {
+                self.receive(peer, &bytes, self.cx.clock.now());
+            }
+        }
+    }
+
+    /// Takes a gateway's word for its last checkpoint. Only the checkpoint itself proves that it is a rival.
+    fn compare_tip(&mut self, peer: Peer, tip: u64, number: u64, hash: [u8; 4]) -> Answer {
+        let is_ours = own_hash(self.lattice(), number).is_some_and(|ours| ours.0.starts_with(&hash));
+        if is_ours && number >= tip {
+            self.tip_check.stage = Stage::Over;
+        }
+        if is_ours || number == 0 {
+            return Answer::NoRival;
+        }
+        let from = number.min(tip);
+        self.cx.send(peer, gossip::Message::WantCheckpoints { from, most_heads: gossip::MOST_HEADS as u32 });
+        Answer::Asked(from)
+    }
+
+    fn compare_checkpoints(&mut self, tip: u64, checkpoints: &[Checkpoint]) {
+        if checkpoints.iter().any(|checkpoint| self.role.follow_key_rotation(&self.cx, checkpoint)) {
+            self.tip_check.stage = Stage::Over;
+            return;
+        }
+        let (lattice, network) = (self.lattice(), self.network());
+        // A gateway that has yet to hear of a new ledger key has the old key's checkpoints, and those prove nothing.
+        let is_sound = |it: &Checkpoint| it.is_well_formed() && !it.is_forged(network);
+        if !checkpoints.iter().all(is_sound) || Chain::uncovered(network, checkpoints).is_some() {
+            return;
+        }
+        let theirs = checkpoints.iter().filter(|it| !network.is_before_handover(it.number));
+        let theirs = Vec::from_iter(theirs.map(|it| (it.number, it.hash(network))));
+        if let Some(&(number, hash)) = theirs.iter().find(|(number, hash)| is_rival(lattice, *number, hash)) {
+            self.record_rival((network.ledger().address(), number, hash));
+            self.stop_at_rival(number);
+        } else if theirs.iter().any(|(number, _)| *number == tip) {
+            self.tip_check.stage = Stage::Over;
+        }
+    }
+
+    /// The gateway that has the rival may be out of reach at the next start.
+    fn record_rival(&mut self, rival: Rival) {
+        let recorded = match RecordLog::open::<Rival>(&mut self.cx.disk, RIVAL_FILE.into()) {
+            Ok((mut log, _)) => log.replace(&mut self.cx.disk, &[rival]).map_err(|error| error.to_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        if let Err(error) = recorded {
+            tracing::error!("cannot record the rival checkpoint, so do not start this ledger again: {error}");
+        }
+    }
+
+    fn stop_at_recorded_rival(&mut self) {
+        let recorded = RecordLog::read::<Rival>(&mut self.cx.disk, RIVAL_FILE).map(|records| records.sound);
+        for (ledger, number, hash) in recorded.unwrap_or_default() {
+            if ledger == self.network().ledger().address() && is_rival(self.lattice(), number, &hash) {
+                self.stop_at_rival(number);
+            }
+        }
+    }
+
+    fn stop_at_rival(&mut self, number: u64) {
+        let advice = format!(
+            "a gateway holds another checkpoint {number} than this ledger, so this folder or database is from before a \
+             restore. Move it aside, and start the current one or restore its backup. If this is the current one, \
+             the agency must name a new ledger key"
+        );
+        self.cx.failure.get_or_insert(io::Error::other(advice));
+    }
+}
+
+fn own_hash(lattice: &Lattice<impl BlockStore>, number: u64) -> Option<Hash> {
+    Some(lattice.checkpoints_numbered(number).next()?.hash(lattice.network()))
+}
+
+fn is_rival(lattice: &Lattice<impl BlockStore>, number: u64, hash: &Hash) -> bool {
+    own_hash(lattice, number).is_some_and(|ours| ours != *hash)
+}

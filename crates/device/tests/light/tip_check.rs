@@ -1,0 +1,175 @@
+//! A ledger starts on a whole folder from before a restore. Its last checkpoints have been signed again since.
+
+use std::time::Duration;
+
+use kestrel_device::{Action, Device, Message, SettlementState};
+use kestrel_lattice::{Checkpoint, Hash};
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Peer, gossip};
+use kestrel_wallet::Identity;
+
+use crate::rig::{LEDGER, Mesh};
+
+/// It got the old folder's checkpoints, and has drowned.
+const DROWNED: usize = 1;
+/// It has the restored ledger's.
+const KNOWING: usize = 2;
+/// It has only those that both share.
+const LAGGING: usize = 3;
+const NO_DEVICE: usize = 4;
+
+fn settle(mesh: &mut Mesh, gateway: usize, checkpoints: u64) {
+    mesh.join(LEDGER, gateway);
+    for cents in 1..=checkpoints {
+        let paid = mesh.pay(gateway, NO_DEVICE, cents);
+        mesh.within(10, |mesh| mesh.is_final(gateway, &paid));
+    }
+    mesh.cut_off(LEDGER);
+    mesh[LEDGER].sync().unwrap();
+}
+
+/// Returns the old folder too. The two sides have signed so many checkpoints.
+fn restored(old: u64, new: u64) -> (Mesh, MemoryDisk) {
+    let mut mesh = Mesh::new("LGGG");
+    mesh[LEDGER].sync().unwrap();
+    let backup = mesh.backup(LEDGER);
+    settle(&mut mesh, DROWNED, old);
+    let folder = mesh.backup(LEDGER);
+    mesh.start_from(LEDGER, backup);
+    settle(&mut mesh, KNOWING, new);
+    (mesh, folder)
+}
+
+fn start_listening(mesh: &mut Mesh, folder: MemoryDisk) {
+    mesh.is_settling = false;
+    mesh.start_from(LEDGER, folder);
+    mesh[LEDGER].set_settlement(SettlementState::Listening);
+}
+
+fn tip(mesh: &Mesh, node: usize) -> (u64, Hash) {
+    mesh[node].lattice().last_checkpoint()
+}
+
+/// A ledger outside the mesh, whose failure does not fail the test.
+struct OldLedger {
+    device: Device<MemoryDisk>,
+    now: Duration,
+}
+
+impl OldLedger {
+    fn start(mesh: &Mesh, folder: &MemoryDisk) -> Self {
+        let identity = Identity { key: mesh.town.fixture.ledger.clone(), enrolment: None };
+        let mut device = Device::open(folder.clone(), &mesh.town.fixture.network, identity, [7; 32]).unwrap();
+        device.set_settlement(SettlementState::Listening);
+        Self { device, now: Duration::ZERO }
+    }
+
+    /// Links it to these gateways for some seconds. Returns its reason, if it has stopped.
+    fn meet(&mut self, mesh: &mut Mesh, gateways: &[usize], seconds: u64) -> Option<String> {
+        let peer = |gateway: usize| Peer((1 << 20) + gateway as u64);
+        for &gateway in gateways.iter().filter(|gateway| mesh[**gateway].peers().len() == 0).collect::<Vec<_>>() {
+            self.device.link_up(peer(gateway), mesh.town.keys[gateway].public());
+            let key = mesh.town.fixture.ledger.public();
+            mesh[gateway].link_up(peer(gateway), key);
+        }
+        for tick in 0..seconds * 10 {
+            self.now += Duration::from_millis(100);
+            let actions = match self.device.flush(self.now) {
+                Ok(actions) => actions,
+                Err(error) => {
+                    gateways.iter().for_each(|gateway| mesh[*gateway].link_down(peer(*gateway)));
+                    return Some(error.to_string());
+                }
+            };
+            for &gateway in gateways {
+                let now = mesh.uptime(gateway) + Duration::from_millis(100 * tick);
+                for action in &actions {
+                    if let Action::Send(to, message) = action {
+                        mesh[gateway].receive(*to, &message.encode(), now);
+                    }
+                }
+                for action in mesh[gateway].flush(now).unwrap() {
+                    if let Action::Send(from, message) = action {
+                        self.device.receive(from, &message.encode(), self.now);
+                    }
+                }
+            }
+        }
+        None
+    }
+}
+
+/// The gateway that knows better may be behind the old folder, level with it, or ahead of it.
+#[test]
+fn an_old_folder_stops_and_shows_nothing_even_to_a_gateway_that_lags_and_links_first() {
+    for (old, new) in [(1, 1), (3, 1), (1, 3), (2, 12)] {
+        let (mut mesh, folder) = restored(old, new);
+        let before = [LAGGING, KNOWING].map(|node| (tip(&mesh, node), mesh[node].state_root()));
+        let mut ledger = OldLedger::start(&mesh, &folder);
+        assert_eq!(ledger.meet(&mut mesh, &[LAGGING], 5), None);
+        let reason = ledger.meet(&mut mesh, &[LAGGING, KNOWING], 5);
+        assert_eq!(mesh[KNOWING].equivocation(), None);
+        assert!(reason.unwrap().contains("from before a restore"));
+
+        drop(ledger);
+        let reason = OldLedger::start(&mesh, &folder).meet(&mut mesh, &[LAGGING], 30);
+        assert!(reason.unwrap().contains("from before a restore"), "it remembers");
+        assert_eq!([LAGGING, KNOWING].map(|node| (tip(&mesh, node), mesh[node].state_root())), before);
+    }
+}
+
+#[test]
+fn an_old_folder_stops_however_late_the_gateway_that_knows_better_links() {
+    let (mut mesh, folder) = restored(2, 2);
+    let mut ledger = OldLedger::start(&mesh, &folder);
+    assert_eq!(ledger.meet(&mut mesh, &[LAGGING], 30), None);
+    assert!(ledger.meet(&mut mesh, &[LAGGING, KNOWING], 5).is_some());
+    assert_eq!(mesh[KNOWING].equivocation(), None);
+}
+
+/// The ledger and the one gateway in reach are just as after a plain crash, with the other gateways drowned. The ledger
+/// must then let that gateway catch up, or nobody behind it could get a lost chain back.
+#[test]
+#[should_panic(expected = "the two gateways have raised the alarm")]
+fn an_old_folder_shows_nothing_while_every_gateway_that_knows_better_is_cut_off() {
+    let (mut mesh, folder) = restored(2, 2);
+    start_listening(&mut mesh, folder);
+    mesh.join(LEDGER, LAGGING);
+    mesh.wait(30);
+    mesh.cut_off(LEDGER);
+    mesh.join(LAGGING, KNOWING);
+    mesh.wait(30);
+    assert_eq!(mesh[KNOWING].equivocation(), None, "the two gateways have raised the alarm");
+}
+
+#[test]
+fn a_gateway_that_has_the_last_checkpoint_or_a_later_one_opens_every_link_at_once() {
+    for later in [0, 3] {
+        let mut mesh = Mesh::new("LGGG");
+        settle(&mut mesh, KNOWING, 2);
+        let (folder, last) = (mesh.backup(LEDGER), tip(&mesh, LEDGER).0);
+        settle(&mut mesh, KNOWING, later);
+        start_listening(&mut mesh, folder);
+        mesh.join(LEDGER, LAGGING);
+        mesh.join(LEDGER, KNOWING);
+        mesh.within(3, |mesh| tip(mesh, LAGGING).0 >= last && tip(mesh, LEDGER) == tip(mesh, KNOWING));
+    }
+}
+
+#[test]
+fn a_forged_rival_does_not_stop_the_ledger() {
+    let mut mesh = Mesh::new("LGGG");
+    settle(&mut mesh, KNOWING, 2);
+    let (folder, (number, _)) = (mesh.backup(LEDGER), tip(&mesh, LEDGER));
+    start_listening(&mut mesh, folder);
+    let (liar, key) = (Peer(1 << 20), mesh.town.keys[DROWNED].clone());
+    let forged = Checkpoint::sign(&mesh.town.fixture.network, &key, number, Hash::default(), Vec::new());
+    let unsigned = Checkpoint { signature: Default::default(), ..forged.clone() };
+    mesh[LEDGER].link_up(liar, key.public());
+    for checkpoint in [forged, unsigned] {
+        let message = Message::from(gossip::Message::Checkpoints(vec![checkpoint]));
+        mesh[LEDGER].receive(liar, &message.encode(), Duration::ZERO);
+    }
+    mesh.join(LEDGER, LAGGING);
+    mesh.within(10, |mesh| tip(mesh, LAGGING).0 == number);
+}
