@@ -45,6 +45,13 @@ impl Folder {
     }
 }
 
+impl Drop for Folder {
+    /// Closing the directory would not be enough: a child that another thread has just forked shares the lock until its exec.
+    fn drop(&mut self) {
+        _ = self.directory.unlock();
+    }
+}
+
 impl Disk for Folder {
     type File = MappedFile;
     type Pieces = BundleFolder;

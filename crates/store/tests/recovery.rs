@@ -239,3 +239,15 @@ fn a_record_log_tells_damage_from_a_torn_write() {
         assert_eq!((records.sound, records.after_damage, size(&damaged)), (sound, after_damage, size(&disk)));
     }
 }
+
+/// Between its fork and its exec, a child process shares every open file, and with it the folder's lock.
+#[test]
+fn a_folder_is_free_once_it_is_dropped_though_another_thread_starts_processes() {
+    let scratch = tempfile::tempdir().unwrap();
+    std::thread::scope(|scope| {
+        let starter = scope.spawn(|| (0..300).for_each(|_| _ = std::process::Command::new("true").status()));
+        while !starter.is_finished() {
+            assert!(Folder::lock(scratch.path()).is_ok(), "the folder is still locked");
+        }
+    });
+}
