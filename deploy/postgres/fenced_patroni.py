@@ -9,11 +9,15 @@ each in the same transaction as the write that it guards, where no pause can com
 
 - Only a server that `sync` names may take the lock.
 - Only the holder of the lock may change `sync`.
+
+It also allows a shorter lease than Patroni's least, 20 s, which would use two thirds of the time that a fail-over may
+take. No commit depends on the lease: a primary that has lost it has no standby left to confirm one.
 """
 import copy
 import logging
 
 from patroni.__main__ import main
+from patroni.config import Config
 from patroni.dcs import SyncState
 from patroni.dcs.etcd3 import Etcd3Client, base64_decode, base64_encode
 from patroni.version import __version__
@@ -23,6 +27,15 @@ PATRONI = "4.1.6"
 NO_SUCH_REVISION = "-1"
 
 unfenced_call = Etcd3Client.call_rpc
+adjust_timeouts = Config._validate_and_adjust_timeouts
+
+
+def allow_short_lease(config, settings):
+    """Keeps a lease that is long enough for the leader to renew it, or else to step down."""
+    wanted = int(settings.get("ttl", 0))
+    adjust_timeouts(config, settings)
+    if wanted >= int(settings.get("loop_wait", 10)) + 2 * int(settings.get("retry_timeout", 10)):
+        settings["ttl"] = wanted
 
 
 def fenced_call(client, method, fields, retry=None):
@@ -64,4 +77,5 @@ if __name__ == "__main__":
     if __version__ != PATRONI:
         raise SystemExit(f"the fence is made for Patroni {PATRONI}, not {__version__}")
     Etcd3Client.call_rpc = fenced_call
+    Config._validate_and_adjust_timeouts = allow_short_lease
     main()

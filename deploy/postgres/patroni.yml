@@ -12,8 +12,8 @@ restapi:
 
 bootstrap:
   dcs:
-    # A dead primary is replaced once its lease runs out. These are the shortest times that Patroni supports.
-    ttl: 20
+    # A dead primary is replaced once its lease runs out. Plain Patroni would raise this to 20, and logs that it does.
+    ttl: 12
     loop_wait: 1
     retry_timeout: 5
     # A primary that has crashed is replaced at once, without waiting for it to recover.
