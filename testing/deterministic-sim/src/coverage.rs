@@ -59,7 +59,7 @@ kinds! {
     Restored: "snapshots put back unannounced, with only the gateways knowing better",
     RemindedOfGateway: "snapshots that did not list the gateway that knew better, though another gateway did",
     NamedGateway: "snapshots after which the operator named a gateway, as none that they listed had heard of it",
-    SparedLastCopy: "faults left out, as no gateway or ledger would have kept the last checkpoint",
+    SparedLastCopy: "faults left out, as no disk that the ledger can ask would have kept the last checkpoint",
     RefusedLog: "old block logs that a ledger refused, as they had a checkpoint from before a restore",
     Adopting: "ledgers shown a checkpoint that the database had lost",
     Overruled: "ledgers told not to wait for a hostile gateway",

@@ -34,7 +34,7 @@ pub struct World {
     /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
     pub replicas: Replicas,
-    /// The gateways by which the ledger can find out that its last snapshot was an old one.
+    /// The hosts without whose disks the ledger could not find out that its database has gone back in time.
     pub last_copies: Vec<usize>,
     pub overheard: Overheard,
     pub oracle: Oracle,
