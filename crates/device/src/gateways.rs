@@ -2,13 +2,15 @@
 //!
 //! A listening ledger asks each gateway for the highest number that it holds under the ledger's signature. An old disk
 //! also has an old list of gateways, so each gateway keeps a copy of that list, and gives it back with its first answer.
+//!
+//! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
-use kestrel_store::{Disk, RecordLog};
+use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,8 @@ use crate::role::AnyRole;
 
 /// The file in which a gateway keeps its copy of the ledger's list.
 pub const GATEWAYS_FILE: &str = "gateways.log";
+/// The file in which it records the last checkpoint that the ledger may have sent through it on a circuit.
+const RELAYED_FILE: &str = "relayed-checkpoint.log";
 /// The most gateways in a message or in that file.
 const MOST_GATEWAYS: usize = 4096;
 
@@ -42,12 +46,16 @@ pub enum GatewayMessage {
         #[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")]
         list: Vec<(Address, u32)>,
     },
+    /// From the ledger: checkpoints up to this number may cross you on a circuit. Answer for it from now on.
+    Record(u64),
+    /// That is durable.
+    Recorded(u64),
 }
 
 /// What a gateway has told a listening ledger.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct GatewayAnswer {
-    /// The highest number of a checkpoint or state root that it holds, whether or not that counts there.
+    /// The highest number of a checkpoint or state root that it holds, whether or not that counts there, or has relayed.
     pub highest: u64,
     /// Its copy of the ledger's list.
     pub list: GatewayList,
@@ -60,6 +68,9 @@ pub(crate) struct GatewayLink {
     told: GatewayList,
     asked_at: Option<Duration>,
     answer: Option<GatewayAnswer>,
+    /// The highest number that the gateway has recorded, and when it was last asked to record a higher one.
+    pub recorded: u64,
+    record_asked_at: Option<Duration>,
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
@@ -69,7 +80,7 @@ impl<D: Disk> Device<D> {
     /// On a ledger, the gateways that are linked, each with its answer if it has given one since the ledger began to listen.
     ///
     /// Any neighbour that acts as a node is one. The far end of a circuit is not: it has no uplink of its own, and may
-    /// never reach the ledger again.
+    /// never reach the ledger again. The light wallet at the near end answers for it.
     pub fn linked_gateways(&self) -> impl Iterator<Item = (Address, Option<GatewayAnswer>)> {
         let me = self.cx.identity.address();
         let links = self.cx.neighbours.iter().filter(move |(peer, it)| !peer.is_circuit() && it.address != me);
@@ -88,6 +99,10 @@ impl<D: Disk> Device<D> {
             GatewayMessage::List(entries) if is_from_ledger && is_full => merge(&mut link.unsaved, entries),
             GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
             GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
+            GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(peer, number),
+            GatewayMessage::Recorded(number) if number > link.recorded => {
+                (link.recorded, link.record_asked_at) = (number, None);
+            }
             GatewayMessage::Held { highest, list } if is_listening => {
                 let answer = link.answer.get_or_insert_default();
                 answer.highest = answer.highest.max(highest);
@@ -102,6 +117,17 @@ impl<D: Disk> Device<D> {
             self.poll_as_ledger();
         } else {
             self.poll_as_gateway();
+        }
+    }
+
+    /// On the ledger, asks a gateway to record the last checkpoint, for which a message on a circuit through it waits.
+    pub(crate) fn ask_to_record(&mut self, peer: Peer) {
+        let (number, cx) = (self.lattice().last_checkpoint().0, &mut self.cx);
+        let Some(link) = cx.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.gateway) else { return };
+        if link.record_asked_at.is_none_or(|at| cx.clock.expired(Timer::AskGateways, at)) {
+            link.record_asked_at = Some(cx.clock.now());
+            cx.clock.wake_after(Timer::AskGateways);
+            cx.send(peer, GatewayMessage::Record(number));
         }
     }
 
@@ -146,9 +172,10 @@ impl<D: Disk> Device<D> {
         }
         let has_use_for_list = !unsaved.is_empty() || questions.iter().any(|(_, with_list)| *with_list);
         let list = if has_use_for_list { self.update_list(unsaved) } else { GatewayList::new() };
+        let highest = if questions.is_empty() { 0 } else { self.highest_held().max(self.highest_relayed()) };
         for (peer, with_list) in questions {
             let list = if with_list { list.clone().into_iter().collect() } else { Vec::new() };
-            self.cx.send(peer, GatewayMessage::Held { highest: self.highest_held(), list });
+            self.cx.send(peer, GatewayMessage::Held { highest, list });
         }
     }
 
@@ -157,6 +184,26 @@ impl<D: Disk> Device<D> {
         let Some(lattice) = self.lattice_if_full() else { return root };
         let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
         root.max(pending).max(lattice.last_checkpoint().0)
+    }
+
+    fn highest_relayed(&mut self) -> u64 {
+        let ledger = self.role.network().ledger().address();
+        let records = RecordLog::read::<(Address, u64)>(&mut self.cx.disk, RELAYED_FILE).map(|records| records.sound);
+        records.unwrap_or_default().into_iter().find(|(key, _)| *key == ledger).map_or(0, |(_, number)| number)
+    }
+
+    /// If the disk is full it says nothing, and the ledger asks again.
+    fn record_relayed(&mut self, peer: Peer, number: u64) {
+        if number > self.highest_relayed() {
+            let record = (self.role.network().ledger().address(), number);
+            let opened = RecordLog::open::<(Address, u64)>(&mut self.cx.disk, RELAYED_FILE.into());
+            match opened.map(|(mut log, _)| log.replace(&mut self.cx.disk, &[record])) {
+                Ok(Ok(())) => {}
+                Ok(Err(ReplaceError::Fatal(error))) => return self.cx.note_sync(Err(error)),
+                _ => return,
+            }
+        }
+        self.cx.send(peer, GatewayMessage::Recorded(number));
     }
 
     /// Adds entries to this gateway's copy of the list, durably, and returns the whole. A new ledger key starts a new list.

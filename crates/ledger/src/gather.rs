@@ -22,7 +22,7 @@ pub enum Standing {
 /// checkpoints anchor. Blocks that are `kept` in that way already are left out, unless they have lost since.
 ///
 /// No checkpoint needs a loser. But where a receive's source has lost, the ledger has stopped waiting for that money,
-/// and may be rejecting a send for want of it. So the entry keeps that source and the rival that beat it: a ledger
+/// and may be forcing a send for want of it. So the entry keeps that source and the rival that beat it: a ledger
 /// that is rebuilt from its entries must never let the source win.
 pub fn gather<S: BlockStore>(
     lattice: &Lattice<S>,

@@ -7,7 +7,7 @@
 mod opening;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
@@ -40,6 +40,9 @@ struct End {
     /// The latest news of this node's last checkpoint that has not been sent, and when the last was.
     tip: Option<Message>,
     tip_sent_at: Option<Duration>,
+    /// At the ledger, the messages that wait until the first relay has recorded a checkpoint's number, and their bytes.
+    unrecorded: VecDeque<(u64, Stream, Vec<u8>)>,
+    unrecorded_bytes: usize,
 }
 
 impl Circuits {
@@ -100,9 +103,9 @@ impl<D: Disk> Device<D> {
         self.circuits.nonces.fill(&mut nonce);
         let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
         self.circuits.switch.send(&leg, Stream::Control, &greeting);
-        self.circuits
-            .ends
-            .insert(leg, End { tunnel, peer: None, opened_at: now, heard_at: now, tip: None, tip_sent_at: None });
+        let (peer, tip, tip_sent_at, unrecorded, unrecorded_bytes) = Default::default();
+        let end = End { tunnel, peer, opened_at: now, heard_at: now, tip, tip_sent_at, unrecorded, unrecorded_bytes };
+        self.circuits.ends.insert(leg, end);
         self.cx.clock.wake_after(Timer::CircuitHandshake);
     }
 
@@ -153,6 +156,7 @@ impl<D: Disk> Device<D> {
                 end.tip_sent_at = Some(clock.now());
                 self.seal(leg, &tip);
             }
+            self.seal_recorded(leg);
         }
         let cells = self.circuits.switch.poll(&self.cx.clock);
         self.cx.send_all(cells);
@@ -160,7 +164,32 @@ impl<D: Disk> Device<D> {
 
     fn seal(&mut self, leg: Leg, message: &Message) {
         let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
-        self.seal_bytes(leg, stream, &message.encode());
+        let bytes = message.encode();
+        if self.settlement().is_none() {
+            return self.seal_bytes(leg, stream, &bytes);
+        }
+        let number = self.lattice().last_checkpoint().0;
+        let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
+        end.unrecorded_bytes += bytes.len();
+        end.unrecorded.push_back((number, stream, bytes));
+    }
+
+    /// A ledger that has gone back in time asks only its gateways what it has signed, and the far end is none. So nothing
+    /// leaves the ledger on a circuit before the first relay can answer for every checkpoint that it may carry.
+    fn seal_recorded(&mut self, leg: Leg) {
+        let recorded = self.cx.neighbours.get(&leg.peer).map_or(0, |relay| relay.gateway.recorded);
+        while let Some(end) = self.circuits.ends.get_mut(&leg) {
+            if let Some((_, stream, bytes)) = end.unrecorded.pop_front_if(|(number, ..)| *number <= recorded) {
+                end.unrecorded_bytes -= bytes.len();
+                self.seal_bytes(leg, stream, &bytes);
+            } else if end.unrecorded_bytes > MOST_QUEUED {
+                self.close_circuit(leg);
+            } else if end.unrecorded.is_empty() {
+                return;
+            } else {
+                return self.ask_to_record(leg.peer);
+            }
+        }
     }
 
     fn seal_bytes(&mut self, leg: Leg, stream: Stream, message: &[u8]) {

@@ -99,3 +99,34 @@ fn a_gateway_answers_after_a_power_cut_for_every_checkpoint_that_it_has_passed_o
         assert!(answer_of(&mut mesh, GATEWAY).highest >= held(&mut mesh), "{kinds}, {gets_only_the_root}");
     }
 }
+
+/// The light wallet is the only gateway, and holds no checkpoint. The phone behind it gets them over a circuit.
+#[test]
+fn a_light_gateway_answers_for_every_checkpoint_that_has_crossed_it_on_a_circuit() {
+    for loses_records in [false, true] {
+        let mut mesh = Mesh::new("LlF");
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        for cents in 1..=3 {
+            let paid = mesh.pay(PHONE, 3, cents);
+            mesh.within(90, |mesh| mesh.is_final(PHONE, &paid));
+        }
+        mesh.meddle(move |_, _, message| match message {
+            Message::Gateway(_) if loses_records => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.pay(PHONE, 3, 4);
+        mesh.wait(60);
+        let counted = mesh[PHONE].lattice().last_checkpoint().0;
+        mesh.cut_power(GATEWAY);
+        mesh.stop_meddling();
+        // The ledger is on a snapshot, so the wallet learns no newer root from it.
+        mesh.meddle(|_, _, message| {
+            if let Message::Light(kestrel_light::Message::Hello(_)) | Message::Gateway(_) = message {
+                vec![message]
+            } else {
+                Vec::new()
+            }
+        });
+        assert!(answer_of(&mut mesh, GATEWAY).highest >= counted, "a snapshot would sign number {counted} again");
+    }
+}

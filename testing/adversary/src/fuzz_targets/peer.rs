@@ -245,6 +245,8 @@ pub fn rare_messages() -> Vec<Message> {
     let of_gateways = [
         GatewayMessage::List(list.clone()),
         GatewayMessage::Ask { with_list: true },
+        GatewayMessage::Record(u64::MAX),
+        GatewayMessage::Recorded(u64::MAX),
         GatewayMessage::Held { highest: u64::MAX, list },
     ];
     gossip.into_iter().map(Message::Gossip).chain(of_gateways.map(Message::Gateway)).collect()
