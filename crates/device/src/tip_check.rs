@@ -49,7 +49,8 @@ enum Stage {
 struct UncheckedLink {
     key: PublicKey,
     answer: Answer,
-    kept: Vec<Vec<u8>>,
+    /// Each message, with the world's name for the link.
+    kept: Vec<(Peer, Vec<u8>)>,
     kept_bytes: usize,
 }
 
@@ -107,11 +108,14 @@ impl<D: Disk> Device<D> {
             && self.equivocation().is_none()
     }
 
-    pub(crate) fn hear_unchecked(&mut self, peer: Peer, bytes: &[u8]) {
+    pub(crate) fn hear_unchecked(&mut self, link: Peer, bytes: &[u8]) {
         self.sleep.has_news = true;
-        let mut answer = self.tip_check.links[&peer].answer;
+        let peer = self.restarts.peer_of(link);
+        let UncheckedLink { key, mut answer, .. } = self.tip_check.links[&peer];
         let mut is_kept = true;
         match (Message::decode(bytes), self.tip_check.stage) {
+            (Some(Message::Restart { epoch, lane }), _) => return self.hear_restart(link, key, epoch, lane),
+            (Some(message), _) if self.restarts.is_stale(link, message.lane()) => return,
             (Some(Message::Light(kestrel_light::Message::Hello(hello))), _) if hello.is_light => {
                 answer = Answer::NoRival;
             }
@@ -137,13 +141,13 @@ impl<D: Disk> Device<D> {
             }
             _ => {}
         }
-        let link = self.tip_check.links.get_mut(&peer).expect("only an unchecked link is heard here");
-        link.answer = answer;
+        let unchecked = self.tip_check.links.get_mut(&peer).expect("only an unchecked link is heard here");
+        unchecked.answer = answer;
         if is_kept {
-            link.kept_bytes += bytes.len() + size_of::<Vec<u8>>();
-            link.kept.push(bytes.to_vec());
+            unchecked.kept_bytes += bytes.len() + size_of::<(Peer, Vec<u8>)>();
+            unchecked.kept.push((link, bytes.to_vec()));
         }
-        if link.kept_bytes > MOST_KEPT_BYTES {
+        if unchecked.kept_bytes > MOST_KEPT_BYTES {
             self.hang_up(peer);
         }
     }
@@ -163,10 +167,10 @@ impl<D: Disk> Device<D> {
             }
             Stage::BeforeFirstLink | Stage::Over => std::mem::take(&mut self.tip_check.links),
         };
-        for (peer, link) in passed {
-            self.add_neighbour(peer, link.key);
-            for bytes in link.kept {
-                self.receive(peer, &bytes, self.cx.clock.now());
+        for (peer, unchecked) in passed {
+            self.add_neighbour(peer, unchecked.key);
+            for (link, bytes) in unchecked.kept {
+                self.receive(link, &bytes, self.cx.clock.now());
             }
         }
     }

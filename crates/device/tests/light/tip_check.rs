@@ -156,6 +156,22 @@ fn a_gateway_that_has_the_last_checkpoint_or_a_later_one_opens_every_link_at_onc
     }
 }
 
+/// The gateway restarts the link when it hears of the key, while the ledger has yet to check that link.
+#[test]
+fn a_gateway_catches_up_from_a_listening_ledger_whose_key_is_new_to_it() {
+    let mut mesh = Mesh::new("LGGG");
+    settle(&mut mesh, KNOWING, 2);
+    crate::ledger_key::replace_ledger(&mut mesh);
+    mesh.is_settling = false;
+    let network = mesh[LEDGER].network().clone();
+    mesh[LEDGER].sync().unwrap();
+    mesh.start_in(LEDGER, mesh.backup(LEDGER), &network);
+    mesh[LEDGER].set_settlement(SettlementState::Listening);
+    mesh.join(LEDGER, KNOWING);
+    mesh.within(15, |mesh| tip(mesh, KNOWING) == tip(mesh, LEDGER));
+    mesh.within(5, |mesh| mesh[LEDGER].linked_gateways().any(|(_, answer)| answer.is_some()));
+}
+
 #[test]
 fn a_forged_rival_does_not_stop_the_ledger() {
     let mut mesh = Mesh::new("LGGG");

@@ -20,8 +20,8 @@ pub struct Problem {
     status: u16,
     /// What happened and what to do, in English.
     detail: String,
-    /// For programs, where one status has several causes: `not-ready`, `waiting`, `storage-full`, `key-reused`,
-    /// `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
+    /// For programs, where one status has several causes: `not-ready`, `checking-payee`, `waiting`, `storage-full`,
+    /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
@@ -39,6 +39,12 @@ impl Problem {
     /// In place of an answer that would be wrong if the device's disk were old or empty.
     pub fn not_caught_up() -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
+    }
+
+    /// In place of 404, while a light wallet asks about a payment that its history may have lost.
+    pub fn looking_up() -> Self {
+        let detail = "this light wallet's history may have lost that payment, so it is asking a full node; try again";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("looking-up")
     }
 
     /// In place of a final verdict or a balance, while [`crate::Device::keep_final`] finds no room to make that durable.
@@ -75,6 +81,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
             Refusal::NotReady | Refusal::Checking => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
+            Refusal::CheckingPayee => (StatusCode::SERVICE_UNAVAILABLE, "checking-payee"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
