@@ -77,6 +77,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
 | B5 | [A restored ledger anchored the money for whose loss it had rejected a send](b05-loser-anchored.md) |
 | B5 | [A ledger's folder from before a restore halted the mesh](b05-old-folder.md) |
+| B5 | [A light gateway did not answer for the checkpoints that it had relayed](b05-light-gateway.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
@@ -105,6 +106,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
 | B21 | [A hidden signature spoiled every bundle that a node packed](b21-hidden-signature.md) |
 | B21 | [A large entry was never committed over a slow line](b21-slow-line-to-postgresql.md) |
+| B21 | [A fail-over of PostgreSQL took 31 s](b21-failover.md) |
 | B22 | [Nodes that never started or signed again](b22-starts-that-failed.md) |
 | B23 | [What somebody with no key could do](b23-strangers.md) |
 | B24 | [No link over IPv6, or below 1,500 bytes](b24-smaller-datagrams.md) |
@@ -118,6 +120,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
+| B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |

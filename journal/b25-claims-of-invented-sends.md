@@ -12,4 +12,10 @@ The flood test, unchanged, passed on one core beside three busy loops (one run),
 
 **Still open.** A real node with those claims starts in 0.72 s, against 0.11 s with as many payments. That is within the limit of `claims_of_invented_sends_do_not_make_every_later_checkpoint_dear`,
 but by too little for a busy machine, so that test stays on the list of expected failures.
-The ledger still goes through those receives when it proposes a checkpoint.
+The rest does not grow with the checkpoints. A start decodes each such claim three times, since its source has no local number, and puts each in the account's leaf of the state tree.
+
+**The ledger.** It went through those receives several times for each proposal, to order the blocks, to find the waiting sends and to gather the entry. The lattice now lists apart the anchored
+receives whose source is held, and finds waiting sends by account. With 100,000 such claims a proposal takes a microsecond, as with one: `anchored_claims_of_invented_sends_cost_a_proposal_nothing`.
+
+**"Never anchored"** was a race in the test. Its ledger starts empty. If the cheat's blocks came before the gateway had brought their parent, they were dropped, and the cheat never sent them again.
+The test now waits until the two agree before the cheat begins.

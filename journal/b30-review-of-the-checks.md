@@ -13,14 +13,14 @@ Counts are uses in the seeds 0 to 999.
 | E2 | One key on two branches; two keys for one block | Narrowed to those forks, and counted: 11 and 0 |
 | E3 | A restart takes back *final* | Removed, in both simulations |
 | E4 | Restarting or skipping a wallet that cannot sign | Narrowed to a stranded wallet, which must pay once overruled, and counted: 4 |
-| E5 | Every restore is announced, and one gateway keeps the last checkpoint | Narrowed and counted: 130 snapshots unannounced, 153 where the operator must name a gateway, 382 faults left out |
+| E5 | Every restore is announced, and one gateway keeps the last checkpoint | [Narrowed](#the-ledgers-allowances) and counted, in the seeds from 50000: 319 snapshots unannounced, 217 where the operator must name a gateway, 256 faults left out |
 | E5b, E5c | Old ledger disks, and some restores, were never drawn | Removed |
 | E6 | Moving the ledger's clock past the deadline | Removed. The agency forces a send whose money no honest disk has: 289 |
 | E7 | A saved payment vanishes after any two faults | Narrowed and counted: 121 with both disks lost, 11 with a hostile witness |
 | E8 | "Saved" with one copy | Narrowed and counted: 36 with a lost witness, 79 with a hostile one |
 | E9 | Faults that are never drawn | Still there, but for a stolen ledger key that has been replaced |
 | E10 | Gaps in a light wallet's history | Removed. A client looks up each payment that the history lacks, and those are counted |
-| E11 | Overruling a ledger that waits for a hostile key | Still there, and counted. It now applies at every start: 185 |
+| E11 | Overruling a ledger that waits for a hostile key | [Has no cure](#the-ledgers-allowances), and is counted: 185 |
 | E12 | A rotted disk holds blocks that it cannot prove | Still there. Not counted |
 | E13 | 300 s to settle, and limits on liars | Still there |
 | E14 | `kestrel sim` spares neighbours and spaces out lost disks | Still there. Those runs allow no fork at all |
@@ -32,7 +32,7 @@ Counts are uses in the seeds 0 to 999.
 |---|---|
 | 159c42f, four hours for one | Removed. A test that is expected to fail shows a search of 6,328 s |
 | 2405b0c, b915f00, a fault left out | Removed |
-| 4a21d01, a restored ledger does not wait for the ends of circuits | Still there: it waits for the nodes that have linked to it directly |
+| 4a21d01, a restored ledger does not wait for the ends of circuits | It hid [a bug](b05-light-gateway.md), which is fixed |
 | bee85c3; 51941fc, 3f062be, 2a68706; 4d02458 | Narrowed: see E4; E8 and E2; E10 |
 | 09cf7c6, `herald` ignored | It runs, and is expected to fail |
 | c24a1d1, 720acf7, 30086d5, limits written down | Restoring from a cut-off node is fixed. The slow circuit and the liars are still there (B26) |
@@ -42,6 +42,18 @@ Counts are uses in the seeds 0 to 999.
 | 70a2006, `ledger-backup` | Removed, but the check gained `unshared_spell` |
 | 987a8b1, 66df98f, `power-cuts-bulk` and four weaker checks | Still there |
 | a591505 and others; 5651272 and others | Sound, or restored already |
+
+## The ledger's allowances
+The simulation runs the shipped default, with no waiver. It announces one snapshot in ten, and any whose list of gateways leads to none that knows better.
+
+- **E5.** It used to spare every ledger's disk until the database was whole again, and to drop a snapshot if no gateway was level at that instant, or if the last snapshot had not been made good.
+  Now the snapshot waits for a level gateway, and one may follow another. A fault is left out only if it strikes the disk that was chosen to keep the last checkpoint, or the gateway whose list
+  names that one, or if no gateway is level before the faults end. Without those disks a snapshot may be a crash to all that the ledger can ask: see the two `a_snapshot_waits_for…`.
+  It is still wider than that case, since another gateway may hold the checkpoint too.
+- **E11.** The operator overrules only when every awaited key is hostile, and all honest nodes agree. A hostile key that is silent, or that claims a later number, says just what an honest gateway
+  would that is cut off with the only copy of a checkpoint. The ledger must wait for the second, and so waits for the first.
+- **`unshared_spell`** applies only to a ledger that loses both disks within 3 s of losing all its uplinks, and only to the numbers of its last seconds. No byte of those checkpoints is left anywhere,
+  so the run is the same as one in which they were never signed. It is unchanged.
 
 ## Forks of a block that no other honest disk held
 That allowance is a label, given only after the fork has passed every rule on what the wallet could have known. Of its 135 uses, 99 were of

@@ -73,8 +73,9 @@ pub struct Node {
 }
 
 impl Node {
+    /// None also if the token was read just before a starting node replaced it.
     pub fn status(&self) -> Option<Value> {
-        self.call("GET /v1/status", "")
+        self.call("GET /v1/status", "").filter(|answer| answer["status"] != 401)
     }
 
     /// The answer, if the node is up. All payments that are made so have one idempotency key.

@@ -42,7 +42,7 @@ impl<S: BlockStore> Lattice<S> {
                 let (has_waiting_receive, has_waiting_send) = (account.waiting_receives > 0, account.waiting_sends > 0);
                 Outcome::of_unanchored_send(amount, account.balance, has_waiting_receive, has_waiting_send)
             }
-            LocalBody::Receive { .. } => self.judge_receive(at, record).0,
+            LocalBody::Receive { .. } => self.judge_receive(at, record, self.source_of(at, &record.fields())).0,
         };
         self.apply_as(at, record, outcome);
     }
@@ -55,9 +55,8 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// A winning receive's outcome, and whether nothing that can happen to its source would change that.
-    fn judge_receive(&self, at: Ref, record: &Record) -> (Outcome, bool) {
-        let claimed =
-            self.source_of(at, &record.fields()).filter(|source| self.claim_by(*source, record.account) == Some(at));
+    fn judge_receive(&self, at: Ref, record: &Record, source: Option<Source>) -> (Outcome, bool) {
+        let claimed = source.filter(|source| self.claim_by(*source, record.account) == Some(at));
         let (source, amount) = match claimed {
             None | Some(Source::Dead(_)) => return (Outcome::nothing(Verdict::BadSource), true),
             Some(Source::Missing(_)) => return (Outcome::nothing(Verdict::Waiting), false),
@@ -80,7 +79,8 @@ impl<S: BlockStore> Lattice<S> {
                 continue;
             }
             self.visits += 1;
-            let (old, (new, source_is_final)) = (self.outcome(at, &record.fields()), self.judge_receive(at, &record));
+            let (old, source) = (self.outcome(at, &record.fields()), self.source_of(at, &record.fields()));
+            let (new, source_is_final) = self.judge_receive(at, &record, source);
             if new != old {
                 self.rewind(account, record.seq.max(self.anchored(account)));
             }
@@ -95,7 +95,7 @@ impl<S: BlockStore> Lattice<S> {
                 self.set_final(at, &record);
             } else {
                 self.unsettled_receives.insert((account, at));
-                if self.source(at, &record).is_some() {
+                if !matches!(source, Some(Source::Missing(_))) {
                     self.unsettled_of_held.insert((account, at));
                 }
             }

@@ -1,0 +1,19 @@
+# B21: a fail-over of PostgreSQL took 31 s
+
+**How it showed.** At a load of 130, settlement once resumed 31.0 s after the primary was killed, and once 30.1 s after a freeze. The promise is 30 s.
+
+**Where the time goes.** In one kill at a load of about 130, a standby was promoted after 23.0 s, and had its own synchronous standby 0.1 s later. The payment was final 1.9 s after that.
+So nearly all of it is the wait for the dead primary's lease, which was 20 s. It is a few seconds more if that machine also led etcd, since a new leader starts every lease afresh.
+The 31 s did not come again, so its last seconds are not explained, but 5 s was no margin for a busy machine.
+
+**Fix.** The lease is 12 s. Patroni raises any below 20, so `fenced_patroni.py` lifts that floor, and keeps Patroni's rule that `loop_wait + 2 * retry_timeout <= ttl`.
+No commit depends on the lease: only the synchronous standby is promoted, and the old primary then has nobody to confirm one.
+
+| `failover --seed 3450730218`, seconds | Kill | Freeze | Kill |
+|---|---|---|---|
+| A lease of 20 s | 20.1, 24.9 | 25.2, 25.9 | 20.9, 23.3 |
+| A lease of 12 s | 12.8, 13.0 | 17.3, 17.4 | 13.0, 12.1 |
+
+**Test.** `kestrel sim failover-margin` allows 20 s after a kill. It took 21.3 s before, and takes 12.4 s. Like `failover`, it needs etcd and Patroni, and CI does not run it.
+
+**Cost.** A primary whose Patroni stalls for 12 s is replaced, where it had 20.
