@@ -245,6 +245,8 @@ pub fn rare_messages() -> Vec<Message> {
     let of_gateways = [
         GatewayMessage::List(list.clone()),
         GatewayMessage::Ask { with_list: true },
+        GatewayMessage::Record(u64::MAX),
+        GatewayMessage::Recorded(u64::MAX),
         GatewayMessage::Held { highest: u64::MAX, list },
     ];
     let restarts = [1, u32::MAX].map(|epoch| Message::Restart { epoch, lane: kestrel_node::Lane::Urgent });
