@@ -13,7 +13,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip, session, transfer};
 use kestrel_wallet::{HeadReply, Readiness, Refusal};
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 /// A certified node with no uplink.
@@ -503,7 +503,6 @@ fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_i
 
 /// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
 #[test]
-#[should_panic(expected = "she has not got her chain back")]
 fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bundle() {
     let mut mesh = Mesh::new("LGGll");
     (0..1500).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
@@ -517,6 +516,42 @@ fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bu
     mesh.join(KIOSK, OWNER);
     mesh.wait(300);
     assert!(mesh[OWNER].may_sign(), "she has not got her chain back");
+}
+
+/// The last signature is an aggregate, or her own. She is then the only one who can take those blocks to the ledger.
+#[test]
+fn so_does_one_with_an_empty_disk_and_5000_and_she_can_pass_them_on() {
+    for (is_aggregated, settled) in [(false, 0), (true, 0), (true, 700)] {
+        let mut mesh = Mesh::new("LGGll");
+        (0..settled).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.chain(&[LEDGER, KIOSK]);
+        mesh.wait(5);
+        mesh.cut_off(LEDGER);
+        let last = (0..5000).map(|_| mesh.town.send(OWNER, NO_DEVICE, 1)).last().unwrap();
+        if is_aggregated {
+            mesh.town.send(NO_DEVICE, GATEWAY, 1);
+        }
+        mesh.publish_to(GATEWAY);
+        use_small_bundles(&mut mesh, &[GATEWAY, KIOSK]);
+        mesh.join(GATEWAY, KIOSK);
+        mesh.within(30, |mesh| mesh.is_applied(KIOSK, &last));
+        mesh.cut_off(GATEWAY);
+        mesh.lose_disk(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.within(60, |mesh| mesh.is_applied(OWNER, &last));
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.within(30, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.balance(OWNER), BALANCE - 5000 - settled);
+
+        let next = mesh.pay(OWNER, GATEWAY, 1);
+        mesh.step();
+        mesh.cut_power(OWNER);
+        mesh.join(LEDGER, OWNER);
+        mesh.within(60, |mesh| mesh.is_final(LEDGER, &next));
+        mesh.assert_nobody_cheated();
+    }
 }
 
 #[test]

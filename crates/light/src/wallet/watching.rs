@@ -167,7 +167,11 @@ impl LightWallet {
         if self.lacks_own(id) {
             // The second shows at once that the block exists, however many pages lead up to it.
             let chain = Want { item: Item::Chain(*id), known: held.head(&self.me) };
-            return vec![chain, Want { item: Item::Tail(*id, 1), known }];
+            let mut wants = vec![chain, Want { item: Item::Tail(*id, 1), known }];
+            if watch.repeats > 0 {
+                wants.extend(self.descent_want());
+            }
+            return wants;
         }
         if self.open_entry(id).is_some() || self.watches.incoming.contains(id) {
             if !self.wants_proof(clock, id, watch) {
