@@ -9,10 +9,13 @@
 | A kill while a corrupt log was cut left it passing for whole. | The cut came before the record of it. | The file `log.cut` is made first. |
 | One bad page took all three copies of a wallet log's record. | They are adjacent. | A fourth copy goes on a later page. |
 
-Two more were fixed from reading alone, and have no test, since they need a real power cut: after a failed sync the pages are written again, so
-that the next start's sync is a real one; and every folder that a start creates is synced.
+Three more were fixed from reading, and were later reproduced on the build from before, with a library that makes the system call fail or records it.
+- A failure to reopen the log after the rename lost a saved payment as the first row did (`light_witness_cannot_reopen_its_log`).
+- After a failed sync, the next start signed a receipt for pages that were only in the cache. They are now written again, so that its sync is a real one. The case plays the kernel's part, and zeroes
+  what was not written again (`witness_trusts_pages_whose_sync_failed`).
+- Only the last folder that a start created was synced. Now all are. The case looks at the calls, since it cannot cut the power (`new_folders_are_not_synced`).
 
-**Tests.** The five cases of B7 in `regressions/disks.py`, `device/tests/witness_disks.rs`, and `store/tests/recovery.rs`.
+**Tests.** The cases of B7 in `regressions/disks.py`, `device/tests/witness_disks.rs`, and `store/tests/recovery.rs`.
 
 **Cost.** The wallet log is a third larger. Files that are set aside take room until somebody deletes them. A full node in a busy mesh nearly always
 holds a provisional send, so it can seldom become a light wallet in the same folder. Old folders open as before.

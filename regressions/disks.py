@@ -37,7 +37,9 @@ FAULTS = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -46,14 +48,29 @@ FAULTS = r"""
 #include <unistd.h>
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 static int has_renamed;
+static off_t synced_size;
 static int is_fault(const char *name) { return !strcmp(getenv("FAULT"), name); }
 static int is_file(const char *path) { return strstr(path, getenv("FAULT_FILE")) != NULL; }
 
+static char *path_of(int fd, char path[4096]) {
+    char link[64];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, memset(path, 0, 4096), 4095), path;
+}
+
+/* Leaves a line for the case to read. */
+static void note(const char *format, ...) {
+    char path[4096];
+    va_list rest;
+    snprintf(path, sizeof path, "%s.notes", getenv("FAULT_FLAG"));
+    FILE *notes = fopen(path, "a");
+    va_start(rest, format), vfprintf(notes, format, rest), va_end(rest), fclose(notes);
+}
+
 /* The first byte of the unreadable page of this descriptor's file, or -1. */
 static off_t bad_page(int fd) {
-    char link[64], path[4096] = {0};
-    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (fd < 0 || !is_fault("unreadable") || readlink(link, path, sizeof path - 1) < 0 || !is_file(path)) return -1;
+    char path[4096];
+    if (fd < 0 || !is_fault("unreadable") || !is_file(path_of(fd, path))) return -1;
     return access(getenv("FAULT_FLAG"), F_OK) ? -1 : 4096;
 }
 
@@ -67,8 +84,29 @@ int rename(const char *from, const char *to) {
 
 int fsync(int fd) {
     struct stat it;
+    char path[4096];
+    if (is_fault("note-syncs")) note("%s\n", path_of(fd, path));
     if (is_fault("folder-sync") && has_renamed && !fstat(fd, &it) && S_ISDIR(it.st_mode)) return errno = EIO, -1;
     return REAL(fsync)(fd);
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int mode = va_arg(rest, int);
+    va_end(rest);
+    if (is_fault("no-reopen") && has_renamed && is_file(path)) return errno = EMFILE, -1;
+    return REAL(open64)(path, flags, mode);
+}
+
+/* After a failed sync Linux takes the pages for written, so they reach the disk only if they are written again. */
+int fdatasync(int fd) {
+    struct stat it;
+    char path[4096];
+    if (!is_fault("failed-sync") || !is_file(path_of(fd, path)) || fstat(fd, &it)) return REAL(fdatasync)(fd);
+    if (access(getenv("FAULT_FLAG"), F_OK)) return synced_size = it.st_size, REAL(fdatasync)(fd);
+    note("lost %ld %ld\n", synced_size, it.st_size);
+    return errno = EIO, -1;
 }
 
 /* Linux answers a read of a bad sector with EIO, or with SIGBUS through a map. Writing the sector heals it. */
@@ -87,6 +125,8 @@ ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     off_t bad = bad_page(fd);
+    char path[4096];
+    if (is_fault("failed-sync") && is_file(path_of(fd, path))) note("written %ld %ld\n", offset, offset + length);
     if (bad >= offset && bad + 4096 <= offset + length) unlink(getenv("FAULT_FLAG"));
     return REAL(pwrite64)(fd, bytes, length, offset);
 }
@@ -578,9 +618,7 @@ def grow(log, size):
     log.write_bytes(data + data[start:] * ((size - len(data)) // len(data[start:])))
 
 
-@case
-def light_witness_writes_to_deleted_log(binary, trigger):
-    """A light witness compacts its log. Trigger: the folder's fsync fails from that rename on."""
+def witness_compacts(binary, fault):
     with Mesh(binary) as mesh:
         gateway = mesh.node(1, "all").start(mesh.ledger())
         payer, witness = mesh.node(3).start(gateway, light=True), mesh.node(4).start(gateway, light=True)
@@ -588,7 +626,7 @@ def light_witness_writes_to_deleted_log(binary, trigger):
             phone.await_ready()
             phone.stop()
         grow(witness.file("light-*.log"), 3_200_000)
-        witness.start(light=True, env=mesh.fault("folder-sync" if trigger else "none", "light-"), may_stop=True)
+        witness.start(light=True, env=mesh.fault(fault, "light-"), may_stop=True)
         if witness.process.poll() is not None:
             return None
         payment = payer.start(witness, light=True).pay(mesh.stranger, 2, "once")
@@ -597,6 +635,65 @@ def light_witness_writes_to_deleted_log(binary, trigger):
         if not delivers(gateway, witness, payment, light=True):
             deleted = any(file.endswith("(deleted)") for file in files)
             return f"201 saved, but the witness's log was a deleted file ({deleted}); after its restart no device has the payment"
+
+
+@case
+def light_witness_writes_to_deleted_log(binary, trigger):
+    """A light witness compacts its log. Trigger: the folder's fsync fails from that rename on."""
+    return witness_compacts(binary, "folder-sync" if trigger else "none")
+
+
+@case
+def light_witness_cannot_reopen_its_log(binary, trigger):
+    """The same. Trigger: it has no descriptor left for that log from the rename on."""
+    return witness_compacts(binary, "no-reopen" if trigger else "none")
+
+
+@case
+def witness_trusts_pages_whose_sync_failed(binary, trigger):
+    """A light witness restarts, signs a receipt, and loses power. Trigger: its first sync of that payment had failed."""
+    with Mesh(binary) as mesh:
+        gateway = mesh.node(1, "all").start(mesh.ledger())
+        payer, witness = mesh.node(3).start(gateway, light=True), mesh.node(4).start(gateway, light=True)
+        for phone in (payer, witness):
+            phone.await_ready()
+            phone.stop()
+        env, flag = mesh.fault("failed-sync", "light-"), mesh.folder / "is-faulty"
+        flag.unlink()
+        payer.start(witness.start(light=True, env=env), light=True)
+        payer.pay(mesh.stranger, 1, "first")
+        if trigger:
+            flag.touch()
+            payer.order(mesh.stranger, 2, "once")
+            rig.wait_for(lambda: witness.process.poll() is not None, 60, "stop after a failed sync")
+        witness.kill()
+        witness.start(light=True)
+        payment = payer.pay(mesh.stranger, 2, "once")
+        payer.lose_disk()
+        witness.kill()
+
+        unwritten, notes = set(), Path(f"{flag}.notes")
+        for kind, start, end in map(str.split, notes.read_text().splitlines() if notes.exists() else []):
+            (unwritten.update if kind == "lost" else unwritten.difference_update)(range(int(start), int(end)))
+        log = witness.file("light-*.log")
+        log.write_bytes(bytes(0 if at in unwritten else byte for at, byte in enumerate(log.read_bytes())))
+        if not delivers(gateway, witness, payment, light=True):
+            return f"201 saved, but {len(unwritten)} bytes never reached the witness's disk, and no device has the payment"
+
+
+@case
+def new_folders_are_not_synced(binary, trigger):
+    """A node makes its data folder, whose name is durable once its parent is synced. Trigger: it must make the parents too."""
+    with Mesh(binary) as mesh:
+        node = mesh.node(3)
+        made = [node.data, node.data / "a", node.data / "a" / "b"] if trigger else [node.data]
+        command = [binary, "node", "--data", made[-1], *node.flags]
+        command += ["--listen", f"{rig.HOST}:{node.port}", "--api", f"{rig.HOST}:{node.api_port}"]
+        node.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, **mesh.fault("note-syncs", "")})
+        rig.wait_for((made[-1] / "api-token").exists, 60, "start")
+        synced = (mesh.folder / "is-faulty.notes").read_text().splitlines()
+        if unsynced := [folder.name for folder in made if str(folder.resolve().parent) not in synced]:
+            return f"a power cut can take the folders {unsynced}, with all that the node has saved in them"
 
 
 @case
