@@ -29,6 +29,11 @@ impl Cheats {
         self.proofs.contains_key(account)
     }
 
+    /// Whether it has room for no more, so that any account may be a cheat whose proof it has been shown.
+    pub fn is_full(&self) -> bool {
+        self.proofs.len() == MOST_CHEATS
+    }
+
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = &Address> {
         self.proofs.keys()
     }
@@ -48,7 +53,7 @@ impl Cheats {
 
     /// Returns the record to keep, if the cheat is news.
     pub fn add(&mut self, account: Address, mut proof: Evidence) -> Option<Record> {
-        if self.contains(&account) || self.proofs.len() == MOST_CHEATS {
+        if self.contains(&account) || self.is_full() {
             return None;
         }
         let bytes = proof.bytes();
