@@ -10,6 +10,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::finality::EarlierFinality;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
@@ -22,6 +23,7 @@ const CLAIMS_A_FLUSH: usize = 64;
 pub(crate) struct Account<F> {
     pub owner: Owner,
     pub head_queries: HeadQueries,
+    pub earlier_finality: EarlierFinality,
     /// What she was last said to wait for, in the log.
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
@@ -79,7 +81,11 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+        let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
+        if let AnyRole::Light(light) = &mut self.role {
+            light.wallet.end_look_up(&order.to);
+        }
+        Ok(id)
     }
 
     /// Begins to find out whether an address may be paid. None while a certified node is being asked.
@@ -204,6 +210,7 @@ impl<D: Disk> Device<D> {
         self.account = Some(Account {
             owner,
             head_queries,
+            earlier_finality: EarlierFinality::default(),
             reported,
             synced_head,
             log,
@@ -214,6 +221,7 @@ impl<D: Disk> Device<D> {
         });
         self.retry_chain_state();
         self.insert_own_blocks(None);
+        self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
     }
 
@@ -237,6 +245,7 @@ impl<D: Disk> Device<D> {
         let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
+        self.poll_earlier_finality();
         for _ in 0..CLAIMS_A_FLUSH {
             let Some(account) = &mut self.account else { return };
             let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };

@@ -66,7 +66,7 @@ pub struct Payment {
         (status = 409, description = "Nothing was signed. The key is unknown, but the wallet has lost the key of \
             `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
-        (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting. \
+        (status = 503, description = "The wallet may not sign yet, is asking whether the payee is enrolled, or an earlier payment of its is waiting. \
             An earlier call with this key may have paid"),
         (status = 507, description = "The disk is full"),
     ),
@@ -92,7 +92,9 @@ pub async fn pay(
     let began = Instant::now();
     let (id, payment, is_checked) = loop {
         match handle.with(pay).await? {
-            Err(Refusal::Checking) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
+            Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_WITNESS => {
+                tokio::time::sleep(ASK_AGAIN).await
+            }
             paid => break paid?,
         }
     };
@@ -161,7 +163,7 @@ pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Re
 /// None if a light wallet is asking a full node, and the client may wait for that.
 fn try_look_up(device: &mut Device<Folder>, id: &BlockId, may_wait: bool) -> Result<Option<Payment>, Problem> {
     match device.look_up_payment(id) {
-        Lookup::Found(judgement) if judgement.is_final || device.has_compared() => {
+        Lookup::Found(judgement) if judgement.is_final || device.may_show_provisional(id) => {
             describe_as(device, id, judgement).map(Some).ok_or_else(Problem::not_durable)
         }
         Lookup::Absent if device.has_compared() => {
@@ -210,7 +212,11 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
 /// The payment that a key has signed before. It may have been shown as final on a later disk than this one.
 fn recall(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Problem> {
     let payment = describe(device, id).ok_or_else(Problem::paid_and_not_durable)?;
-    if payment.is_final || device.has_compared() { Ok(payment) } else { Err(Problem::paid_and_not_caught_up()) }
+    if payment.is_final || device.may_show_provisional(id) {
+        Ok(payment)
+    } else {
+        Err(Problem::paid_and_not_caught_up())
+    }
 }
 
 /// None if it is final, and a full disk keeps that from being durable.
