@@ -507,6 +507,31 @@ def empty_disk_denies_final_payment(binary, trigger):
 
 
 @case
+def light_wallet_denies_payment_that_it_has_forgotten(binary, trigger):
+    """A stall is asked for its first payments. Trigger: more have come since than its history has room for."""
+    with Mesh(binary) as mesh:
+        gateway = mesh.node(1, "all").start(mesh.ledger())
+        payer, stall = mesh.node(3, "all").start(gateway), mesh.node(4).start(gateway, light=True)
+        stall.await_ready()
+        stall.await_final(first := payer.pay(stall.account, 1, "first"))
+        before = rig.wait_for(lambda: (it := stall.call(f"accounts/{stall.account}"))["balance"] == it["final_balance"]
+                              and stall.call(f"history/{first}")["stage"] == "final" and it["balance"], 60, "claim")
+        later = 8300 if trigger else 10
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda n: payer.pay(stall.account, 1, f"later {n}"), range(later)))
+        rig.wait_for(lambda: stall.call(f"accounts/{stall.account}")["final_balance"] >= before + later, 300, "claims")
+
+        answers = []
+        def is_answered():
+            answers.append(stall.ask(f"payments/{first}"))
+            return answers[-1][0] != 503
+        rig.wait_for(is_answered, 60, "answer")
+        (status, payment), (listed, _) = answers[-1], stall.ask(f"history/{first}")
+        if (status, payment.get("final"), payment.get("moved")) != (200, True, 1) or listed not in (200, 410):
+            return f"a final payment gets HTTP {status}, {payment}, and {listed} from the history"
+
+
+@case
 def losing_branch_waits_for_ever_without_light_log(binary, trigger):
     """A light wallet has forked on an old disk, and her witness is gone. Trigger: then her light log is lost."""
     with Mesh(binary) as mesh:

@@ -9,7 +9,7 @@ mod shell;
 pub mod unused_key;
 
 pub use kestrel_device::{
-    Action, Device, GATEWAYS_FILE, GatewayAnswer, GatewayList, GatewayMessage, Lane, Message, ROOTS_FILE,
+    Action, Device, GATEWAYS_FILE, GatewayAnswer, GatewayList, GatewayMessage, Lane, Lookup, Message, ROOTS_FILE,
     SettlementReport, SettlementState, Uplink,
 };
 pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

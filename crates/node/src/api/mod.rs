@@ -17,7 +17,7 @@ use std::sync::Arc;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-pub use payments::{await_witness, hash_of_key, minute};
+pub use payments::{await_look_up, await_witness, hash_of_key, minute};
 pub use problem::Problem;
 pub use token::Token;
 use tokio::net::TcpListener;

@@ -150,28 +150,32 @@ pub async fn find_order(
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let began = Instant::now();
-    loop {
-        let may_wait = began.elapsed() < WAIT_FOR_WITNESS;
-        if let Some(payment) = handle.with(move |device| try_look_up(device, &id, may_wait)).await?? {
-            return Ok(Json(payment));
-        }
-        tokio::time::sleep(ASK_AGAIN).await;
-    }
-}
-
-/// None if a light wallet is asking a full node, and the client may wait for that.
-fn try_look_up(device: &mut Device<Folder>, id: &BlockId, may_wait: bool) -> Result<Option<Payment>, Problem> {
-    match device.look_up_payment(id) {
-        Lookup::Found(judgement) if judgement.is_final || device.may_show_provisional(id) => {
-            describe_as(device, id, judgement).map(Some).ok_or_else(Problem::not_durable)
+    await_look_up(&handle, id).await?;
+    let payment = handle.with(move |device| match device.look_up_payment(&id) {
+        Lookup::Found(judgement) if judgement.is_final || device.may_show_provisional(&id) => {
+            describe_as(device, &id, judgement).ok_or_else(Problem::not_durable)
         }
         Lookup::Absent if device.has_compared() => {
             Err(Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
         }
-        Lookup::Pending if device.has_compared() && may_wait && device.route().is_some() => Ok(None),
         Lookup::Pending if device.has_compared() => Err(Problem::looking_up()),
         _ => Err(Problem::not_caught_up()),
+    });
+    payment.await?.map(Json)
+}
+
+/// Waits a short while for a light wallet to look up a payment that its history lacks. None if the device holds it.
+pub async fn await_look_up(handle: &Handle, id: BlockId) -> Result<Option<Lookup>, Problem> {
+    let look = move |device: &mut Device<Folder>| {
+        let lookup = if device.payment(&id).is_some() { None } else { Some(device.look_up_payment(&id)) };
+        (lookup, device.has_compared() && device.route().is_some())
+    };
+    let began = Instant::now();
+    loop {
+        match handle.with(look).await? {
+            (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
+            (lookup, _) => return Ok(lookup),
+        }
     }
 }
 

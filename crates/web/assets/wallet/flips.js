@@ -49,7 +49,9 @@ async function untold() {
   remember("recovered", recovered);
   const news = rejected.filter(({ id, moved }) => !told.has(id) || moved < recovered[id]);
   for (const { id } of rejected) told.delete(id);
-  const lookUp = (id) => call(`history/${id}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  // Only a final payment leaves a light wallet's history, and that cannot have flipped.
+  const isGone = (error) => error.status === 404 || ["left-history", "looking-up"].includes(error.code);
+  const lookUp = (id) => call(`history/${id}`).catch((error) => (isGone(error) ? null : Promise.reject(error)));
   const gone = await Promise.all([...told].map(lookUp));
   return [...news, ...gone.filter((payment) => payment?.verdict === "applied")];
 }

@@ -7,7 +7,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kestrel_lattice::{Address, BlockId};
-use kestrel_node::api::Problem;
+use kestrel_node::Lookup;
+use kestrel_node::api::{Problem, await_look_up};
 use kestrel_wallet::history::{Direction, Entry, History};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -78,15 +79,23 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
 #[utoipa::path(get, path = "/v1/history/{id}", operation_id = "history_entry", responses(
     (status = 200, description = "As of now", body = Payment),
     (status = 404, description = "It is not held here, or is not the owner's"),
+    (status = 410, description = "It is final, and has left a light wallet's history. `/v1/payments/{id}` has its verdict"),
     (status = 422, description = "That is no block id"),
-    (status = 503, description = "It is not final here, and the wallet has not caught up since it started"),
+    (status = 503, description = "It is not final here, and the wallet has not caught up since it started. \
+        Or a light wallet may have forgotten it, and has yet to hear from a full node"),
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = wallet.look(move |view| match view.page.number_of(&id) {
-        Some(number) => view.payment(number),
-        None if view.has_compared() => Err(Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment")),
-        None => Err(Problem::not_caught_up()),
+    let lookup = await_look_up(&wallet.handle, id).await?;
+    let payment = wallet.look(move |view| match (view.page.number_of(&id), lookup) {
+        (Some(number), _) => view.payment(number),
+        (None, _) if !view.has_compared() => Err(Problem::not_caught_up()),
+        (None, Some(Lookup::Pending)) => Err(Problem::looking_up()),
+        (None, Some(Lookup::Found(_))) => {
+            let detail = "that payment is final, and has left this wallet's history; /v1/payments has its verdict";
+            Err(Problem::new(StatusCode::GONE, detail).code("left-history"))
+        }
+        (None, _) => Err(Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment")),
     });
     payment.await?.map(Json)
 }

@@ -33,7 +33,7 @@ impl<'a> Gaps<'a> {
         let id = match event {
             Event::Account { address, call } => return call.status == 404 && *address != log.address,
             Event::Payment { id, call: Call { status: 404, .. } }
-            | Event::History { id, call: Call { status: 404, .. } } => id.as_str(),
+            | Event::History { id, call: Call { status: 404 | 410, .. } } => id.as_str(),
             _ => return false,
         };
         let is_told = self.told.contains(&(node, id, matches!(event, Event::History { .. }), log.disk_at(*t)));
