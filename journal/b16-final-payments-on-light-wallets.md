@@ -27,12 +27,13 @@ The invariant: a limit may make an answer slower, and never wrong.
 Taking a certified node's word for a forgotten verdict would have been shorter, but one false certificate could then have shown a till any payment as final.
 
 **Tests.** In `history.rs`: the three that were expected to fail, `a_payment_is_found_after_9000…` at the shipped size, and the four after it. `a_wallet_finds_a_settled…` now asks as a client does,
-and allows each answer 2 s. `light_wallet_denies_payment_that_it_has_forgotten` in `regressions/disks.py` asks real processes. The deterministic simulation no longer excuses a payment to a light wallet's owner (E10): a client asks for each one that she has claimed, or that has left the history, and must get the ledger's verdict.
+and allows each answer 2 s. `light_wallet_denies_payment_that_it_has_forgotten` in `regressions/disks.py` asks real processes, and takes too long for CI. The deterministic simulation no longer excuses a payment to a light wallet's owner (E10): a client asks for each one that she has claimed, or that has left the history, and must get the ledger's verdict.
 
 **Cost.** No message or record has changed.
 - A wallet that has forgotten a payment, or has lost its disk, answers 503 for an unknown id while it has no route. It used to answer 404. `GET /v1/history/{id}` has a new answer, 410.
 - A look-up takes two round trips if the payer has signed little since. Otherwise it also takes 35 KB for each 512 blocks of her chain, down to her receive. With 9,000 blocks and a gateway one link away, that was 0.95 s of virtual time.
   The searches that a payer can cause count against his megabyte a day of proofs that are fetched in vain.
 - While a gap is read, the wallet log's blocks in it stay in memory.
+- A look-up's queries go one after another, and only when no watched block is due. In seed 4505 a false route made each query take 30 to 60 s, and a look-up had not ended 300 s after the faults.
 
 **Not covered.** A dead branch that an earlier build had already dropped stays undelivered until the wallet next reads a gap there.

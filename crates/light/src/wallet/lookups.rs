@@ -186,12 +186,10 @@ impl LightWallet {
             }
             let Some(standing) = confirmation.blocks.iter().find(|standing| standing.id == *send) else { continue };
             let run = take_run(self.holdings.held.network(), evidence, send);
+            let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {
-                Some(Body::Send { to, amount, .. }) if *to == self.me => {
-                    if standing.judgement.is_some_and(|theirs| theirs.is_final) {
-                        sought.enter(Stage::Leaves(*amount));
-                    }
-                }
+                Some(Body::Send { to, .. }) if *to == self.me && !is_final => {}
+                Some(Body::Send { to, amount, .. }) if *to == self.me => sought.enter(Stage::Leaves(*amount)),
                 Some(_) => sought.enter(Stage::Absent(clock.now())),
                 None if standing.judgement.is_none() && destination.is_trusted() && is_level => {
                     sought.enter(Stage::Absent(clock.now()));
