@@ -71,6 +71,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
+| B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
@@ -98,6 +99,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
+| B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
