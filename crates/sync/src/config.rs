@@ -57,8 +57,8 @@ pub struct Config {
 impl Config {
     /// What every real device uses.
     pub const DEFAULT: Self = Self {
-        oldest_version: 2,
-        newest_version: 2,
+        oldest_version: 3,
+        newest_version: 3,
         inline_bytes: 96 << 10,
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,

@@ -2,6 +2,7 @@
 
 mod circuit;
 mod disk;
+mod floor;
 mod http;
 mod light;
 mod peer;
@@ -18,7 +19,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -33,6 +34,7 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "asker", run: light::asker, seeds: scripts },
     Target { name: "light-message", run: light::message, seeds: light::message_seeds },
     Target { name: "light-records", run: light::records, seeds: light::record_seeds },
+    Target { name: "floor", run: floor::neighbour, seeds: scripts },
     Target { name: "circuit", run: circuit::far_end, seeds: circuit::seeds },
     Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "http", run: http::request, seeds: http::request_seeds },

@@ -103,7 +103,9 @@ impl World {
                 self.hosts[host].process().observed.contacts.asked.entry(peer).or_insert(known);
             }
             Message::Light(kestrel_light::Message::Route(route)) => self.note_route_claim(host, peer, route),
-            Message::Light(kestrel_light::Message::Report(_, it)) if it.signed.key == self.hosts[host].key => {
+            Message::Light(kestrel_light::Message::Report(_, it) | kestrel_light::Message::FloodedReport(_, it))
+                if it.signed.key == self.hosts[host].key =>
+            {
                 self.hosts[host].process().observed.own_reports_heard.push(*it);
             }
             _ => {}
@@ -118,7 +120,9 @@ impl World {
         }
         match message {
             Message::Owner(kestrel_wallet::Message::HeadReply(reply)) => shown.extend(reply.head),
-            Message::Light(kestrel_light::Message::Report(_, report)) => shown.extend(report.signed.confirmation.head),
+            Message::Light(
+                kestrel_light::Message::Report(_, report) | kestrel_light::Message::FloodedReport(_, report),
+            ) => shown.extend(report.signed.confirmation.head),
             _ => {}
         }
         shown.retain(|id| id.account == self.hosts[host].address);
@@ -134,7 +138,9 @@ impl World {
                 let asked = self.hosts[from].process().observed.contacts.asked.get(&peer).copied();
                 Some(Answer::HeadReply(asked.unwrap_or_else(|| self.provable_head(from, owner?))))
             }
-            Message::Light(kestrel_light::Message::Report(_, report)) => self.oracle.confirmations.answer_in(report),
+            Message::Light(
+                kestrel_light::Message::Report(_, report) | kestrel_light::Message::FloodedReport(_, report),
+            ) => self.oracle.confirmations.answer_in(report),
             _ => None,
         };
         let heard = self.hosts[from].process().observed.contacts.ledger_news;

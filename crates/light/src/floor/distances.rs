@@ -1,0 +1,106 @@
+//! Whether the ledger, or a certified node, may be in reach.
+//!
+//! It is a distance-vector protocol with split horizon, as RIP is. A device tells each neighbour one more than the least
+//! distance that the others have told it. No path is chosen, held down or taken for a loop. So along an honest path of `n`
+//! links the distance is at most `n`, whatever anybody else says. Only whether it is finite is ever used.
+
+use std::time::Duration;
+
+use kestrel_sync::{Clock, Meter, Timer};
+use serde::{Deserialize, Serialize};
+
+use crate::Destination;
+
+/// A greater distance is infinite. That ends the count to infinity after a loss.
+const FURTHEST: u8 = 64;
+const INFINITE: u8 = FURTHEST + 1;
+/// A distance on a link may rise by so much at once, which allows for eight losses. After that it may rise by one in each
+/// [`Timer::DistanceRefill`]. It can fall only as far as it has risen, so this bounds what a flapping distance costs.
+const RISES: u32 = 8 * INFINITE as u32;
+
+/// The number of links to each kind of trusted node, by the shortest way that anybody claims.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Distances {
+    /// To the ledger.
+    pub ledger: Option<u8>,
+    /// To a certified node.
+    pub certified: Option<u8>,
+}
+
+/// What one neighbour has been told.
+pub(super) struct Announcer {
+    told: Distances,
+    told_at: Option<Duration>,
+    rises: Meter<Destination>,
+}
+
+impl Distances {
+    /// Those of a device that is this kind of node itself.
+    pub(super) fn of(own: Option<Destination>) -> Self {
+        match own {
+            Some(Destination::Ledger) => Self { ledger: Some(0), certified: None },
+            Some(Destination::Certified) => Self { ledger: None, certified: Some(0) },
+            Some(Destination::Full) | None => Self::default(),
+        }
+    }
+
+    /// The best node that may be in reach.
+    pub fn best(self) -> Option<Destination> {
+        [Destination::Ledger, Destination::Certified].into_iter().find(|node| self.reaches(*node))
+    }
+
+    /// Whether the distance to this kind of node is finite.
+    pub fn reaches(self, node: Destination) -> bool {
+        match node {
+            Destination::Ledger => self.ledger.is_some(),
+            Destination::Certified => self.certified.is_some(),
+            Destination::Full => false,
+        }
+    }
+
+    /// These, or the way through a neighbour that has announced `theirs` if that is shorter.
+    pub(super) fn or_through(self, theirs: Self) -> Self {
+        let shorter = |ours, theirs| finite(links(ours).min(links(theirs) + 1));
+        Self { ledger: shorter(self.ledger, theirs.ledger), certified: shorter(self.certified, theirs.certified) }
+    }
+}
+
+impl Announcer {
+    pub fn new() -> Self {
+        Self { told: Distances::default(), told_at: None, rises: Meter::new(RISES, Timer::DistanceRefill.period()) }
+    }
+
+    /// The announcement that is due, if any. Only a rise is ever held back for long, so no liar can hide a node.
+    pub fn poll(&mut self, clock: &Clock, actual: Distances) -> Option<Distances> {
+        if actual == self.told || self.told_at.is_some_and(|at| !clock.expired(Timer::Distances, at)) {
+            return None;
+        }
+        let next = Distances {
+            ledger: self.next(clock, Destination::Ledger, self.told.ledger, actual.ledger),
+            certified: self.next(clock, Destination::Certified, self.told.certified, actual.certified),
+        };
+        if next == self.told {
+            return None;
+        }
+        (self.told, self.told_at) = (next, Some(clock.now()));
+        Some(next)
+    }
+
+    fn next(&mut self, clock: &Clock, node: Destination, told: Option<u8>, actual: Option<u8>) -> Option<u8> {
+        let rise = links(actual).saturating_sub(links(told));
+        if rise > 0 && self.rises.left(clock.now(), &node) == 0 {
+            clock.wake_after(Timer::DistanceRefill);
+            return told;
+        }
+        self.rises.spend(clock.now(), node, rise.into());
+        actual
+    }
+}
+
+fn links(distance: Option<u8>) -> u8 {
+    distance.map_or(INFINITE, |links| links.min(INFINITE))
+}
+
+fn finite(links: u8) -> Option<u8> {
+    if links <= FURTHEST { Some(links) } else { None }
+}

@@ -1,0 +1,79 @@
+//! A query that any device can check, and so pass on to all its neighbours.
+
+use kestrel_lattice::{Address, Domain, Enrolment, Hash, Network, SecretKey, Signature};
+use kestrel_proof::Evidence;
+use serde::{Deserialize, Serialize};
+
+use crate::Query;
+
+/// A message with no more evidence than this is small. It never waits behind one that is not.
+pub const SMALL_BYTES: usize = 8 << 10;
+
+/// A query, signed again with a sequence number and its asker's enrolment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloodedQuery {
+    /// The query.
+    pub query: Query,
+    /// One with a higher number replaces it in its slot.
+    pub number: u64,
+    enrolment: Enrolment,
+    signature: Signature,
+}
+
+/// What a query is for. An asker has a slot and a budget for each, so that none holds up another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// All that a light wallet asks on its route.
+    Watch,
+    /// The check of some payments to the asker.
+    Check,
+    /// Where the asker's chain ends.
+    Head,
+}
+
+/// Names a slot. A device keeps one flooded query in each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotKey {
+    /// Who asks.
+    pub asker: Address,
+    /// What for.
+    pub purpose: Purpose,
+}
+
+impl FloodedQuery {
+    /// Signs it. `key` is the asker's.
+    pub fn sign(network: &Network, key: &SecretKey, enrolment: Enrolment, number: u64, query: Query) -> Self {
+        let signature = key.sign(Domain::FloodedQuery, &subject(network, number, &query.digest(network)));
+        Self { query, number, enrolment, signature }
+    }
+
+    /// Its slot.
+    pub fn key(&self) -> SlotKey {
+        let question = &self.query.question;
+        let purpose = if question.is_head_query() {
+            Purpose::Head
+        } else if question.is_retry {
+            Purpose::Check
+        } else {
+            Purpose::Watch
+        };
+        SlotKey { asker: question.asker, purpose }
+    }
+
+    /// Whether an enrolled asker signed it, and it is no larger than its purpose needs. `digest` is that of its query.
+    pub(super) fn is_authentic(&self, network: &Network, digest: &Hash) -> bool {
+        let Query { question, evidence, .. } = &self.query;
+        let fits = match self.key().purpose {
+            Purpose::Watch => evidence.bytes() <= Evidence::MOST_BYTES,
+            Purpose::Check => evidence.bytes() <= SMALL_BYTES && question.wants.is_empty(),
+            Purpose::Head => evidence.is_empty(),
+        };
+        fits && self.enrolment.key.address() == question.asker
+            && self.enrolment.key.signed(Domain::FloodedQuery, &subject(network, self.number, digest), &self.signature)
+            && network.enrols(&self.enrolment)
+    }
+}
+
+fn subject(network: &Network, number: u64, query: &Hash) -> Hash {
+    network.subject(&[&number.to_le_bytes()[..], &query.0].concat())
+}

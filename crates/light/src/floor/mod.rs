@@ -1,0 +1,322 @@
+//! The floor under routes: a way to the ledger that reads no route, so that a lie about one costs only a bounded delay.
+//!
+//! It has two parts, and a liar can only add to either.
+//!
+//! - [`Distances`] say whether the ledger, or a certified node, may be in reach.
+//! - A [`FloodedQuery`] goes to every neighbour that has a finite distance, and its answer goes back to every neighbour that
+//!   sent it. A device keeps one for each asker and purpose, each asker has a budget, and the askers take turns on each
+//!   link. This is Perlman's robust flooding.
+//!
+//! Every device pays for a flooded query, so an asker sends one only when its route has been silent for long.
+
+mod distances;
+mod flooded_query;
+mod link;
+mod slot;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub use distances::Distances;
+pub use flooded_query::{FloodedQuery, Purpose, SMALL_BYTES, SlotKey};
+use kestrel_lattice::{Address, BlockId, Enrolment, Hash, Network, SecretKey};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use self::link::Link;
+use self::slot::Slot;
+use crate::{Destination, Message, Query, Report};
+
+/// The bytes of one asker's queries and their answers that a device passes on: at once, and then in a second. There is a
+/// row for each [`Purpose`]. They add up to 2.2 MB a day, which is what one key can make a link carry each way.
+const ASKER_BYTES: [(u32, u32); 3] = [(512 << 10, 12), (128 << 10, 12), (128 << 10, 1)];
+/// The bytes that a device holds of queries that are under way, and of those that are kept to spot replays.
+const MOST_OPEN_BYTES: usize = 2 << 20;
+const MOST_FINISHED_BYTES: usize = 512 << 10;
+/// An asker that is shown a query of its own from before a restart skips so many numbers, to pass all of that run's.
+const NUMBERS_A_RUN: u64 = 1 << 20;
+
+/// One device's part in the floor.
+pub struct Floor {
+    me: Address,
+    key: SecretKey,
+    /// The ledger has none, and asks nothing.
+    enrolment: Option<Enrolment>,
+    /// That of its own last query.
+    number: u64,
+    /// What it is itself, and what it signs its answers as. A gateway that keeps up signs as the ledger.
+    own: Option<Destination>,
+    signs_as: Option<Destination>,
+    links: BTreeMap<Peer, Link>,
+    slots: BTreeMap<SlotKey, Slot>,
+    /// The slots that wait for their askers' budgets.
+    unpaid: BTreeSet<SlotKey>,
+    /// Those that this device has yet to consider answering.
+    unconsidered: BTreeSet<SlotKey>,
+    /// By purpose.
+    budgets: [Meter; 3],
+}
+
+/// A flooded query that no enrolled asker signed, or that is too large. No honest device passes one on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ForgedQuery;
+
+/// Links and distances.
+impl Floor {
+    /// That of the device with this key.
+    pub fn new(key: SecretKey, enrolment: Option<Enrolment>) -> Self {
+        Self {
+            me: key.public().address(),
+            key,
+            enrolment,
+            number: 0,
+            own: None,
+            signs_as: None,
+            links: BTreeMap::new(),
+            slots: BTreeMap::new(),
+            unpaid: BTreeSet::new(),
+            unconsidered: BTreeSet::new(),
+            budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
+        }
+    }
+
+    /// A link has come up.
+    pub fn link_up(&mut self, peer: Peer) {
+        self.links.insert(peer, Link::new());
+    }
+
+    /// A link has gone down.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+        self.slots.values_mut().for_each(|slot| slot.link_down(peer));
+    }
+
+    /// Takes a neighbour's distances.
+    pub fn hear_distances(&mut self, clock: &Clock, peer: Peer, distances: Distances) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if distances.best() != link.heard.best() {
+            self.slots.keys().for_each(|key| link.wake(clock, *key));
+        }
+        link.heard = distances;
+    }
+
+    /// The distances through its neighbours. No honest path of up to 64 links leads to a node that they leave out.
+    pub fn distances(&self) -> Distances {
+        self.links.values().fold(Distances::default(), |distances, link| distances.or_through(link.heard))
+    }
+
+    /// The best node that may be in reach, if that is better than this device itself.
+    pub fn better_node(&self) -> Option<Destination> {
+        self.distances().best().filter(|best| self.own.is_none_or(|own| *best < own))
+    }
+
+    /// The messages that are due.
+    pub fn poll(&mut self, clock: &Clock) -> Vec<(Peer, Message)> {
+        for key in std::mem::take(&mut self.unpaid) {
+            self.pay_for(clock, key);
+        }
+        if !self.unpaid.is_empty() {
+            clock.wake_after(Timer::Retry);
+        }
+        let mut out = Vec::new();
+        let heard = Vec::from_iter(self.links.iter().map(|(peer, link)| (*peer, link.heard)));
+        for (&peer, link) in &mut self.links {
+            let mut distances = Distances::of(self.own);
+            // No query goes beyond the ledger.
+            if self.own != Some(Destination::Ledger) {
+                let others = heard.iter().filter(|(other, _)| *other != peer);
+                distances = others.fold(distances, |distances, (_, theirs)| distances.or_through(*theirs));
+            }
+            out.extend(link.announcer.poll(clock, distances).map(|distances| (peer, Message::Distances(distances))));
+            out.extend(link.poll(clock, peer, &mut self.slots).into_iter().map(|message| (peer, message)));
+        }
+        out
+    }
+}
+
+/// For the device's own owner.
+impl Floor {
+    /// Whether it may flood another query. It leaves half of its budget unused, so that it waits here, where it knows why,
+    /// and not at a relay, where that would look like silence.
+    pub fn has_budget(&self, clock: &Clock, purpose: Purpose) -> bool {
+        let (burst, _) = ASKER_BYTES[purpose as usize];
+        let has_budget = self.budgets[purpose as usize].left(clock.now(), &self.me) > u64::from(burst / 2);
+        if !has_budget {
+            clock.wake_after(Timer::Retry);
+        }
+        has_budget
+    }
+
+    /// Floods a query, in place of its last for the same purpose.
+    pub fn flood(&mut self, clock: &Clock, network: &Network, query: Query) {
+        let Some(enrolment) = self.enrolment.clone() else { return };
+        self.number = self.number.saturating_add(1);
+        let digest = query.digest(network);
+        let flooded = FloodedQuery::sign(network, &self.key, enrolment, self.number, query);
+        self.keep(clock, Slot::new(clock, Box::new(flooded), digest));
+    }
+
+    /// A query of its own from before a restart has a higher number, and would shut out the one that is open.
+    fn outnumber(&mut self, clock: &Clock, network: &Network, old: &FloodedQuery) {
+        self.number = self.number.max(old.number.saturating_add(NUMBERS_A_RUN));
+        if let Some(slot) = self.slots.get(&old.key())
+            && slot.has_use_for(clock, Destination::Ledger)
+        {
+            self.flood(clock, network, slot.flooded.query.clone());
+        }
+    }
+}
+
+/// Queries.
+impl Floor {
+    /// Takes a neighbour's flooded query.
+    pub fn hear_query(
+        &mut self,
+        clock: &Clock,
+        network: &Network,
+        peer: Peer,
+        flooded: Box<FloodedQuery>,
+    ) -> Result<(), ForgedQuery> {
+        let (key, digest) = (flooded.key(), flooded.query.digest(network));
+        let version = (flooded.number, digest);
+        if self.slots.get(&key).is_none_or(|slot| slot.version() < version) {
+            if !flooded.is_authentic(network, &digest) {
+                return Err(ForgedQuery);
+            }
+            if key.asker == self.me {
+                self.outnumber(clock, network, &flooded);
+                return Ok(());
+            }
+            self.keep(clock, Slot::new(clock, flooded, digest));
+        }
+        let (Some(slot), Some(link)) = (self.slots.get_mut(&key), self.links.get_mut(&peer)) else { return Ok(()) };
+        if slot.version() == version {
+            slot.behind.remove(&peer);
+            slot.askers.insert(peer);
+        } else {
+            slot.behind.insert(peer);
+        }
+        link.wake(clock, key);
+        Ok(())
+    }
+
+    fn keep(&mut self, clock: &Clock, mut slot: Slot) {
+        let key = slot.flooded.key();
+        // Those who wait in vain for the answer to the old one are shown the new one, so that it gets back to its asker.
+        if let Some(old) = self.slots.get(&key).filter(|old| old.has_use_for(clock, Destination::Ledger)) {
+            slot.behind.extend(old.askers.iter().chain(&old.behind));
+        }
+        self.slots.insert(key, slot);
+        self.pay_for(clock, key);
+        self.make_room(clock);
+    }
+
+    /// Lets a query go on, or leaves it to wait if its asker has no budget.
+    fn pay_for(&mut self, clock: &Clock, key: SlotKey) {
+        let Some(slot) = self.slots.get_mut(&key).filter(|slot| !slot.is_paid && !slot.has_expired(clock)) else {
+            return;
+        };
+        let budget = &mut self.budgets[key.purpose as usize];
+        if budget.left(clock.now(), &key.asker) == 0 {
+            self.unpaid.insert(key);
+            return;
+        }
+        budget.spend(clock.now(), key.asker, slot.query_bytes as u64);
+        slot.is_paid = true;
+        self.unconsidered.insert(key);
+        self.links.values_mut().for_each(|link| link.wake(clock, key));
+    }
+
+    /// The largest go first, so that a few keys cannot push out a small query.
+    fn make_room(&mut self, clock: &Clock) {
+        for (is_finished, most) in [(false, MOST_OPEN_BYTES), (true, MOST_FINISHED_BYTES)] {
+            let alike =
+                self.slots.iter().filter(|(key, it)| key.asker != self.me && it.is_finished(clock) == is_finished);
+            let mut sizes = Vec::from_iter(alike.map(|(key, slot)| (slot.bytes(), *key)));
+            let mut held: usize = sizes.iter().map(|(bytes, _)| bytes).sum();
+            if held > most {
+                sizes.sort_unstable();
+            }
+            while held > most
+                && let Some((bytes, key)) = sizes.pop()
+            {
+                held -= bytes;
+                self.slots.remove(&key);
+                self.unconsidered.remove(&key);
+            }
+        }
+    }
+}
+
+/// Answers.
+impl Floor {
+    /// Says what this device is, and what it would sign an answer as.
+    pub fn set_own(&mut self, clock: &Clock, own: Option<Destination>, signs_as: Option<Destination>) {
+        self.own = own.filter(|own| own.is_trusted());
+        let signs_as = self.own.and(signs_as);
+        if signs_as == self.signs_as {
+            return;
+        }
+        self.signs_as = signs_as;
+        for (key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.is_paid && !slot.has_expired(clock)) {
+            slot.taken_as = None;
+            self.unconsidered.insert(*key);
+            self.links.values_mut().for_each(|link| link.wake(clock, *key));
+        }
+    }
+
+    /// The queries that this device is to answer. It passes on those that `accepts` declines.
+    pub fn take_to_answer(&mut self, clock: &Clock, mut accepts: impl FnMut(Purpose) -> bool) -> Vec<(SlotKey, Query)> {
+        let Some(signs_as) = self.signs_as else { return Vec::new() };
+        let mut taken = Vec::new();
+        for key in std::mem::take(&mut self.unconsidered) {
+            let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.is_paid && key.asker != self.me) else {
+                continue;
+            };
+            if slot.has_use_for(clock, signs_as) && accepts(key.purpose) {
+                slot.taken_as = Some(signs_as);
+                taken.push((key, slot.flooded.query.clone()));
+            }
+        }
+        taken
+    }
+
+    /// The asker's last block and the query's digest, if this slot has a head query.
+    pub fn head_query(&self, key: SlotKey) -> Option<(BlockId, Hash)> {
+        let slot = self.slots.get(&key).filter(|_| key.purpose == Purpose::Head)?;
+        Some((slot.flooded.query.question.blocks[0], slot.digest))
+    }
+
+    /// If this is a trusted node's answer to the query in a slot, and adds to those that are held: what kind of node that
+    /// is. `from` is the link that it came on, and `minute` the ledger's clock.
+    pub fn check_answer(
+        &mut self,
+        network: &Network,
+        from: Option<Peer>,
+        key: SlotKey,
+        report: &Report,
+        minute: u32,
+    ) -> Option<Destination> {
+        let confirmation = &report.signed.confirmation;
+        let slot = self.slots.get_mut(&key).filter(|slot| slot.digest == confirmation.query)?;
+        if !slot.lacks(confirmation.destination, report) {
+            // That need not be checked. A neighbour that lies in it only goes without the true answer.
+            from.into_iter().for_each(|peer| slot.note_known(peer, confirmation.destination, report));
+            return None;
+        }
+        if confirmation.counter != 1 || !report.evidence.fits_message() {
+            return None;
+        }
+        let by = report.verify(network, &slot.digest, minute)?;
+        if by.is_trusted() && slot.lacks(by, report) { Some(by) } else { None }
+    }
+
+    /// Passes back an answer that [`Floor::check_answer`] has accepted, or this node's correction of it. The asker pays.
+    pub fn pass_back(&mut self, clock: &Clock, from: Option<Peer>, key: SlotKey, by: Destination, report: &Report) {
+        let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.lacks(by, report)) else { return };
+        let bytes = slot.add_answer(by, Box::new(report.clone()));
+        from.into_iter().for_each(|peer| slot.note_known(peer, by, report));
+        self.budgets[key.purpose as usize].spend(clock.now(), key.asker, bytes as u64);
+        self.links.values_mut().for_each(|link| link.wake(clock, key));
+        self.make_room(clock);
+    }
+}

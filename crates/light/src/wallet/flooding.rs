@@ -1,0 +1,131 @@
+//! When a light wallet floods the query that it has sent on its route.
+//!
+//! Every device pays for a flooded query, and a long road is slow without any liar. So the wallet floods only when the best
+//! node in reach has been silent for a long time. Routes can shorten that time, and never lengthen it.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Hash, Keyring};
+use kestrel_sync::{Clock, Timer};
+
+use super::LightWallet;
+use super::queries::{Asked, Heard};
+use crate::{Answer, Destination, Floor, Purpose};
+
+/// A relay may pass every query but those that want evidence. The wallet floods those after losing so many in a row.
+const LOST_WITH_WANTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Flooding {
+    /// Since when its queries have waited for the best node in reach.
+    silent_since: Option<Duration>,
+    /// The kind of node that has answered by the floor, until the route does as well.
+    relies_on: Option<Destination>,
+    last: Option<Flooded>,
+}
+
+struct Flooded {
+    digest: Hash,
+    at: Duration,
+    /// How many before it had no answer. It gets twice as long for each.
+    losses: u32,
+    /// Whether it asks only for the owner's leaf, her head and the payments to her.
+    is_bare: bool,
+    asked: Asked,
+    answered_by: Option<Destination>,
+}
+
+impl Flooded {
+    fn is_answered_by(&self, best: Destination) -> bool {
+        self.answered_by.is_some_and(|by| by <= best)
+    }
+}
+
+impl Flooding {
+    /// The newest query has had an answer on the route. Says whether the wallet is to go by it. While the floor reaches a
+    /// better node, a lesser one could only mislead it about what to deliver and to ask for.
+    pub fn hear_on_route(&mut self, by: Destination, best: Option<Destination>) -> bool {
+        if self.relies_on.is_some_and(|node| node < by) {
+            return false;
+        }
+        self.relies_on = None;
+        self.note_answered(by, best);
+        true
+    }
+
+    /// The newest query has had an answer by either way.
+    pub fn note_answered(&mut self, by: Destination, best: Option<Destination>) {
+        if best.is_none_or(|best| by <= best) {
+            self.silent_since = None;
+        }
+    }
+
+    /// Takes an answer that the floor has brought, if it is to the last flooded query.
+    pub fn hear(&mut self, answer: &Answer) -> Option<Heard> {
+        let last = self.last.as_mut().filter(|last| last.digest == answer.report.signed.confirmation.query)?;
+        last.answered_by = Some(answer.destination);
+        if self.relies_on.is_some_and(|node| node < answer.destination) {
+            return Some(Heard::Retry);
+        }
+        self.relies_on = Some(answer.destination);
+        Some(Heard::Routed(last.asked.clone()))
+    }
+
+    /// Whether the route has had its time.
+    fn is_route_silent(&mut self, clock: &Clock, has_route: bool) -> bool {
+        let since = *self.silent_since.get_or_insert(clock.now());
+        let patience = match (self.relies_on.is_some(), has_route) {
+            (false, true) => Timer::SilentRoute,
+            (false, false) => Timer::LostQuery,
+            (true, true) => Timer::FloodAgain,
+            (true, false) => Timer::NoRoute,
+        };
+        clock.expired(patience, since)
+    }
+
+    /// If a new query may replace the last one: how many in a row will then have been lost.
+    fn losses_if_free(&self, clock: &Clock, best: Destination) -> Option<u32> {
+        let Some(last) = &self.last else { return Some(0) };
+        if last.is_answered_by(best) {
+            return Some(if last.is_bare { last.losses } else { 0 });
+        }
+        let is_lost = clock.reached(last.at + Timer::LostQuery.backoff(Timer::LongestFlood, last.losses));
+        if is_lost { Some(last.losses + 1) } else { None }
+    }
+}
+
+impl LightWallet {
+    pub(super) fn flood_if_silent(&mut self, clock: &Clock, floor: &mut Floor) {
+        let Some(best) = self.distances.best() else {
+            (self.flooding.silent_since, self.flooding.relies_on) = (None, None);
+            return;
+        };
+        self.flooding.relies_on.take_if(|node| *node < best);
+        let Some((query, asked, sent_at)) = self.queries.unanswered_by(best) else { return };
+        let has_route = self.routed_to.is_some_and(|node| node <= best);
+        let is_starved = !asked.wants.is_empty()
+            && self.queries.losses_with_wants() >= LOST_WITH_WANTS
+            && clock.expired(Timer::FloodAgain, sent_at);
+        if !self.flooding.is_route_silent(clock, has_route) && !is_starved {
+            return;
+        }
+        let Some(losses) = self.flooding.losses_if_free(clock, best) else { return };
+        if !floor.has_budget(clock, Purpose::Watch) {
+            return;
+        }
+
+        // A distance is only a claim. Until an answer has borne it out, it must not make the mesh carry much.
+        let was_answered = self.flooding.last.as_ref().is_some_and(|last| last.is_answered_by(best));
+        let (query, asked) = if was_answered && self.flooding.relies_on.is_some() {
+            (query.clone(), asked.clone())
+        } else {
+            self.flooding.relies_on = None;
+            (self.bare_query(), Asked::default())
+        };
+        let is_bare = self.flooding.relies_on.is_none();
+        let digest = query.digest(self.held().network());
+        self.queries.remember(digest);
+        self.flooding.last = Some(Flooded { digest, at: clock.now(), losses, is_bare, asked, answered_by: None });
+        floor.flood(clock, self.holdings.held.network(), query);
+    }
+}
