@@ -81,6 +81,7 @@ pub struct Lattice<S> {
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
+    merge: Option<void::Merge>,
     minted: u64,
     settled_minted: u64,
     visits: u64,
@@ -114,6 +115,9 @@ impl<S: BlockStore> Lattice<S> {
     pub fn new(network: Network, store: S) -> Self {
         let mut lattice = Self::unread(network.with_handover(None), store);
         let seen = lattice.restore().unwrap_or(0);
+        if let Some(first) = lattice.store.unfinished_merge() {
+            lattice.begin_merge(first);
+        }
         lattice.replay(seen);
         if let Some(carrier) = network.handover() {
             lattice.insert_checkpoint(carrier);
@@ -143,6 +147,7 @@ impl<S: BlockStore> Lattice<S> {
             cheats: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
+            merge: None,
             minted: 0,
             settled_minted: 0,
             visits: 0,
@@ -152,11 +157,13 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// Takes in the blocks that it lacks of its store, and the checkpoints after the first `seen`.
+    ///
+    /// A checkpoint that forces a send rewinds its account. So the rewound accounts are played forward only at the end.
     fn replay(&mut self, seen: u32) {
         for index in seen..self.store.checkpoints() {
             self.replay_before_checkpoint(index);
             self.note_checkpoint(&self.store.checkpoint(index), index);
-            self.update();
+            self.count_checkpoints();
             self.evict_during_replay();
         }
         self.replay_to(self.store.blocks());
@@ -239,12 +246,16 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Brings every verdict and balance up to date with what was inserted.
     pub fn update(&mut self) {
+        self.count_checkpoints();
+        self.take_effect();
+    }
+
+    fn count_checkpoints(&mut self) {
         let had_counted_repeats = self.has_counted_repeats();
         while self.count_next_checkpoint() {}
         if !had_counted_repeats && self.has_counted_repeats() {
             self.finish_handover();
         }
-        self.take_effect();
     }
 
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
@@ -257,7 +268,7 @@ impl<S: BlockStore> Lattice<S> {
     fn replay_before_checkpoint(&mut self, index: u32) {
         self.replay_to(self.store.blocks_before(index));
         if self.pending_checkpoints().next().is_some() {
-            self.update();
+            self.count_checkpoints();
         }
     }
 

@@ -1,14 +1,16 @@
-//! Which node a check waits for, whatever the routes say, and when the check is flooded.
+//! Which node a check waits for, whatever the routes say, and when the check is flooded. The look-up of a payee is
+//! treated as a check.
 //!
 //! A check waits for the best node whose distance is finite, until that node has answered it or a flooded check has gone
 //! unanswered. A distance may be a lie, so the wallet then doubts it until such a node answers anything.
 
 use std::time::Duration;
 
-use kestrel_lattice::{Hash, Keyring};
+use kestrel_lattice::{Address, Hash, Keyring};
 use kestrel_sync::{Clock, Timer};
 
 use super::LightWallet;
+use super::queries::Heard;
 use crate::{Answer, Destination, Distances, Floor, Purpose};
 
 /// A flooded check asks about so many payments, so that it stays small.
@@ -40,6 +42,7 @@ struct Node {
 struct Open {
     digest: Hash,
     at: Duration,
+    payees: Vec<Address>,
     answered_by: Option<Destination>,
     has_timed_out: bool,
 }
@@ -89,12 +92,12 @@ impl FloodedChecks {
         self.no_better_than(by).for_each(|node| (node.owes_answer, node.is_doubted) = (false, false));
     }
 
-    /// Takes an answer that the floor has brought, and says whether it is to the last flooded check.
-    pub fn hear(&mut self, answer: &Answer) -> bool {
+    /// Takes an answer that the floor has brought, if it is to the last flooded check.
+    pub fn hear(&mut self, answer: &Answer) -> Option<Heard> {
         let digest = answer.report.signed.confirmation.query;
-        let Some(open) = self.open.as_mut().filter(|open| open.digest == digest) else { return false };
+        let open = self.open.as_mut().filter(|open| open.digest == digest)?;
         open.answered_by = Some(answer.destination);
-        true
+        Some(Heard::Retry(open.payees.clone()))
     }
 
     fn no_better_than(&mut self, by: Destination) -> impl Iterator<Item = &mut Node> {
@@ -116,7 +119,7 @@ impl LightWallet {
     pub(super) fn flood_checks_if_silent(&mut self, clock: &Clock, floor: &mut Floor) {
         let Some(awaited) = self.flooded_checks.awaited() else { return };
         let mut overdue = self.checks.overdue(clock);
-        if overdue.is_empty() || !self.flooded_checks.is_free(awaited) {
+        if overdue.is_empty() && !self.payees.is_overdue(clock) || !self.flooded_checks.is_free(awaited) {
             return;
         }
         let has_route = self.routed_to.is_some_and(|node| node <= awaited);
@@ -127,7 +130,9 @@ impl LightWallet {
         let query = self.query_for_checks(overdue);
         let digest = query.digest(self.held().network());
         self.queries.remember(digest);
-        self.flooded_checks.open = Some(Open { digest, at: clock.now(), answered_by: None, has_timed_out: false });
+        let payees = query.question.payees.clone();
+        self.flooded_checks.open =
+            Some(Open { digest, at: clock.now(), payees, answered_by: None, has_timed_out: false });
         self.flooded_checks.nodes.iter_mut().for_each(|node| node.owes_answer = node.is_in_reach);
         clock.wake_after(Timer::FloodedCheck);
         floor.flood(clock, self.holdings.held.network(), query);

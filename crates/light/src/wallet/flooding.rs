@@ -65,7 +65,7 @@ impl Flooding {
         let last = self.last.as_mut().filter(|last| last.digest == answer.report.signed.confirmation.query)?;
         last.answered_by = Some(answer.destination);
         if self.relies_on.is_some_and(|node| node < answer.destination) {
-            return Some(Heard::Retry);
+            return Some(Heard::Retry(last.asked.payees.clone()));
         }
         self.relies_on = Some(answer.destination);
         Some(Heard::Routed(last.asked.clone()))
@@ -95,7 +95,13 @@ impl Flooding {
 }
 
 impl LightWallet {
-    pub(super) fn flood_if_silent(&mut self, clock: &Clock, floor: &mut Floor) {
+    /// Gives the floor the queries on which the route has been silent. Call it after [`LightWallet::ask`].
+    pub fn flood(&mut self, clock: &Clock, floor: &mut Floor) {
+        self.flood_if_silent(clock, floor);
+        self.flood_checks_if_silent(clock, floor);
+    }
+
+    fn flood_if_silent(&mut self, clock: &Clock, floor: &mut Floor) {
         let Some(best) = self.distances.best() else {
             (self.flooding.silent_since, self.flooding.relies_on) = (None, None);
             return;

@@ -7,7 +7,7 @@ use kestrel_store::MemoryDisk;
 use super::light::{USED, check_victim};
 use super::peer::{Pair, mutated};
 use crate::input::Input;
-use crate::world::{CHEAT, VICTIM, WITNESS, WORLD};
+use crate::world::{CHEAT, PEOPLE, WORLD};
 
 /// The cheat floods what the input says, through a certified node or a relay. An honest query must still get its answer.
 pub fn neighbour(bytes: &[u8]) {
@@ -37,8 +37,7 @@ pub fn neighbour(bytes: &[u8]) {
     // The victim may have hung up on the cheat, and banned it for half a minute.
     pair.run(100);
     pair.relink();
-    let asker = if pair.upstream.is_some() { WITNESS + 1 } else { WITNESS };
-    assert!(![CHEAT, VICTIM].contains(&asker));
+    let asker = PEOPLE - 1;
     let honest = sign(asker, 1, question(asker, 0), Evidence::default());
     let digest = honest.query.digest(&WORLD.fixture.network);
     pair.tell(kestrel_node::Message::from(Message::FloodedQuery(honest)).encode());
