@@ -1,0 +1,44 @@
+# B26: lies about routes kept finality away, and switched off checks
+
+## How it showed
+One key kept every wallet beyond it from having a route (`seesaw`), and two made seven relays wait for longer than the wallet did (`dawdle`). Those wallets heard of no finality,
+and a stall with no route accepted money that was already spent. An honest path to the ledger existed throughout.
+
+## Cause
+Routes were the only way to ask, and the only evidence that anybody could be asked. Five audits each got past the last one's patches to them.
+
+## Fix
+Routes are patched no more. [A floor](../docs/light-wallets.md#the-floor-under-routes) under them reads no route: distances, which a liar can lower and never hide, and flooded queries.
+
+**Invariant.** While an honest path of at most 64 links joins a light wallet to the ledger, the wallet knows that one may exist, and its query is answered. How long that takes depends on how many
+enrolled keys are flooding, and on no route. No time-out ends a check, or the look-up of a payee, until a flooded query has had 45 s.
+
+| Option | Why not |
+|---|---|
+| Offers of blocks | They push payments out, and bring no finality back. With no routes, 240 of 240 payments reached the ledger, and none became final on a wallet in an hour. |
+| "A state root came lately" as evidence of reach | An idle ledger sends none for hours, and anybody can save roots and drip them. |
+| Flooding after 30 s, and a check after 1.5 s | A prototype did. `road` then did not settle, and the median wallet's radio went from 0.9 to 16.1 MB. Slowness is normal on a long road. |
+
+What went wrong on the way:
+- Counting an idle wallet's quiet as silence made a road with answers after 25 s flood its checks. Silence now runs only while a query waits.
+- A budget that only relays enforce would look like silence to the asker, so a thousand one-cent payments would get the next one past its check. The asker stops at half of it, and the check waits.
+- A flood has many ways back, so the ledger's answer to a head query can get round a kiosk that knows better. Every certified node answers too, relays keep the latest head beside the
+  best node's answer, and the ledger's counts only after 6 s.
+- After a loss, a distance counts to infinity for some 7 s. Nothing is flooded within 15 s, so an honest loss floods nothing.
+
+## Tests
+- `seventh_audit.rs`, unchanged: the two `seesaw` tests on light wallets and `dawdle` were expected to fail, and now pass.
+- `device/tests/light/floor.rs` has finality, checks, payees and restoring with no routes, with random ones, and with every routed query dropped. `floor_attacks.rs` attacks the floor itself.
+- The deterministic simulation's liars lie about distances, and drop, replay, alter and make up flooded queries or their answers. The fuzz target is `floor`.
+- `reports.rs` forges the floor's answers too, and `retries.rs` withholds flooded requests for pages too. Otherwise the true answer would get by their meddlers.
+
+## Cost
+- Protocol version 3, with three more messages. No file changed its format.
+- One key can make each link carry 0.8 MB at once and then 2.2 MB a day (measured: 0.93 MB in the first half hour, and 2.17 MB a day). With 3.6 links a wallet that is up to 8 MB a day, against the prototype's 90.
+  A flapping distance adds 9 KB an hour on a link, in under 2,000 messages.
+- A false distance holds up each wallet's first check in a cut-off village for 60 s, or 105 s with a false route too. Later ones take 5 s, as before. It also holds up signing for two minutes after a start, as a false route does.
+- With every routed query dropped, a check takes 15 to 60 s and finality up to four minutes. The budget then allows a stall some 30 checks at once, and one in three minutes after that (by calculation).
+
+## What remains
+- It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added no delay. More were tried only on the prototype, where 64 held a check for 16 s.
+- Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.
