@@ -164,7 +164,20 @@ fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
 
 /// A road of light wallets from the gateway to the payer, who is the last device. Two more accounts have none.
 fn road(wallets: usize) -> (Mesh, usize) {
+    road_with(wallets, |_, _, message| vec![message])
+}
+
+/// The same, but the payer hears only of a route, and of no distance.
+fn road_with_no_floor(wallets: usize) -> (Mesh, usize) {
+    road_with(wallets, |_, _, message| match message {
+        Message::Light(Light::Distances(_)) => Vec::new(),
+        _ => vec![message],
+    })
+}
+
+fn road_with(wallets: usize, meddler: fn(usize, usize, Message) -> Vec<Message>) -> (Mesh, usize) {
     let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(wallets)));
+    mesh.meddle(meddler);
     let payer = wallets + 1;
     mesh.chain(&Vec::from_iter(LEDGER..=payer));
     mesh.wait(10);
@@ -190,7 +203,9 @@ fn a_first_payment_to_a_stranger_waits_one_round_trip_and_a_second_none() {
 
 fn drop_queries_from(mesh: &mut Mesh, relay: usize) {
     mesh.meddle(move |from, _, message| match message {
-        Message::Light(Light::Query { .. }) if from == relay => Vec::new(),
+        Message::Light(Light::Query { .. } | Light::FloodedQuery(_) | Light::Distances(_)) if from == relay => {
+            Vec::new()
+        }
         _ => vec![message],
     });
 }
@@ -202,7 +217,7 @@ fn order_to_nobody(mesh: &mut Mesh) -> Order {
 /// The route is long and has brought answers. Then a relay drops all that the payer asks.
 #[test]
 fn a_relay_that_drops_the_look_up_costs_a_minute_once_and_then_five_seconds_until_an_answer_comes() {
-    let (mut mesh, payer) = road(20);
+    let (mut mesh, payer) = road_with_no_floor(20);
     drop_queries_from(&mut mesh, payer - 1);
     let waits = [payer + 1, STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs());
     assert_eq!(waits, [60, 5, 5]);
@@ -280,6 +295,17 @@ fn a_payment_waits_for_the_route_of_a_new_link() {
     refuses_to_pay_nobody((mesh, payer));
 }
 
+/// If it has announced a distance too, the look-up is flooded after that minute, and gets 45 s more.
+#[test]
+fn one_that_also_drops_the_flooded_look_up_costs_105_seconds_once() {
+    let (mut mesh, payer) = road(20);
+    drop_queries_from(&mut mesh, payer - 1);
+    waits_to_pay_nobody(&mut mesh, payer, 104);
+    let nobody = order_to_nobody(&mut mesh);
+    mesh.within(2, |mesh| mesh[payer].pay(&nobody).is_ok());
+    assert_eq!([STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs()), [5, 5]);
+}
+
 /// The page has looked the payee up, and the order comes much later.
 #[test]
 fn time_in_which_nobody_could_be_asked_does_not_count_as_silence() {
@@ -293,7 +319,7 @@ fn time_in_which_nobody_could_be_asked_does_not_count_as_silence() {
 
 #[test]
 fn a_liar_who_comes_and_goes_cannot_start_the_wait_again() {
-    let (mut mesh, payer) = road(6);
+    let (mut mesh, payer) = road_with_no_floor(6);
     drop_queries_from(&mut mesh, payer - 1);
     waits_to_pay_nobody(&mut mesh, payer, 40);
     mesh.cut_off(payer);

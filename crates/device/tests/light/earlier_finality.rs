@@ -31,6 +31,7 @@ fn withhold_finality(mesh: &mut Mesh) {
     mesh.meddle(|from, to, message| match &message {
         _ if from != OWNER && to != OWNER || from == STALL || to == STALL => vec![message],
         Message::Light(Light::Query { query, .. }) if !query.question.is_head_query() => Vec::new(),
+        Message::Light(Light::FloodedQuery(flooded)) if !flooded.query.question.is_head_query() => Vec::new(),
         Message::Light(Light::Circuit(..) | Light::Offer(_) | Light::Supply(..)) => Vec::new(),
         Message::Session(_) | Message::Feed(_) => Vec::new(),
         Message::Gossip(kestrel_sync::gossip::Message::Checkpoints(_)) => Vec::new(),
