@@ -2,7 +2,7 @@
 
 ## How it showed
 One key kept every wallet beyond it from having a route (`seesaw`), and two made seven relays wait for longer than the wallet did (`dawdle`). Those wallets heard of no finality,
-and a stall with no route accepted money that was already spent. An honest path to the ledger existed throughout.
+and a stall with no route accepted money that was already spent. `seesaw`, `elbow` and `turnstile` also stopped every circuit of a full node. An honest path to the ledger existed throughout.
 
 ## Cause
 Routes were the only way to ask, and the only evidence that anybody could be asked. Five audits each got past the last one's patches to them.
@@ -19,6 +19,11 @@ enrolled keys are flooding, and on no route. No time-out ends a check, or the lo
 | "A state root came lately" as evidence of reach | An idle ledger sends none for hours, and anybody can save roots and drip them. |
 | Flooding after 30 s, and a check after 1.5 s | A prototype did. `road` then did not settle, and the median wallet's radio went from 0.9 to 16.1 MB. Slowness is normal on a long road. |
 
+**Full nodes.** One that has made no progress for two minutes floods a query with its owner's blocks, and [asks whoever answers for a carried bundle](../docs/carried-bundles.md#a-starved-node). The prototype let every
+advertisement cross 64 wallets wherever the ledger was in reach, and `road` did not settle. Now only a starved node's request goes far, and nobody but its packer acts on it. The flooded query is what marks it, so no advertisement changed its format.
+
+**Two phones with one key.** A gateway refused any circuit from a key to which it had a link, so the far phone never caught up. It now takes a probe, which a node opens only after 90 s with no progress.
+
 What went wrong on the way:
 - Counting an idle wallet's quiet as silence made a road with answers after 25 s flood its checks. Silence now runs only while a query waits.
 - A budget that only relays enforce would look like silence to the asker, so a thousand one-cent payments would get the next one past its check. The asker stops at half of it, and the check waits.
@@ -27,10 +32,12 @@ What went wrong on the way:
 - After a loss, a distance counts to infinity for some 7 s. Nothing is flooded within 15 s, so an honest loss floods nothing.
 
 ## Tests
-- `seventh_audit.rs`, unchanged: the two `seesaw` tests on light wallets and `dawdle` were expected to fail, and now pass.
+- `seventh_audit.rs`, unchanged: its six expected failures now pass. So do `such_a_relay_is_passed_over…` and `second_phone_of_one_key…`.
+  The other tests in `circuits.rs` now drop flooded queries, so that they still test probes.
 - `device/tests/light/floor.rs` has finality, checks, payees and restoring with no routes, with random ones, and with every routed query dropped. `floor_attacks.rs` attacks the floor itself.
 - The deterministic simulation's liars lie about distances, and drop, replay, alter and make up flooded queries or their answers. The fuzz target is `floor`.
-- `reports.rs` forges the floor's answers too, and `retries.rs` withholds flooded requests for pages too. Otherwise the true answer would get by their meddlers.
+- `reports.rs` forges the floor's answers too, and `retries.rs` withholds flooded requests for pages too. So does `earlier_finality.rs`. Otherwise the true answer would get by their meddlers.
+  Two tests in `advice.rs` keep their limits of 60 s for a relay that claims only a route, and a new one has the 105 s for one that claims a distance too.
 
 ## Cost
 - Protocol version 3, with three more messages. No file changed its format.
@@ -38,7 +45,9 @@ What went wrong on the way:
   A flapping distance adds 9 KB an hour on a link, in under 2,000 messages.
 - A false distance holds up each wallet's first check in a cut-off village for 60 s, or 105 s with a false route too. Later ones take 5 s, as before. It also holds up signing for two minutes after a start, as a false route does.
 - With every routed query dropped, a check takes 15 to 60 s and finality up to four minutes. The budget then allows a stall some 30 checks at once, and one in three minutes after that (by calculation).
+- With no circuit, a full node's payment is final after 131 s. A key that poses as a starved node can add about 1 MB a day to each link, in advertisements, manifests and states (by calculation).
 
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added no delay. More were tried only on the prototype, where 64 held a check for 16 s.
+- A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

@@ -50,6 +50,8 @@ impl<D: Disk> Device<D> {
             let answer = Answer { report, destination: by };
             let received = light.wallet.hear_flooded_report(&self.cx.clock, self.cx.address_of(peer), answer);
             self.take_received(received);
+        } else if is_hers && let AnyRole::Full(full) = &mut self.role {
+            full.hear_flooded_report(&self.cx, &report);
         }
     }
 }

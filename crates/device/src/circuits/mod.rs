@@ -11,11 +11,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
-use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Splicer, Stream, Switch, Tunnel};
+use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Side, Splicer, Stream, Switch, Tunnel};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer, gossip};
 
 use self::opening::Opener;
+pub(crate) use self::progress::Progress;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
@@ -86,7 +87,9 @@ impl<D: Disk> Device<D> {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
-            if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
+            // A node that probes has no link to this one, so the link is to another device with the same key.
+            let is_needless = has_direct_link && end.tunnel.prober() != Some(Side::Far);
+            if is_unanswered || is_needless || clock.expired(Timer::IdleCircuit, end.heard_at) {
                 self.close_circuit(leg);
             }
         }
@@ -203,7 +206,8 @@ impl<D: Disk> Device<D> {
         let other = self.circuits.ends.iter().find(|(_, end)| is_alike(end)).map(|(leg, _)| *leg);
         let is_needless = prober.is_none() && other.is_some();
         let decides = self.cx.identity.address() < theirs.address();
-        if decides && (is_needless || self.peers().any(|key| *key == theirs)) {
+        let has_direct_link = prober != Some(Side::Far) && self.peers().any(|key| *key == theirs);
+        if decides && (is_needless || has_direct_link) {
             return Err(Broken);
         }
         if decides {

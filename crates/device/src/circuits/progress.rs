@@ -8,7 +8,7 @@ use kestrel_sync::{Clock, Timer};
 
 /// What a full node has lately had from the ledger.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     /// Its last checkpoint that counts.
     counted: u64,
     goal: Goal,

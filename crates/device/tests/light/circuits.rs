@@ -29,11 +29,21 @@ fn name_on_route(mesh: &Mesh, device: usize) -> [u8; 4] {
     *mesh[device].identity().address().0.first_chunk().unwrap()
 }
 
+/// The node's flooded queries would get it a carried bundle, so the tests of probes drop them.
+fn is_flooded(message: &Message) -> bool {
+    matches!(message, Message::Light(Light::FloodedQuery(_)))
+}
+
 /// The liar claims to be the ledger, and sends only what `lets_out` allows. What it drops on circuits it drops silently.
-fn lie(mesh: &mut Mesh, mut lets_out: impl FnMut(usize, &Message) -> bool + 'static) {
+fn lie(mesh: &mut Mesh, lets_out: impl FnMut(usize, &Message) -> bool + 'static) {
+    lie_with(mesh, false, lets_out);
+}
+
+fn lie_with(mesh: &mut Mesh, has_floor: bool, mut lets_out: impl FnMut(usize, &Message) -> bool + 'static) {
     let ledger = name_on_route(mesh, LEDGER);
     let route = Message::from(Light::Route(Some(Route { destination: Ledger, path: vec![ledger] })));
     mesh.meddle(move |from, to, message| match message {
+        _ if is_flooded(&message) && !has_floor => Vec::new(),
         _ if from != LIAR => vec![message],
         Message::Light(Light::Route(_)) if to != GATEWAY => vec![route.clone()],
         _ if lets_out(to, &message) => vec![message],
@@ -94,6 +104,7 @@ fn two_nodes_whose_routes_pass_through_each_other_do_not_settle_for_the_circuit_
     let mut mesh = Mesh::new(&format!("LGFF{}l", "l".repeat(ROAD.len())));
     let [ledger, node, other, between] = [LEDGER, NODE, OTHER, BETWEEN].map(|device| name_on_route(&mesh, device));
     mesh.meddle(move |from, to, message| match message {
+        _ if is_flooded(&message) => Vec::new(),
         Message::Light(Light::Route(_)) if from == BETWEEN => {
             let path = vec![ledger, if to == NODE { other } else { node }, between];
             vec![Light::Route(Some(Route { destination: Ledger, path })).into()]
@@ -120,9 +131,8 @@ fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over
     }
 }
 
-/// The same search, with the salts of 300 other starts of the node (B26).
+/// The same search, with the salts of 300 other starts of the node (B26). Some searches take longer, and the floor must then do.
 #[test]
-#[should_panic(expected = "the search took over an hour")]
 fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
     for starts in 1..=300 {
         let mut mesh = mesh('l');
@@ -130,13 +140,12 @@ fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
         mesh.join(GATEWAY, NODE);
         mesh.within(60, |mesh| mesh[NODE].may_sign());
         mesh.cut_off(NODE);
-        lie(&mut mesh, |_, message| is_for_wallets(message));
+        lie_with(&mut mesh, true, |_, message| is_for_wallets(message));
         build_road(&mut mesh);
         mesh.join(LIAR, GATEWAY);
         ROAD[3..].iter().for_each(|wallet| mesh.join(LIAR, *wallet));
         mesh.wait(2);
         let (began, send) = (mesh.now, mesh.pay(NODE, GATEWAY, 7));
-        // The search must end, or this would fail as expected for a fault of another kind.
         mesh.within(24 * 3600, |mesh| mesh.is_final(NODE, &send));
         let seconds = (mesh.now - began).as_secs();
         assert!(seconds <= 3600, "the search took over an hour: {seconds} s after {starts} starts");
@@ -147,6 +156,7 @@ fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
 fn checkpoints_from_a_neighbour_that_keeps_the_node_s_blocks_from_the_ledger_are_not_enough() {
     let mut mesh = mesh('F');
     mesh.meddle(|from, to, message| match message {
+        _ if is_flooded(&message) => Vec::new(),
         Message::Gossip(gossip::Message::Runs(_)) if (from, to) == (NODE, LIAR) => Vec::new(),
         Message::Session(session::Message::Frame(..) | session::Message::Advert(..)) if to == LIAR => Vec::new(),
         // Or a wallet on the road would take the block there, as its witness.
@@ -163,6 +173,17 @@ fn checkpoints_from_a_neighbour_that_keeps_the_node_s_blocks_from_the_ledger_are
         mesh.within(30, |mesh| mesh.is_final(NODE, &other));
         mesh.wait(20);
     }
+}
+
+#[test]
+fn a_node_catches_up_though_another_with_its_key_is_linked_to_the_only_gateway() {
+    let mut mesh = mesh('l');
+    let key = mesh[NODE].identity().key.public();
+    mesh[GATEWAY].link_up(kestrel_sync::Peer(1 << 40), key);
+    mesh.meddle(|_, _, message| if is_flooded(&message) { Vec::new() } else { vec![message] });
+    build_road(&mut mesh);
+    let send = mesh.pay(GATEWAY, NODE, 7);
+    mesh.within(100, |mesh| mesh.is_final(NODE, &send));
 }
 
 /// How many probes the node opens in an hour in which `each_minute` runs.

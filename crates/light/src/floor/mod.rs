@@ -199,6 +199,12 @@ impl Floor {
         Ok(())
     }
 
+    /// Whether this asker has lately flooded a query for want of news from the ledger.
+    pub fn is_starved(&self, clock: &Clock, asker: Address) -> bool {
+        let slot = self.slots.get(&SlotKey { asker, purpose: Purpose::Watch });
+        slot.is_some_and(|slot| slot.is_paid && !slot.has_expired(clock))
+    }
+
     fn keep(&mut self, clock: &Clock, mut slot: Slot) {
         let key = slot.flooded.key();
         // Those who wait in vain for the answer to the old one are shown the new one, so that it gets back to its asker.

@@ -107,6 +107,11 @@ impl<D: PieceStore> Transfers<D> {
         self.store.read(ADVERTS, 2, length.into())
     }
 
+    /// Says whether a bundle may cross more wallets than usual.
+    pub(crate) fn set_far(&mut self, id: BundleId, is_far: bool) {
+        self.swarms.entry(id).and_modify(|swarm| swarm.is_far = is_far);
+    }
+
     /// Gives a bundle another duty. With none its pieces are kept, but no light link hears of it.
     pub(crate) fn assign(
         &mut self,
