@@ -107,7 +107,7 @@ It made eight work (`seventh_audit.rs`). Again none was against the store, the r
 | `debt` | A relay signed a query's later reports itself, and filled them with junk. The next relay charged its honest neighbour, who was shut out for about 20 minutes. | Later reports count only from the first one's signer. |
 | `flush` | A megabyte of queries pushed out the stall's, which was the oldest. | The largest go first. Many small ones can probably still do it. |
 | `shuffle` | A query was moved among one key's eight links, and used up the stall's hedges. | Each key is tried once. Eight keys can probably still do it. |
-| `seesaw`, `ripple`, `dawdle`, `elbow`, `turnstile` | See [the threat model](../docs/threat-model.md#attacks-that-still-work). | Nothing yet. |
+| `seesaw`, `ripple`, `dawdle`, `elbow`, `turnstile` | Lies about routes, and crowds of circuits, kept finality away. | [A floor under routes](b26-floor-under-routes.md). |
 
 **What should come next.** Five audits have each got past the last one's patches to routing, so a sixth set of patches is the wrong step. Two things rest on hearsay, and should not:
 - *That the ledger is in reach.* A path is not signed, so loops are found by a list that anybody can write, and stale routes are outwaited by timers. Babel's sequence numbers, signed by a gateway
