@@ -155,6 +155,8 @@ kinds! {
     LookedUp: "payments that a light wallet's history lacked, and that it found for a client",
     BudgetSpent: "neighbours supplied with all that their budget allows",
     FalseRoute: "false routes announced",
+    Flooded: "flooded queries passed on",
+    FloodAnswered: "answers to those passed on",
     Swallowed: "queries and reports dropped by a liar",
     Altered: "queries and reports altered by a liar",
     Stale: "queries and reports replayed by a liar",
