@@ -108,6 +108,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B25, B32 | [Claims of invented sends made every later checkpoint dear](b25-claims-of-invented-sends.md) |
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
 | B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
+| B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

@@ -6,10 +6,12 @@
 | A sound node forgot that it had caught up. | A kill between the two renames that close a segment. | A start finishes the second. |
 | A wallet never signed. | Its wallet log was of another network. | The start is refused if the first block's signature does not hold. |
 | A disk that filled during a merge filled the memory, at every start. | What could not be written stayed on the heap, and the merge went on. | No slice goes in while the disk is full, at a start either. A bundle of over 262,144 blocks is refused if there is no room for `admitting`. |
+| A phone that ran out of memory in a merge died again at each start. | Each start took up the same bundle. | [Caps](b27-two-keys.md) keep a flood out. And a start that finds that the last one died while it finished a large bundle gives up the rest, and keeps all that is in the log. |
 
-**Tests.** The four cases of B22 in `regressions/disks.py`, and `a_disk_that_fills_during_a_merge_does_not_fill_the_memory`.
+**Tests.** The four cases of B22 in `regressions/disks.py`, `a_disk_that_fills_during_a_merge_does_not_fill_the_memory`, and `a_phone_whose_start_died_of_a_bundle…` in `device/tests/merge`.
 
 **Cost.** A file with a bad page is held on the heap while it is open. A paused merge keeps its bundle in memory, and the node begins no reconciliation.
 
-**What remains.** A start still finishes a merge before it opens the API if the disk has room. Doing that afterwards would not help a phone that a flood has run out
-of memory: it would fail again seconds later. That needs a cap on the flood.
+A start that is killed while it finishes a bundle looks the same as one that ran out of memory, so that bundle is fetched again too. Until then the heads that it left have no proof, are not passed on, and count as untraced.
+
+**What remains.** A start still finishes a merge before it opens the API if the disk has room. A folder that an older build left in the middle of a flood can fail one more start before it gives the flood up.

@@ -60,9 +60,7 @@ Each brings the other's blocks, which no budget charges. Ten seconds of that on 
 | Claims that never connect | 394,235 | 169 | Honest payments became final. The other nodes had not agreed three minutes later. |
 
 The second takes about 400 bytes of heap and 33 of a bundle for each block. By arithmetic, a phone is past 500 MB after 1.2
-million, which a radio link carries in about half an hour. **This is not cured.** A cap on an account's waiting blocks
-would bound it, but honest devices would then hold different parts for good, and an honest claim of a block past the cap
-would stop its wallet. It needs a way to revoke an enrolment.
+million, which a radio link carries in about half an hour. It was [capped later](b27-two-keys.md).
 
 ## Wrong guesses
 - I thought that hashes were the cost. For random amounts and minutes the decoder's tables take three times as much.

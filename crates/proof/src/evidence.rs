@@ -234,9 +234,13 @@ impl Verified {
         Evidence { roots: self.roots.clone(), bases: self.bases.clone(), runs }
     }
 
-    /// Gives a full node the `open` blocks, and the signed runs that follow blocks which it holds, of the accounts that
+    /// Gives a full node the `open` blocks, and the signed runs that follow blocks which it holds, as far as
     /// `admits` allows. Returns the last block of each that was new.
-    pub fn insert_into(&self, lattice: &mut Lattice<impl BlockStore>, admits: impl Fn(&Address) -> bool) -> Vec<Ref> {
+    pub fn insert_into<S: BlockStore>(
+        &self,
+        lattice: &mut Lattice<S>,
+        mut admits: impl FnMut(&Lattice<S>, &VerifiedRun) -> bool,
+    ) -> Vec<Ref> {
         let (known, mut heads) = (lattice.len(), Vec::new());
         for enrolment in self.bases.iter().filter_map(Base::enrolment) {
             let open = Block::open(enrolment.clone());
@@ -246,7 +250,7 @@ impl Verified {
             }
         }
         for run in &self.runs {
-            if run.run().proof.is_some() && admits(&run.last().account) && run.missing_parent(lattice).is_none() {
+            if run.run().proof.is_some() && run.missing_parent(lattice).is_none() && admits(lattice, run) {
                 heads.push(run.insert(lattice));
             }
         }

@@ -2,12 +2,13 @@
 //!
 //! A key can sign blocks only in its own account. So a budget is charged at the first hop: for the blocks that a key brings
 //! *of its own account*. What an honest device relays has been charged already, and is never held up again. So
-//! honest devices always come to agree, no merge is slowed, and no block that another needs is kept from it.
+//! no budget keeps honest devices apart or slows a merge. What two keys bring of each other is bounded by [`crate::cap`].
 
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref, StoredProof};
 
+use crate::cap::{Capped, is_agency};
 use crate::{Meter, Timer};
 
 /// A plain block costs one token. The burst covers a merchant's whole history.
@@ -28,6 +29,8 @@ pub struct Budgets {
     /// Bundles that are being unpacked, or that came to nothing.
     pub(crate) bundles: Meter,
     pub(crate) repairs: Meter,
+    /// The accounts that were left out of a bundle lately.
+    pub(crate) capped: Capped,
 }
 
 /// What a bundle brings of one account, before any of it is checked.
@@ -43,6 +46,7 @@ impl Default for Budgets {
             blocks: Meter::new(BURST, Timer::BlockRefill.period()),
             bundles: Meter::new(4, Timer::BundleRefill.period()),
             repairs: Meter::new(8, Timer::RepairRefill.period()),
+            capped: Capped::default(),
         }
     }
 }
@@ -90,11 +94,6 @@ impl Budgets {
         let price = lattice.account(key).map_or(1, |account| price(lattice, account));
         is_agency(lattice, key) || (load.blocks + load.branches * BRANCH) * price <= self.blocks.left(now, key)
     }
-}
-
-/// It pays every grant, and is trusted with far more than this.
-fn is_agency<S: BlockStore>(lattice: &Lattice<S>, key: &Address) -> bool {
-    lattice.network().agency().address() == *key
 }
 
 fn price<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> u64 {

@@ -5,6 +5,7 @@
 
 mod budget;
 pub mod bundle;
+pub mod cap;
 mod config;
 pub mod feed;
 pub mod gossip;

@@ -82,6 +82,10 @@ impl Claims {
             if !is_claimable(view, &send) {
                 continue;
             }
+            if view.is_payer_far_ahead(&send) {
+                self.withheld.insert(send);
+                continue;
+            }
             let trace = if view.is_all_clean() { None } else { Some(view.trace(&send)) };
             match trace {
                 Some(trace) if !is_safe_to_claim(&trace) => {

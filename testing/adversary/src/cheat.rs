@@ -48,7 +48,16 @@ pub fn keep(id: BlockId, evidence: Evidence) -> Message {
 impl Cheat {
     /// Takes over an account whose node is not running.
     pub fn new(cluster: &Cluster, account: usize) -> Self {
-        let (member, mut disk) = (cluster.member(account), MemoryDisk::default());
+        Self::of(cluster, cluster.member(account))
+    }
+
+    /// Takes over the agency's account, which has no budget and no caps.
+    pub fn agency(cluster: &Cluster) -> Self {
+        Self::of(cluster, cluster.member_named("0"))
+    }
+
+    fn of(cluster: &Cluster, member: Member) -> Self {
+        let mut disk = MemoryDisk::default();
         disk.open("blocks.log").unwrap().append(&cluster.log()).unwrap();
         let device = Device::open(disk, &member.network, member.identity.clone(), rand::random()).unwrap();
         let lattice = device.lattice();

@@ -90,7 +90,11 @@ impl Cluster {
 
     /// What a node needs to make links. It has no certificate in it, so an attacker who has only this is uncertified.
     pub fn member(&self, account: usize) -> Member {
-        let name = if account == 0 { "ledger".into() } else { account.to_string() };
+        self.member_named(&if account == 0 { "ledger".into() } else { account.to_string() })
+    }
+
+    /// The same, by the name of its key file.
+    pub(crate) fn member_named(&self, name: &str) -> Member {
         let net = self.folder();
         let identity = KeyFile::read(&net.join(format!("keys/{name}.key"))).unwrap().open("").unwrap();
         Member { network: files::read_network(&net.join("network.json")).unwrap(), identity }

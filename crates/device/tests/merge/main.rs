@@ -4,6 +4,7 @@
 mod archive;
 mod carried;
 mod carried_attacks;
+mod floods;
 mod rig;
 mod stale_bundles;
 mod uplinks;
@@ -16,7 +17,8 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref};
+use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref, Run};
+use kestrel_store::Log;
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
 use rig::{FAST, History, Mesh, PEOPLE, SLOW, as_keep};
@@ -156,6 +158,39 @@ fn a_power_cut_that_keeps_part_of_a_bundle_and_loses_its_pieces_leaves_no_block_
     mesh.disks[0].tamper(|name, bytes, synced| bytes.truncate(if name == "blocks.log" { bytes.len() } else { synced }));
     mesh.restart(0);
     assert!(mesh.agrees());
+    let lattice = mesh.phones[0].lattice();
+    assert!((0..lattice.len()).all(|at| lattice.is_provable(Ref(at))));
+}
+
+#[test]
+fn a_phone_whose_start_died_of_a_bundle_starts_without_the_rest_and_keeps_what_it_had_witnessed() {
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&VALLEYS[0]), Some(&SHARED)]);
+    mesh.join(0, 2, FAST);
+    mesh.until(|mesh| mesh.phones[2].may_sign());
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.phones[0].lattice().len() > 20_000);
+    let payment = mesh.pay(2).unwrap();
+    let run = Run::ending_at(mesh.phones[2].lattice(), mesh.phones[2].lattice().find(&payment).unwrap(), payment.seq);
+    let run = run.trusted(&mesh.fixture.network).unwrap();
+    mesh.phones[0].admit(|lattice| {
+        run.insert(lattice);
+        lattice.store_mut().commit().unwrap();
+    });
+    assert!(mesh.phones[0].is_admitting());
+    let held = mesh.phones[0].lattice().len();
+
+    // A start gets this far, and dies.
+    let mut log = Log::open(&mut mesh.disks[0], &mesh.fixture.network).unwrap();
+    log.begin_resuming(&mut mesh.disks[0]);
+
+    for _ in 0..2 {
+        mesh.restart(0);
+        assert_eq!(mesh.phones[0].lattice().len(), held);
+        assert!(mesh.phones[0].lattice().find(&payment).is_some() && !mesh.phones[0].is_admitting());
+    }
+    mesh.join(0, 1, FAST);
+    mesh.join(0, 2, FAST);
+    mesh.until(|mesh| mesh.agrees());
     let lattice = mesh.phones[0].lattice();
     assert!((0..lattice.len()).all(|at| lattice.is_provable(Ref(at))));
 }

@@ -9,9 +9,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::column::Column;
+use super::counts::Counts;
 use super::snapshot::{put, put_number, take};
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, BlockStore, Fields, Hash, LocalBody, Record, Ref};
+use crate::{Acct, Address, BlockId, BlockStore, Fields, Hash, LocalBody, Record, Ref};
 
 /// In the place of a claim: the block is a send that has none, or is no send.
 const NOBODY: Ref = Ref(u32::MAX);
@@ -28,6 +29,9 @@ pub(super) struct Claims {
     /// The ids that an account named while they were dead and not held. No money can come of those: they are kept
     /// only so that a second receive shows a cheat in any order of arrival.
     of_dead: BTreeSet<(BlockId, Acct)>,
+    /// How many entries each account has in those two.
+    #[serde(skip)]
+    pub unheld: Counts,
 }
 
 /// What a receive names.
@@ -99,6 +103,7 @@ impl Claims {
                 code => ((u64::from(at) + u64::from(code - 1)) % u64::from(NO_SEND.0)) as u32,
             }));
         }
+        claims.unheld = claims.of_missing.keys().chain(&claims.of_dead).map(|(_, account)| *account).collect();
         Some(claims)
     }
 
@@ -107,14 +112,36 @@ impl Claims {
         self.of_missing.keys().map(|(id, _)| *id)
     }
 
+    pub fn awaits_account(&self, account: Address) -> bool {
+        let first = self.of_missing.range((BlockId { account, ..BlockId::FIRST }, Acct(0))..).next();
+        first.is_some_and(|((id, _), _)| id.account == account)
+    }
+
+    /// The accounts whose claims wait for this id.
+    pub fn awaiting(&self, id: BlockId) -> impl Iterator<Item = Acct> {
+        self.of_missing.range((id, Acct(0))..=(id, Acct(u32::MAX))).map(|((_, account), _)| *account)
+    }
+
     fn set(&mut self, source: Source, account: Acct, claim: Option<Ref>) {
         match (source, claim) {
             (Source::Payment { send, .. }, _) => *self.by_payee.get_mut(send) = claim.unwrap_or(NOBODY),
             (Source::Other(block), Some(claim)) => _ = self.by_others.insert((block, account), claim),
             (Source::Other(block), None) => _ = self.by_others.remove(&(block, account)),
-            (Source::Missing(id), Some(claim)) => _ = self.of_missing.insert((id, account), claim),
-            (Source::Missing(id), None) => _ = self.of_missing.remove(&(id, account)),
-            (Source::Dead(id), Some(_)) => _ = self.of_dead.insert((id, account)),
+            (Source::Missing(id), Some(claim)) => {
+                if self.of_missing.insert((id, account), claim).is_none() {
+                    self.unheld.add(account);
+                }
+            }
+            (Source::Missing(id), None) => {
+                if self.of_missing.remove(&(id, account)).is_some() {
+                    self.unheld.subtract(account);
+                }
+            }
+            (Source::Dead(id), Some(_)) => {
+                if self.of_dead.insert((id, account)) {
+                    self.unheld.add(account);
+                }
+            }
             // A receive stops winning only in a forked account, whose owner is a cheat anyway.
             (Source::Dead(_), None) => {}
         }
@@ -203,6 +230,7 @@ impl<S: BlockStore> Lattice<S> {
         let id = self.id(at);
         let waiting = self.claims.of_missing.extract_if((id, Acct(0))..=(id, Acct(u32::MAX)), |_, _| true);
         for ((_, account), claim) in waiting.collect::<Vec<_>>() {
+            self.claims.unheld.subtract(account);
             self.claims.set(Source::held(at, self.sent_to(account, at)), account, Some(claim));
             self.to_review.push(claim);
         }

@@ -9,6 +9,7 @@ mod checkpoints;
 mod claims;
 mod clamped_sum;
 mod column;
+mod counts;
 mod effect;
 mod evict;
 mod handover;
@@ -31,6 +32,7 @@ pub use chain::Winners;
 use checkpoints::Checkpoints;
 pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
+use counts::Counts;
 use lien::Lien;
 pub use outcome::Outcome;
 pub use postings::PostingHistory;
@@ -61,6 +63,7 @@ pub struct Lattice<S> {
     statuses: Statuses,
     /// Every held block that is not in its account's `chain`: losers and orphans.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
+    other_counts: Counts,
     /// The blocks that wait because their own account's past is missing, each after the id of the block before it.
     orphans: BTreeSet<(BlockId, Ref)>,
     claims: Claims,
@@ -78,6 +81,8 @@ pub struct Lattice<S> {
     unanchored: BTreeSet<Acct>,
     /// Accounts that have forked, or that have two winning receives of one id.
     cheats: BTreeSet<Acct>,
+    /// Accounts of which the caller has refused authentic blocks in this run.
+    refused: BTreeSet<Acct>,
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
@@ -132,6 +137,7 @@ impl<S: BlockStore> Lattice<S> {
             store,
             statuses: Statuses::default(),
             others: BTreeMap::new(),
+            other_counts: Counts::default(),
             orphans: BTreeSet::new(),
             claims: Claims::default(),
             to_review: Vec::new(),
@@ -141,6 +147,7 @@ impl<S: BlockStore> Lattice<S> {
             rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
             cheats: BTreeSet::new(),
+            refused: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
             minted: 0,
@@ -251,6 +258,13 @@ impl<S: BlockStore> Lattice<S> {
         if !had_counted_repeats && self.has_counted_repeats() {
             self.finish_handover();
         }
+    }
+
+    /// Notes that authentic blocks of an account are being kept out. They may be rivals of those that are held, so its
+    /// provisional sends are not to be trusted. No verdict changes.
+    pub fn note_refusal(&mut self, address: &Address) {
+        let account = self.intern(address);
+        self.statuses.revisions += u64::from(self.refused.insert(account));
     }
 
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.

@@ -240,6 +240,36 @@ impl<S: BlockStore> Lattice<S> {
         self.others.len()
     }
 
+    /// How many [`Lattice::others`] an account has.
+    pub fn losers_of(&self, account: Acct) -> u32 {
+        self.other_counts.get(account)
+    }
+
+    /// How many of an account's claims name an id that is missing, or that was dead before it was held.
+    pub fn unheld_claims(&self, account: Acct) -> u32 {
+        self.claims.unheld.get(account)
+    }
+
+    /// The accounts that have [`Lattice::unheld_claims`].
+    pub fn accounts_with_unheld_claims(&self) -> impl Iterator<Item = Acct> {
+        self.claims.unheld.accounts()
+    }
+
+    /// Whether one of the [`Lattice::missing_sources`] is in this account.
+    pub fn is_awaited(&self, account: Address) -> bool {
+        self.claims.awaits_account(account)
+    }
+
+    /// The accounts that have claimed an id which is neither held nor dead.
+    pub fn awaiting(&self, id: BlockId) -> impl Iterator<Item = Acct> {
+        self.claims.awaiting(id)
+    }
+
+    /// The accounts that [`Lattice::note_refusal`] has been told of.
+    pub fn refused(&self) -> &BTreeSet<Acct> {
+        &self.refused
+    }
+
     /// The accounts for which [`Lattice::is_cheat`] holds.
     pub fn cheats(&self) -> impl ExactSizeIterator<Item = Acct> {
         self.cheats.iter().copied()

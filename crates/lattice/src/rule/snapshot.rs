@@ -46,6 +46,7 @@ impl<S: BlockStore> Lattice<S> {
             payees: _,
             statuses,
             others,
+            other_counts: _,
             orphans,
             claims,
             to_review,
@@ -55,6 +56,7 @@ impl<S: BlockStore> Lattice<S> {
             rewound,
             unanchored: _,
             cheats,
+            refused: _,
             checkpoints,
             void: _,
             minted,
@@ -112,6 +114,7 @@ impl<S: BlockStore> Lattice<S> {
             *accounts.get_mut(number.0 as usize)? = account;
         }
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
+        self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
         if self.checkpoints.handover.is_some() {

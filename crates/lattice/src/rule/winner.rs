@@ -40,7 +40,7 @@ impl<S: BlockStore> Lattice<S> {
         } else if follows_winner || prev.is_some_and(|prev| self.status(prev).verdict == Verdict::Lost) {
             self.lose(at, record);
         } else {
-            self.others.insert((record.account, seq, record.hash), at);
+            self.add_other(at, record);
             self.orphans.extend(self.block(at).prev_id().map(|prev| (prev, at)));
             self.set_outcome(at, record, Outcome::nothing(Verdict::Waiting));
         }
@@ -103,8 +103,8 @@ impl<S: BlockStore> Lattice<S> {
     /// Makes a block the next winner in its account.
     fn promote(&mut self, at: Ref, record: &Record) {
         self.visits += 1;
-        if !self.others.is_empty() {
-            self.others.remove(&(record.account, record.seq, record.hash));
+        if !self.others.is_empty() && self.others.remove(&(record.account, record.seq, record.hash)).is_some() {
+            self.other_counts.subtract(record.account);
         }
         let account = self.of_mut(record.account);
         let (is_up_to_date, was_all_anchored) = (account.effective == record.seq, account.anchored == record.seq);
@@ -130,9 +130,15 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
+    fn add_other(&mut self, at: Ref, record: &Record) {
+        if self.others.insert((record.account, record.seq, record.hash), at).is_none() {
+            self.other_counts.add(record.account);
+        }
+    }
+
     fn lose(&mut self, at: Ref, record: &Record) {
         self.visits += 1;
-        self.others.insert((record.account, record.seq, record.hash), at);
+        self.add_other(at, record);
         self.set_outcome(at, record, Outcome::nothing(Verdict::Lost));
     }
 

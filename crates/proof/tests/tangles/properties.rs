@@ -138,7 +138,7 @@ pub fn hand_over(held: &PartialLattice, id: &BlockId, node: &mut Node) -> Result
         let end = builder.add_chain_page(id).map_err(|_| format!("page {pages} cannot be made"))?;
         assert!(known.is_none_or(|known| known.seq < end.seq), "each page gets further");
         let page = transmit(&builder.finish_message().for_full_node());
-        page.verify(node, |_| false).map_err(|why| why.to_string())?.insert_into(node, |_| true);
+        page.verify(node, |_| false).map_err(|why| why.to_string())?.insert_into(node, |_, _| true);
         node.update();
         if node.find(&end).is_none() {
             return Err(format!("page {pages} was not taken"));

@@ -129,6 +129,37 @@ impl<F: File> Log<F> {
         Ok(())
     }
 
+    /// A start calls this before it reads the blocks. If the last start died before [`Log::end_resuming`], the rest of the
+    /// bundle may be more than the device has memory for. It is then given up, and all that is in the log stays.
+    pub fn begin_resuming(&mut self, disk: &mut impl Disk) {
+        if self.rest.as_ref().is_none_or(|rest| rest.len() < pending::LARGE) {
+            return;
+        }
+        if pending::is_resuming(disk) {
+            tracing::error!("the last start died while it finished a merge, so the rest of that is given up");
+            self.rest = None;
+            self.end_parts();
+        } else {
+            pending::begin_resuming(disk);
+        }
+    }
+
+    /// The start has survived the bundle. If it has given that up, so must every start until the log says so.
+    pub fn end_resuming(&mut self, disk: &mut impl Disk) -> io::Result<()> {
+        if !pending::is_resuming(disk) {
+            return Ok(());
+        }
+        if !self.is_in_parts {
+            if self.commit().is_err() {
+                return Ok(());
+            }
+            self.sync()?;
+            self.forget_rest(disk);
+        }
+        pending::end_resuming(disk);
+        Ok(())
+    }
+
     /// What [`Log::begin_parts`] was given, if a crash came before the end. Push that, and end the parts.
     pub fn take_rest(&mut self) -> Option<Vec<u8>> {
         self.rest.take()

@@ -8,6 +8,10 @@ use std::io;
 use crate::{Disk, File};
 
 const NAME: &str = "admitting";
+/// It is there while a start is finishing the bundle.
+const RESUMING: &str = "resuming";
+/// A bundle has at most eight blocks for each byte, so one with fewer bytes than this cannot exhaust a phone's memory.
+pub const LARGE: usize = 32 << 10;
 
 /// Names the last whole commit of a log: where it ends, and its CRC.
 pub type Base = (usize, u32);
@@ -32,6 +36,19 @@ pub fn read(disk: &mut impl Disk, base: Base) -> io::Result<Option<Vec<u8>>> {
 
 pub fn remove(disk: &mut impl Disk) {
     disk.remove(NAME);
+}
+
+/// Notes that a start is about to finish the bundle. That need not outlast a power cut, which is not the bundle's doing.
+pub fn begin_resuming(disk: &mut impl Disk) {
+    _ = disk.open(RESUMING);
+}
+
+pub fn is_resuming(disk: &impl Disk) -> bool {
+    disk.names().is_ok_and(|names| names.iter().any(|name| name == RESUMING))
+}
+
+pub fn end_resuming(disk: &mut impl Disk) {
+    disk.remove(RESUMING);
 }
 
 fn crc((end, sum): Base, rest: &[u8]) -> [u8; 4] {

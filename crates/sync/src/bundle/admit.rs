@@ -1,7 +1,9 @@
 //! From a verified bundle into the lattice.
 
+use std::collections::BTreeSet;
+
 use kestrel_coder::Entry;
-use kestrel_lattice::{Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
+use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
 
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
@@ -25,7 +27,10 @@ pub struct Admitted {
 pub struct Admission {
     hashed: Hashed,
     starts: Vec<(u64, Hash, Hash)>,
+    /// Each segment's proof. One that has none goes in only as far as its end in `anchored_ends`.
     proofs: Vec<u32>,
+    anchored_ends: Vec<u32>,
+    capped: BTreeSet<Address>,
     refs: Vec<Ref>,
     /// How many opens, entries and checkpoints have gone in.
     done: [usize; 3],
@@ -43,15 +48,21 @@ impl Verified {
     /// [`Verified::admit`], in slices.
     pub fn begin(mut self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admission, Error> {
         check_against_handover(lattice, &self.hashed, &self.starts)?;
-        let proofs = self.keep_proofs(lattice);
-        Ok(Admission::new(self.hashed, self.starts, proofs, lattice.resets()))
+        let anchored_ends = self.hashed.anchored_ends();
+        let capped = self.hashed.accounts_past_caps(lattice, &anchored_ends);
+        capped.iter().for_each(|account| lattice.note_refusal(account));
+        let proofs = self.keep_proofs(lattice, &capped);
+        Ok(Admission { capped, ..Admission::new(self.hashed, self.starts, proofs, anchored_ends, lattice.resets()) })
     }
 
     /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or
-    /// [`NONE`].
-    fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Vec<u32> {
+    /// [`NONE`] if it is anchored or its account is `capped`.
+    fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>, capped: &BTreeSet<Address>) -> Vec<u32> {
         for (index, uses) in self.uses.iter().enumerate() {
-            let is_new = |proof: &usize| lattice.find(&self.hashed.id(Target::Entry(self.heads[*proof]))).is_none();
+            let is_new = |proof: &usize| {
+                let head = self.hashed.id(Target::Entry(self.heads[*proof]));
+                !capped.contains(&head.account) && lattice.find(&head).is_none()
+            };
             if uses.iter().any(is_new) {
                 let aggregated = lattice.insert_aggregate(&self.aggregate(index));
                 uses.iter().for_each(|proof| self.hashed.graph.proofs[*proof] = aggregated);
@@ -60,10 +71,14 @@ impl Verified {
         // Neighbours mostly share an aggregate, so few proofs are left.
         let (mut proofs, mut kept) = (vec![NONE; self.hashed.segments.len()], Vec::new());
         for (entry, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
+            let segment = self.hashed.segment_with(*entry);
+            if capped.contains(&self.hashed.owner(segment)) {
+                continue;
+            }
             if kept.last() != Some(proof) {
                 kept.push(*proof);
             }
-            proofs[self.hashed.segments.partition_point(|segment| segment.end <= *entry)] = kept.len() as u32 - 1;
+            proofs[segment] = kept.len() as u32 - 1;
         }
         self.hashed.graph.proofs = kept;
         proofs
@@ -71,10 +86,22 @@ impl Verified {
 }
 
 impl Admission {
-    fn new(mut hashed: Hashed, starts: Vec<(u64, Hash, Hash)>, proofs: Vec<u32>, resets: u32) -> Self {
+    fn new(
+        mut hashed: Hashed,
+        starts: Vec<(u64, Hash, Hash)>,
+        proofs: Vec<u32>,
+        anchored_ends: Vec<u32>,
+        resets: u32,
+    ) -> Self {
         hashed.shed();
         let refs = vec![Ref(NONE); hashed.hashes.len()];
-        Self { hashed, starts, proofs, refs, done: [0; 3], admitted: Admitted::default(), resets }
+        let (capped, done, admitted) = Default::default();
+        Self { hashed, starts, proofs, anchored_ends, capped, refs, done, admitted, resets }
+    }
+
+    /// The accounts that have no room under their caps. Only what checkpoints name of them goes in.
+    pub fn capped(&self) -> impl Iterator<Item = Address> {
+        self.capped.iter().copied()
     }
 
     /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
@@ -99,7 +126,8 @@ impl Admission {
         hashed.graph.proofs = kept;
         let starts = check_checkpoints(&hashed)?;
         check_against_handover(lattice, &hashed, &starts)?;
-        Ok(Self::new(hashed, starts, proofs, lattice.resets()))
+        let anchored_ends = hashed.anchored_ends();
+        Ok(Self::new(hashed, starts, proofs, anchored_ends, lattice.resets()))
     }
 
     /// Inserts all that is left, and settles.
@@ -141,7 +169,10 @@ impl Admission {
     }
 
     fn insert_entry(&mut self, lattice: &mut Lattice<impl BlockStore>, segment: usize) {
-        let Self { hashed, proofs, refs, .. } = self;
+        let Self { hashed, proofs, anchored_ends, refs, .. } = self;
+        if proofs[segment] == NONE && hashed.segments[segment].next >= anchored_ends[segment] {
+            return hashed.segments[segment].advance(&hashed.graph);
+        }
         let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
         let cursor = &hashed.segments[segment];
         let entry = cursor.next as usize;

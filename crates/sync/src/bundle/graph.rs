@@ -151,13 +151,22 @@ impl Hashed {
         self.graph.accounts.iter_mut().for_each(|account| account.key = None);
     }
 
+    pub fn segment_with(&self, entry: u32) -> usize {
+        let search = || self.segments.partition_point(|segment| segment.end <= entry);
+        self.segment_of.get(entry as usize).map_or_else(search, |segment| *segment as usize)
+    }
+
+    /// What the bundle's checkpoints name.
+    pub fn checkpoint_heads(&self) -> impl Iterator<Item = Target> {
+        let others = self.graph.checkpoints.iter().flat_map(|stub| stub.other_heads.iter().copied());
+        self.named.iter().map(|(_, entry)| Target::Entry(*entry)).chain(others)
+    }
+
     pub fn place(&self, target: Target) -> Place {
         match target {
             Target::Outside(index) => self.graph.outside[index as usize].place,
             Target::Entry(entry) => {
-                let search = || self.segments.partition_point(|segment| segment.end <= entry);
-                let segment = &self.segments
-                    [self.segment_of.get(entry as usize).map_or_else(search, |segment| *segment as usize)];
+                let segment = &self.segments[self.segment_with(entry)];
                 Place { account: segment.account, seq: segment.first_seq + (entry - segment.start) }
             }
         }

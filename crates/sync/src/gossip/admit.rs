@@ -1,6 +1,8 @@
 //! Taking in the runs that a peer has sent, and asking for whatever they lack: keys, a parent, or the rest.
 
-use kestrel_lattice::{BlockId, BlockStore, Lattice, Proof, Ref};
+use std::collections::{BTreeSet, VecDeque};
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Proof, Ref};
 
 use super::compact::Earlier;
 use super::fetch::{Fetcher, Link};
@@ -94,7 +96,7 @@ impl<S: BlockStore> Admission<'_, S> {
         let is_too_long = following + run.new_blocks(self.lattice) > Run::LONGEST_STRETCH;
         let last = run.last();
         let is_anchored = self.fetcher.anchored.contains(&last) || self.link().orphans.leads_to_anchor(&last);
-        let orphan = Orphan { run, wanted, following, is_anchored };
+        let orphan = Orphan { claimant: self.claimant(&run), run, wanted, following, is_anchored };
         if is_too_long {
             return self.link().orphans.drop_account(&orphan.run.last().account);
         }
@@ -119,8 +121,18 @@ impl<S: BlockStore> Admission<'_, S> {
 
     /// Inserts a run whose parent is held, and then all the orphans that follow it.
     fn insert(&mut self, first: Orphan) {
-        let mut ready = vec![first];
-        while let Some(Orphan { run, wanted, .. }) = ready.pop() {
+        let (mut ready, mut allowed) = (VecDeque::from([first]), BTreeSet::new());
+        while let Some(orphan) = ready.pop_back() {
+            if !orphan.is_anchored && !allowed.contains(&orphan.run.last()) {
+                match self.stretch_within_caps(&orphan) {
+                    Some(stretch) => allowed = stretch,
+                    None => {
+                        self.refuse(orphan);
+                        continue;
+                    }
+                }
+            }
+            let Orphan { run, wanted, .. } = orphan;
             let (known, last) = (self.lattice.len(), run.last());
             let at = run.insert(self.lattice);
             if at.0 >= known && (last.seq == 0 || run.run().proof.is_some()) {
@@ -128,11 +140,49 @@ impl<S: BlockStore> Admission<'_, S> {
             }
             ready.extend(self.link().orphans.take_children(&last));
             match wanted.map(|name| (name, name.find(self.lattice))) {
-                Some((Name::Whole(id), Some(_))) => ready.extend(self.link().orphans.take_children(&id)),
+                Some((Name::Whole(id), Some(_))) => {
+                    // They wait until the stretch that is going in has its proof.
+                    self.link().orphans.take_children(&id).into_iter().rev().for_each(|it| ready.push_front(it));
+                }
                 Some((name, None)) if last.seq < name.slot().1 => self.link().need(name, Some(last.seq + 1)),
                 _ => {}
             }
         }
+    }
+
+    /// The last blocks of the runs from this one to its proof, if their account has room for them all.
+    fn stretch_within_caps(&mut self, first: &Orphan) -> Option<BTreeSet<BlockId>> {
+        let Fetcher { links, reserves, .. } = self.fetcher;
+        let runs = Vec::from_iter(links[&self.peer].orphans.way_to_proof(first).into_iter().map(|it| &it.run));
+        if !reserves.admit(self.clock.now(), self.lattice, &runs, first.claimant) {
+            return None;
+        }
+        Some(runs.iter().map(|run| run.last()).collect())
+    }
+
+    /// Drops a run and all that follows it. If that caps its account, what was needed is asked for again, newest first.
+    fn refuse(&mut self, first: Orphan) {
+        let account = first.run.last().account;
+        self.lattice.note_refusal(&account);
+        let is_newly_capped = self.fetcher.capped.add(self.clock.now(), account);
+        if is_newly_capped {
+            tracing::warn!(%account, "refused an account's blocks, since it has no room under its caps");
+        }
+        let mut refused = vec![first];
+        while let Some(Orphan { run, wanted, .. }) = refused.pop() {
+            refused.extend(self.link().orphans.take_children(&run.last()));
+            if is_newly_capped
+                && let Some(name @ Name::Whole(id)) = wanted
+                && id.account == account
+            {
+                self.link().need(name, None);
+            }
+        }
+    }
+
+    fn claimant(&self, run: &VerifiedRun) -> Option<Address> {
+        let Fetcher { links, reserves, .. } = &*self.fetcher;
+        reserves.claimant(self.clock.now(), self.lattice, run, links[&self.peer].orphans.claimants_after(&run.last()))
     }
 
     /// How many blocks lie between a run and what vouches for it. That may have been dropped since it was checked.

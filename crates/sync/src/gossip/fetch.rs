@@ -13,7 +13,8 @@ use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice};
 use super::name::Slot;
 use super::orphans::Orphans;
 use super::{BACKLOG, Form, Message, Name, WINDOW, Want};
-use crate::{Clock, Peer, Requests, Timer};
+use crate::cap::{Capped, Reserves};
+use crate::{Clock, Peer, Requests, Run, Timer};
 
 #[derive(Default)]
 pub(super) struct Fetcher {
@@ -23,6 +24,10 @@ pub(super) struct Fetcher {
     pub anchored: BTreeSet<BlockId>,
     /// [`Lattice::resets`] when those were named.
     resets: u32,
+    /// The accounts of which a run was refused lately. Their announcements are ignored. What is needed of them is
+    /// fetched newest first, since only its hashes can show that a block leads to an anchored or a claimed one.
+    pub capped: Capped,
+    pub reserves: Reserves,
 }
 
 pub(super) struct Link {
@@ -100,7 +105,10 @@ impl Fetcher {
     }
 
     /// Notes that a peer has announced a block that is not held.
-    pub fn offer(&mut self, peer: Peer, name: Name, hops: u8) {
+    pub fn offer(&mut self, now: Duration, peer: Peer, name: Name, hops: u8) {
+        if self.capped.accounts(now).any(|account| account.prefix().to_be_bytes() == name.slot().0) {
+            return;
+        }
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.offered.len() < BACKLOG) {
             link.offered.push_back((name, hops));
         }
@@ -153,6 +161,12 @@ impl Fetcher {
             let mut wants = Vec::new();
             while link.requests.len() < WINDOW {
                 let want = if let Some((name, from)) = link.next_needed(&self.anchored) {
+                    let from = match name {
+                        Name::Whole(id) if self.capped.contains(clock.now(), &id.account) => {
+                            Some(id.seq.saturating_sub(if link.orphans.awaits(&id) { Run::PAGE - 1 } else { 0 }))
+                        }
+                        _ => from,
+                    };
                     let want = needed(lattice, link, &self.anchored, name, from);
                     if let (Name::Whole(id), Some(_)) = (name, want) {
                         link.asking.insert(id.account, id);

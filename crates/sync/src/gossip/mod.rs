@@ -38,6 +38,7 @@ pub use name::Name;
 use sources::Sources;
 pub use sources::missing_funds;
 
+use crate::cap::Reserves;
 use crate::{BadRun, Clock, Peer, Role, Run};
 
 /// The most requests for blocks that are open with one peer.
@@ -111,6 +112,21 @@ impl Gossip {
         self.fetcher.is_fetching(peer, id)
     }
 
+    /// Asks a peer again for the missing sources that it did not have. It will not announce those of a capped account.
+    pub fn ask_again_for_sources(&mut self, peer: Peer) {
+        self.sources.ask_again(peer);
+    }
+
+    /// Whether a run of this account was refused lately, since it had no room under its caps.
+    pub fn is_capped(&self, clock: &Clock, account: &Address) -> bool {
+        self.fetcher.capped.contains(clock.now(), account)
+    }
+
+    /// What claimants may still bring past their payers' caps.
+    pub fn reserves(&mut self) -> &mut Reserves {
+        &mut self.fetcher.reserves
+    }
+
     /// Keeps announcements from a peer that is catching up in some other way, or lets them go again.
     pub fn hold(&mut self, peer: Peer, is_on_hold: bool) {
         self.announcer.hold(peer, is_on_hold);
@@ -172,7 +188,7 @@ impl Gossip {
                 for (name, hops) in names {
                     match name.find(lattice) {
                         Some(at) => self.announcer.cancel(peer, at),
-                        None => self.fetcher.offer(peer, name, hops.saturating_add(1)),
+                        None => self.fetcher.offer(clock.now(), peer, name, hops.saturating_add(1)),
                     }
                 }
             }

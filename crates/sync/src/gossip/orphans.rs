@@ -27,6 +27,8 @@ pub(super) struct Orphan {
     pub following: u32,
     /// Whether a checkpoint names its last block, or one that this leads to.
     pub is_anchored: bool,
+    /// Who has claimed one of its blocks, or one that it leads to.
+    pub claimant: Option<Address>,
 }
 
 impl Orphan {
@@ -64,6 +66,20 @@ impl Orphans {
         children.sort_by_key(|child| Reverse(child.stretch()));
         self.count_out(children.iter());
         children
+    }
+
+    /// A run, and those that lead from it to the nearest proof. They are the next that [`Orphans::take_children`] gives.
+    pub fn way_to_proof<'a>(&'a self, first: &'a Orphan) -> Vec<&'a Orphan> {
+        let next = |orphan: &&'a Orphan| match orphan.following {
+            0 => None,
+            _ => self.runs.get(&orphan.run.last())?.values().rev().min_by_key(|child| child.stretch()),
+        };
+        std::iter::successors(Some(first), next).collect()
+    }
+
+    /// The claimants of the orphans that follow this block.
+    pub fn claimants_after(&self, parent: &BlockId) -> impl Iterator<Item = Address> {
+        self.runs.get(parent).into_iter().flat_map(BTreeMap::values).filter_map(|child| child.claimant)
     }
 
     /// Drops all of an account's, since none can go in without the others.

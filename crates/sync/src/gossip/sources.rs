@@ -5,7 +5,7 @@
 //! later will announce it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
@@ -53,6 +53,16 @@ impl Sources {
         self.links.remove(&peer);
     }
 
+    /// Starts again with each account whose sources have all been asked of this peer.
+    pub fn ask_again(&mut self, peer: Peer) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let has_unasked = |account: Acct, last: Ref| {
+            self.waiting.range((Excluded((account, last)), Included((account, Ref(u32::MAX))))).next().is_some()
+        };
+        link.asked.retain(|account, last| has_unasked(*account, *last));
+        link.done = 0;
+    }
+
     /// Asks for what the limit allows. A peer that `is_bringing` blocks in bulk is left to do so.
     pub fn poll(
         &mut self,
@@ -78,6 +88,10 @@ impl Sources {
                 };
                 if let Some(source) = missing_source(lattice, at) {
                     self.misses.spend(clock.now(), key, 1);
+                    let is_capped = fetcher.capped.contains(clock.now(), &source.account);
+                    if is_capped && !fetcher.reserves.has_room(clock.now(), &lattice.address(account)) {
+                        continue;
+                    }
                     fetcher.fetch(peer, source);
                     link.open.push(source);
                 } else {

@@ -32,6 +32,10 @@ pub(super) struct Session {
     /// The session speaks of the blocks below this, and whether that is all that a caught-up device held.
     pub mark: u32,
     vouches: bool,
+    /// The accounts that the peer says it has capped.
+    pub capped: Vec<Address>,
+    /// Whether either end has withheld blocks in the latest session.
+    pub has_withheld: bool,
     /// Open while the next move is the peer's.
     next_frame: Requests<()>,
 }
@@ -104,9 +108,23 @@ pub(super) struct Unexpected;
 
 impl Session {
     pub fn new(peer: Peer, address: Address, is_odd: bool) -> Self {
-        let (id, phase, download, upload, known, mark, vouches) = Default::default();
+        let (id, phase, download, upload, known, mark, vouches, capped, has_withheld) = Default::default();
         let next_frame = Requests::new(Timer::Frame);
-        Self { peer, address, id, is_odd, phase, download, upload, known, mark, vouches, next_frame }
+        Self {
+            peer,
+            address,
+            id,
+            is_odd,
+            phase,
+            download,
+            upload,
+            known,
+            mark,
+            vouches,
+            capped,
+            has_withheld,
+            next_frame,
+        }
     }
 
     /// Whether another session could start without cutting this one short.
@@ -216,7 +234,13 @@ impl Session {
             (Some(_), _) => self.send(cx, Frame::Request(Request::Nothing)),
             (None, _) => {}
         }
-        let Some(outcome) = outcome else { return Ok(()) };
+        let Some(mut outcome) = outcome else { return Ok(()) };
+        let withheld = outcome.missing.withhold(cx.lattice, &self.capped);
+        if withheld > 0 {
+            outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
+            self.has_withheld = true;
+            self.send(cx, Frame::Withheld(withheld));
+        }
         if outcome.missing.blocks.len() > 1000 || outcome.wanted > 1000 {
             let (giving, getting) = (outcome.missing.blocks.len(), outcome.wanted);
             tracing::info!(link = self.peer.0, giving, getting, "compared blocks with a peer");
@@ -224,6 +248,14 @@ impl Session {
         (self.phase, self.upload) =
             (Phase::Idle, Upload::Offered(Offer::new(cx, outcome.missing, outcome.fork_points)));
         early_request.map_or(Ok(()), |request| self.hear_request(cx, request))
+    }
+
+    /// The download will be complete without so many of the blocks that we lack.
+    pub fn hear_withheld(&mut self, withheld: u32) {
+        self.has_withheld = true;
+        if let Download::Missing(blocks) | Download::Requested(blocks, _) = &mut self.download {
+            *blocks = blocks.saturating_sub(withheld);
+        }
     }
 
     pub fn hear_request<S: BlockStore>(&mut self, cx: &mut Context<S>, request: Request) -> Result<(), Unexpected> {
@@ -302,7 +334,7 @@ impl Session {
     }
 
     fn begin<S: BlockStore>(&mut self, cx: &Context<S>, mark: u32, reconciliation: Reconciliation, leads: bool) {
-        (self.known, self.mark) = (cx.lattice.len(), mark);
+        (self.known, self.mark, self.has_withheld) = (cx.lattice.len(), mark, false);
         self.vouches = cx.health.vouches && mark == cx.lattice.len();
         self.phase = Phase::Reconciling {
             reconciliation: reconciliation.into(),

@@ -1,8 +1,11 @@
 //! What two devices say to each other in order to catch up. `docs/protocol.md` has the table of all messages.
 
+use kestrel_lattice::Address;
+use kestrel_lattice::bounded::at_most;
 use serde::{Deserialize, Serialize};
 
 use super::carry::{Advert, Path};
+use crate::cap::Capped;
 use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
 
@@ -23,6 +26,8 @@ pub enum Message {
     Transfer(transfer::Message),
     /// What a full node holds and wants. It goes only on links that have a light wallet at one end or both.
     Advert(Box<Advert>, Path),
+    /// These accounts have no room under their caps here, so pack only what is anchored of them. Sent when it changes.
+    Capped(#[serde(deserialize_with = "at_most::<_, _, { Capped::MOST }>")] Vec<Address>),
 }
 
 /// What a peer needs to know in order to tell when a session is due.
@@ -58,6 +63,8 @@ pub enum Frame {
     },
     /// I have left this session: it timed out, or made no sense.
     Abort,
+    /// So many of the blocks that you lack will not come, since their accounts are capped at your end or at mine.
+    Withheld(u32),
 }
 
 /// What an end asks for.

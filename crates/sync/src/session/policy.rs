@@ -30,6 +30,7 @@ impl<D: PieceStore> Sessions<D> {
         let mut peers: Vec<Peer> = self.links.keys().copied().collect();
         peers.sort_by_key(|peer| self.links[peer].trigger.started_at);
         for &peer in &peers {
+            self.tell_of_caps(cx, peer);
             self.follow_transfer(cx, peer);
             self.start_or_join(cx, peer, digest);
             self.request(cx, peer);
@@ -82,6 +83,14 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
+    fn tell_of_caps<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        let (capped, link) = (Vec::from_iter(cx.budgets.capped.accounts(cx.clock.now())), self.link(peer));
+        if link.told_capped != capped {
+            link.told_capped.clone_from(&capped);
+            cx.send(peer, Message::Capped(capped));
+        }
+    }
+
     /// Ends a download whose transfer is over.
     fn follow_transfer<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
         let Download::Transferring(id, _) = self.links[&peer].session.download else { return };
@@ -96,6 +105,7 @@ impl<D: PieceStore> Sessions<D> {
         let (is_bringing, last_uplink) = (self.transfers.is_bringing(cx.clock, peer), self.last_uplink);
         let Link { session, trigger, .. } = self.link(peer);
         trigger.pause_gossip |= is_bringing;
+        trigger.has_withheld = session.has_withheld;
         trigger.observe(cx, digest, last_uplink);
         if session.has_timed_out(cx.clock, trigger.theirs.is_some_and(|status| status.busy)) {
             self.abort(cx, peer);
@@ -120,7 +130,7 @@ impl<D: PieceStore> Sessions<D> {
         // If the peer has the blocks of a bundle that has stalled here, a reconciliation as of the moment when that was
         // requested makes it pack the very same one. Even a fork point that has come since would change every byte.
         let earlier = self.transfers.stalled_mark(cx.clock, peer).filter(|mark| *mark < cx.lattice.len());
-        let Link { session, trigger, has_rewound } = self.links.get_mut(&peer).expect("the link is up");
+        let Link { session, trigger, has_rewound, .. } = self.links.get_mut(&peer).expect("the link is up");
         let earlier = earlier.filter(|_| !std::mem::replace(has_rewound, true));
         let mark = earlier.unwrap_or(cx.lattice.len());
         cx.out.extend(earlier.is_none().then_some(Output::Started(peer)));

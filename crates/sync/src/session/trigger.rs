@@ -36,6 +36,10 @@ pub(super) struct Trigger {
     digests: ([u8; 8], [u8; 8]),
     still_since: Option<Duration>,
     apart_since: Option<Duration>,
+    /// The two digests when the last session started, and whether that withheld blocks. If so they cannot meet, and
+    /// only a change in one of them calls for another.
+    digests_at_start: ([u8; 8], [u8; 8]),
+    pub has_withheld: bool,
 }
 
 /// At a peak the digests never meet. Between phones, a session now and then is the only check. But the ledger has sixty
@@ -73,6 +77,8 @@ impl Trigger {
             digests: Default::default(),
             still_since: None,
             apart_since: None,
+            digests_at_start: Default::default(),
+            has_withheld: false,
         }
     }
 
@@ -144,7 +150,7 @@ impl Trigger {
     }
 
     pub fn started(&mut self, now: Duration) {
-        (self.started_at, self.is_owed) = (Some(now), false);
+        (self.started_at, self.is_owed, self.digests_at_start) = (Some(now), false, self.digests);
         (self.due_since, self.still_since, self.apart_since) = (None, None, None);
         match &mut self.link {
             LinkKind::ToLedger { is_overdue, .. } => *is_overdue = false,
@@ -180,6 +186,9 @@ impl Trigger {
             return batch.is_due(clock);
         }
         let Some(apart_since) = self.apart_since else { return false };
+        if self.has_withheld && self.digests == self.digests_at_start {
+            return false;
+        }
         let is_still = |timer| self.still_since.is_some_and(|since| clock.expired(timer, since));
         match self.link {
             LinkKind::Mesh => is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since),

@@ -85,6 +85,14 @@ pub(super) fn admit<S: BlockStore>(
         Ok(admission) => admission,
         Err(error) => return Next::Done(incoming, Err(error)),
     };
+    for account in admission.capped() {
+        tracing::warn!(%account, "left out an account's blocks, since it has no room under its caps");
+        cx.budgets.capped.add(cx.clock.now(), account);
+    }
+    if admission.capped().next().is_some() {
+        // The bundle's token is not given back, or its packer could make a phone unpack floods without a pause.
+        cx.budgets.bundles.spend(cx.clock.now(), incoming.key, 1);
+    }
     let admitted = match incoming.origin {
         Origin::Inline(_) | Origin::Resumed(_) => admission.complete(cx.lattice).map(Some),
         Origin::Transfer(id, _) if incoming.blocks > MOST_AT_ONCE => {

@@ -10,33 +10,33 @@ use kestrel_sync::{Peer, Run};
 
 use crate::Node;
 
-const GIVER: Peer = Peer(1);
-const TAKER: Peer = Peer(2);
+pub const GIVER: Peer = Peer(1);
+pub const TAKER: Peer = Peer(2);
 const LIAR: Peer = Peer(3);
-const CHEAT: u64 = 4;
+pub const CHEAT: u64 = 4;
 /// Over four times as many blocks as a run may have.
 const LONG: usize = 20_000;
 
 /// Two nodes on one link. The taker has a link to a liar too, which hears nothing.
-struct Pair {
-    giver: Node,
-    taker: Node,
+pub struct Pair {
+    pub giver: Node,
+    pub taker: Node,
     tenths: u32,
     /// The bytes that have passed between the two.
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Pair {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { giver: Node::new(8, &[TAKER.0]), taker: Node::new(8, &[GIVER.0, LIAR.0]), tenths: 0, bytes: 0 }
     }
 
-    fn pay(&self, cents: u64) -> Body {
+    pub fn pay(&self, cents: u64) -> Body {
         send(self.giver.fixture.address(0), cents)
     }
 
     /// Passes messages until `is_done`, and says whether that was within so many seconds. A round trip takes a tenth.
-    fn run(&mut self, seconds: u32, mut is_done: impl FnMut(&mut Node) -> bool) -> bool {
+    pub fn run(&mut self, seconds: u32, mut is_done: impl FnMut(&mut Node) -> bool) -> bool {
         for _ in 0..10 * seconds {
             self.tenths += 1;
             let now = f64::from(self.tenths) / 10.0;
@@ -56,7 +56,7 @@ impl Pair {
     }
 
     /// Whether the taker gets a block by its whole id, and never holds one that it could not pass on.
-    fn fetches(&mut self, id: BlockId) -> bool {
+    pub fn fetches(&mut self, id: BlockId) -> bool {
         self.taker.gossip.fetch(GIVER, id);
         self.run(20, |taker| {
             assert!(taker.lattice.refs(taker.lattice.len() - 1..u32::MAX).all(|at| taker.lattice.is_provable(at)));

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod announce;
+mod caps;
 mod fetch;
 
 use std::time::Duration;

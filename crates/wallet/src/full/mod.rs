@@ -10,6 +10,7 @@ use inbox::Inbox;
 use index::Index;
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
 use kestrel_proof::{FullProver, Judgement, Prover};
+use kestrel_sync::cap;
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Listing, Payment, Trace, View};
@@ -147,15 +148,22 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn trace(&self, send: &BlockId) -> Trace {
-        let funds = match self.lattice.find(send) {
+        let mut funds = match self.lattice.find(send) {
             Some(at) => self.search.borrow_mut().of(at),
             None => Funds::none(Origin::Untraced),
         };
+        if funds.origin == Origin::Clean && self.is_payer_far_ahead(send) {
+            funds.origin = Origin::Untraced;
+        }
         Trace { funds, check: Check::Passed }
     }
 
+    fn is_payer_far_ahead(&self, send: &BlockId) -> bool {
+        self.lattice.find(send).is_some_and(|at| cap::is_too_far_ahead(self.lattice, at, self.account.account))
+    }
+
     fn is_all_clean(&self) -> bool {
-        self.lattice.cheats().len() == 0 && self.lattice.waiting().len() == 0
+        self.lattice.cheats().len() == 0 && self.lattice.refused().is_empty() && self.lattice.waiting().len() == 0
     }
 
     fn revision(&self) -> u64 {

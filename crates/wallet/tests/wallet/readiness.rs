@@ -22,7 +22,7 @@ fn lost_blocks(town: &Town, count: usize) -> Vec<(BlockId, Run)> {
 /// A neighbour gives a run of hers back.
 fn give_back(town: &mut Town, wallet: &mut Wallet, run: Run) {
     let evidence = Evidence::of_run(run).verify(&town.lattice, |_| false).unwrap();
-    evidence.insert_into(&mut town.lattice, |_| true);
+    evidence.insert_into(&mut town.lattice, |_, _| true);
     town.lattice.update();
     wallet.owner.note_own_blocks(&wallet.account.view(&town.lattice, true), &evidence);
     wallet.insert_own_blocks(town);

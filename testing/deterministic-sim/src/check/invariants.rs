@@ -45,7 +45,7 @@ impl World {
                 }
                 let verified = evidence.verify(&lattice, |_| false);
                 let verified = verified.map_err(|why| Violation(format!("a full node takes {tip:?} for {why}")))?;
-                verified.insert_into(&mut lattice, |_| true);
+                verified.insert_into(&mut lattice, |_, _| true);
                 ensure!(lattice.find(&tip).is_some(), "{tip:?} is held in a form that no full node takes");
                 self.coverage.note(Event::HandedOver);
             }

@@ -95,7 +95,9 @@ impl Answers {
         }
         blocks.sort_unstable();
         let (mark, checkpoint, has_long_names) = (label.mark.blocks, *checkpoint, request.failures > 0);
-        MissingSet { mark, blocks, checkpoint, has_long_names, ..MissingSet::default() }
+        let mut missing = MissingSet { mark, blocks, checkpoint, has_long_names, ..MissingSet::default() };
+        missing.withhold(lattice, &[]);
+        missing
     }
 }
 

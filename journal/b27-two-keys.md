@@ -1,0 +1,34 @@
+# Two keys filled every phone's memory and disk
+
+**How it showed.** A mule brought a gateway three million of a cheat's claims of invented sends. A phone with 500 MB that then met the honest gateway died, and died again at each start.
+A phone with 100 MB of disk answered its owner's payments with 507.
+
+**Cause.** A budget charges a key only for its own blocks, and what loses or waits never leaves the heap.
+
+**Fix.** Each account has [caps](../docs/threat-model.md#caps) on its losers, its claims of sends that are not held, and its unanchored winners. They apply to gossip, bundles and light wallets' evidence alike.
+The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB.
+
+| Danger | What meets it |
+|---|---|
+| One signature covers up to 524,288 blocks, so a check before or after a stretch lets in 200 MB too much. | The stretch is tallied first, by step 1 of the rule, and is taken or refused whole. |
+| A cheat displaces a long valid chain with one block, and so makes losers without bringing any. | The cap on unanchored winners. |
+| The ledger anchors a branch that this node has refused. | No cap applies to what leads to a checkpoint's head. |
+| Two honest nodes hold different branches, and offer them to each other for ever. | [`Capped` and `Withheld`](../docs/protocol.md#capped-accounts). |
+| A cheat pays a stall 131,072 times and forks, so that her claims fill her cap elsewhere. | Her wallet claims about 16,384 provisional payments of one payer, and the rest when they are final. |
+| A cheat pays a stall once and fills his caps elsewhere, so that what she spends of it waits there for good. | Her claim brings that send past his caps, from her own reserve. |
+| A cheat hides a fork in a branch that the stall's phone refuses. | A node that has refused an account's blocks treats its provisional money as untraced. |
+
+**Tests.** The two `two_keys_cannot_fill…` in `kestrel/tests/full_node_attacks.rs`, `device/tests/merge/floods.rs` and `sync/tests/gossip/caps.rs`.
+
+**Cost.**
+- The protocol has one more message and one more frame. No file's format has changed.
+- Honest nodes may differ for good in a capped account's unanchored blocks, and so in their digests. They then reconcile whenever either changes, as they do at a peak.
+- A node downloads a peer's refused blocks once a day and once after each restart, to see that it still has no room.
+- A payment between two accounts that each have 16,384 unanchored blocks is risky and unclaimed until it is final. That is six weeks cut off, at 400 blocks a day. Four cheating keys can make all of one payee's own payments so, with dust.
+- The test of a hidden signature now uses the agency's account, since no other may have a dead branch that long.
+
+**What remains.**
+- Valid payments that the ledger anchors have no bound: `two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors`. A ledger cannot tell two keys that pay each other from two busy merchants, so any rate that it imposed
+  would also hold up an honest backlog, and would only slow the growth. The cure is to revoke the enrolment.
+- The caps are for each account, so more keys take more. Reserves start afresh with the process, so each restart lets a mule add 66,560 blocks.
+- A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve, or between full nodes that only light wallets join. What she spends of it then waits until the agency forces it.
