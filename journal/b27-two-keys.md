@@ -23,7 +23,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB.
 **Cost.**
 - The protocol has one more message and one more frame. No file's format has changed.
 - Honest nodes may differ for good in a capped account's unanchored blocks, and so in their digests. They then reconcile whenever either changes, as they do at a peak.
-- A node downloads a peer's refused blocks once a day and once after each restart, to see that it still has no room.
+- A node downloads a peer's refused blocks once a day and once after each restart, to see that it still has no room. That bundle is not passed on, and its packer counts as one whose bundle has failed.
 - A payment between two accounts that each have 16,384 unanchored blocks is risky and unclaimed until it is final. That is six weeks cut off, at 400 blocks a day. Four cheating keys can make all of one payee's own payments so, with dust.
 - The test of a hidden signature now uses the agency's account, since no other may have a dead branch that long.
 

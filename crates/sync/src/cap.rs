@@ -252,12 +252,18 @@ pub fn is_within_caps(lattice: &Lattice<impl BlockStore>, runs: &[&VerifiedRun])
     !tally.exceeds(lattice)
 }
 
+/// Whether a build with no caps has let a flood into this folder.
+pub fn holds_old_flood(lattice: &Lattice<impl BlockStore>) -> bool {
+    lattice.accounts_with_unheld_claims().any(|account| is_old_flood(lattice, account))
+}
+
 /// Whether an account has flooded this folder under a build with no caps: it is far past one, or the merge that was
 /// bringing it has been given up.
 fn is_old_flood(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
     let claims = lattice.unheld_claims(account);
     let is_cut_short = || lattice.winners(account).last().is_some_and(|head| !lattice.is_provable(head));
-    claims > 4 * MOST_UNHELD_CLAIMS || claims > MOST_UNHELD_CLAIMS && is_cut_short()
+    (claims > 4 * MOST_UNHELD_CLAIMS || claims > MOST_UNHELD_CLAIMS && is_cut_short())
+        && !is_agency(lattice, &lattice.address(account))
 }
 
 impl MissingSet {

@@ -141,6 +141,19 @@ fn a_start_in_mid_merge_leaves_out_what_the_merge_would_have() {
 }
 
 #[test]
+fn a_start_gives_up_at_once_a_merge_in_which_an_older_build_was_flooded() {
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&crate::VALLEYS[0])]);
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.phones[0].is_admitting());
+    give(&mut mesh, 0, CHEAT, SHARED.heads[&CHEAT], invented(5 * MOST_UNHELD_CLAIMS, 1));
+    mesh.phones[0].admit(|lattice| lattice.store_mut().commit().unwrap());
+    let held = mesh.phones[0].lattice().len();
+    mesh.restart(0);
+    wait(&mut mesh, 5);
+    assert_eq!(mesh.phones[0].lattice().len(), held);
+}
+
+#[test]
 fn claims_of_sends_that_are_left_out_count_against_their_own_account() {
     let (mut mesh, head) = valleys_with_different_branches();
     let lattice = mesh.phones[0].lattice();

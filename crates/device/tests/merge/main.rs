@@ -185,6 +185,8 @@ fn a_phone_whose_start_died_of_a_bundle_starts_without_the_rest_and_keeps_what_i
 
     for _ in 0..2 {
         mesh.restart(0);
+        let end = mesh.now + Duration::from_secs(5);
+        mesh.until(|mesh| mesh.now >= end);
         assert_eq!(mesh.phones[0].lattice().len(), held);
         assert!(mesh.phones[0].lattice().find(&payment).is_some() && !mesh.phones[0].is_admitting());
     }
@@ -193,6 +195,26 @@ fn a_phone_whose_start_died_of_a_bundle_starts_without_the_rest_and_keeps_what_i
     mesh.until(|mesh| mesh.agrees());
     let lattice = mesh.phones[0].lattice();
     assert!((0..lattice.len()).all(|at| lattice.is_provable(Ref(at))));
+}
+
+#[test]
+fn a_bundle_that_two_runs_have_died_unpacking_is_dropped_and_fetched_again() {
+    for (deaths, is_unpacked) in [(1, true), (2, false)] {
+        let mut mesh = Mesh::new(&[Some(&SHARED), Some(&VALLEYS[0])]);
+        mesh.join(0, 1, SLOW);
+        for _ in 0..deaths {
+            mesh.until(|mesh| {
+                let is_whole = mesh.phones[0].merge_progress().is_some_and(|it| it.total > 0 && it.held == it.total);
+                is_whole && !mesh.phones[0].take_jobs().is_empty()
+            });
+            mesh.restart(0);
+        }
+        let end = mesh.now + Duration::from_secs(5);
+        mesh.until(|mesh| mesh.now >= end);
+        assert_eq!(mesh.agrees(), is_unpacked);
+        mesh.join(0, 1, FAST);
+        mesh.until(|mesh| mesh.agrees());
+    }
 }
 
 #[test]

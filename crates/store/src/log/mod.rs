@@ -16,6 +16,7 @@ pub use closed::Closed;
 pub use entry::UNIT;
 pub(crate) use hashes::cost_if_left_out;
 use kestrel_lattice::Network;
+use kestrel_sync::transfer::HEAVY;
 pub use segment::{COMMIT_MARKS, Segment};
 
 use crate::archive::Archive;
@@ -131,17 +132,22 @@ impl<F: File> Log<F> {
 
     /// A start calls this before it reads the blocks. If the last start died before [`Log::end_resuming`], the rest of the
     /// bundle may be more than the device has memory for. It is then given up, and all that is in the log stays.
-    pub fn begin_resuming(&mut self, disk: &mut impl Disk) {
-        if self.rest.as_ref().is_none_or(|rest| rest.len() < pending::LARGE) {
-            return;
+    /// Says whether it was.
+    pub fn begin_resuming(&mut self, disk: &mut impl Disk) -> bool {
+        if self.rest.as_ref().is_none_or(|rest| rest.len() < HEAVY) {
+            return false;
         }
         if pending::is_resuming(disk) {
-            tracing::error!("the last start died while it finished a merge, so the rest of that is given up");
-            self.rest = None;
-            self.end_parts();
-        } else {
-            pending::begin_resuming(disk);
+            return self.give_up_rest();
         }
+        pending::begin_resuming(disk);
+        false
+    }
+
+    /// Gives up the rest of a bundle that a crash cut short, and says whether there was one.
+    pub fn give_up_rest(&mut self) -> bool {
+        self.end_parts();
+        self.rest.take().is_some()
     }
 
     /// The start has survived the bundle. If it has given that up, so must every start until the log says so.

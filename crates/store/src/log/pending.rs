@@ -10,8 +10,6 @@ use crate::{Disk, File};
 const NAME: &str = "admitting";
 /// It is there while a start is finishing the bundle.
 const RESUMING: &str = "resuming";
-/// A bundle has at most eight blocks for each byte, so one with fewer bytes than this cannot exhaust a phone's memory.
-pub const LARGE: usize = 32 << 10;
 
 /// Names the last whole commit of a log: where it ends, and its CRC.
 pub type Base = (usize, u32);

@@ -14,6 +14,10 @@ use super::{BundleId, Manifest, SignedBundle};
 /// The room for the manifest and the memo at the start of the file, and where the memo is.
 const HEAD: usize = 2048;
 const MEMO: usize = HEAD - 8;
+/// The byte after the longest memo. It is 1 while a bundle that an earlier run left whole is being unpacked.
+const RETRYING: usize = HEAD - 1;
+/// A bundle has at most eight blocks for each byte, so one with fewer bytes than this cannot exhaust a phone's memory.
+pub const HEAVY: usize = 32 << 10;
 
 /// One file for each large bundle. It may lose or spoil anything, at the cost of fetching it again.
 pub trait PieceStore {
@@ -77,6 +81,8 @@ pub(super) struct PieceFile {
     pub held: Pieces,
     /// How many pieces it had when it was last synced.
     pub synced: u32,
+    /// It is heavy, and was all here at the start. So the last run may have died of it.
+    is_left_over: bool,
     /// Empty until piece 0 has arrived.
     index: Vec<u8>,
 }
@@ -89,12 +95,17 @@ impl PieceFile {
             manifest,
             held: Pieces::default(),
             synced: 0,
+            is_left_over: false,
             index: Vec::new(),
         }
     }
 
-    /// Whatever is sound in a file that an earlier run left.
+    /// Whatever is sound in a file that an earlier run left. None if a second run has died while it unpacked the bundle.
     pub fn recover(store: &impl PieceStore, network: &Network, id: BundleId) -> Option<Self> {
+        if store.read(id, RETRYING, 1)? == [1] {
+            tracing::error!("the last start died while it unpacked a bundle, so that is dropped");
+            return None;
+        }
         let manifest: Manifest = postcard::from_bytes(&store.read(id, 0, HEAD)?).ok()?;
         let mut file = (manifest.id() == id && manifest.is_authentic(network)).then(|| Self::empty(manifest))?;
         file.memo = postcard::from_bytes(&store.read(id, MEMO, HEAD - MEMO)?).unwrap_or_default();
@@ -104,7 +115,15 @@ impl PieceFile {
                 file.held.insert(piece);
             }
         }
+        file.is_left_over = file.is_complete() && file.manifest.size as usize >= HEAVY;
         Some(file)
+    }
+
+    /// Notes that the bundle is being unpacked, or is no longer.
+    pub fn set_unpacking(&self, store: &mut impl PieceStore, is_unpacking: bool) {
+        if self.is_left_over {
+            store.write(self.id, RETRYING, &[is_unpacking.into()]);
+        }
     }
 
     pub fn remember(&mut self, store: &mut impl PieceStore, memo: Memo) {

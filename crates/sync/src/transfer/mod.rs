@@ -31,7 +31,7 @@ use std::time::Duration;
 use carried::ADVERTS;
 pub(crate) use carried::{Duty, LARGEST_CARRIED, Label, Mark};
 use catalogue::Failure;
-pub use file::PieceStore;
+pub use file::{HEAVY, PieceStore};
 use file::{Memo, PieceFile};
 use kestrel_lattice::{Address, BlockStore, Lattice};
 pub use manifest::{BundleId, LARGEST, Manifest, PIECE, SignedBundle};
@@ -261,7 +261,15 @@ impl<D: PieceStore> Transfers<D> {
         let swarm = rested.filter(|swarm| may_unpack(&swarm.packer)).min_by_key(|swarm| failed_at(swarm))?;
         // If the disk has spoiled a piece, that must be asked for again.
         self.review.is_stale = true;
-        Some((swarm.file.id, swarm.packer, swarm.file.read_bundle(&self.store)?))
+        let bytes = swarm.file.read_bundle(&self.store)?;
+        swarm.file.set_unpacking(&mut self.store, true);
+        Some((swarm.file.id, swarm.packer, bytes))
+    }
+
+    /// Drops the bundles that are all here and have yet to be unpacked.
+    pub fn drop_complete(&mut self) {
+        let complete = self.swarms.values().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete());
+        Vec::from_iter(complete.map(|swarm| swarm.file.id)).into_iter().for_each(|id| self.remove(id));
     }
 
     /// A bundle's bytes, if they are all still here.
@@ -275,7 +283,10 @@ impl<D: PieceStore> Transfers<D> {
         match self.swarms.get_mut(&id) {
             // Its sketch was a lie.
             Some(swarm) if swarm.sketch().missing_percent(lattice) > 0 => return self.failed(clock, lattice, id),
-            Some(swarm) => swarm.admitted = Some(blocks),
+            Some(swarm) => {
+                swarm.admitted = Some(blocks);
+                swarm.file.set_unpacking(&mut self.store, false);
+            }
             None => {}
         }
         self.choose(clock, lattice);
