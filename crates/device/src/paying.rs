@@ -3,12 +3,14 @@
 use std::io;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
+use kestrel_light::Lookup;
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
+use crate::finality::EarlierFinality;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::{AnyRole, NewPayments};
@@ -21,6 +23,7 @@ const CLAIMS_A_FLUSH: usize = 64;
 pub(crate) struct Account<F> {
     pub owner: Owner,
     pub head_queries: HeadQueries,
+    pub earlier_finality: EarlierFinality,
     /// What she was last said to wait for, in the log.
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
@@ -78,7 +81,11 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+        let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
+        if let AnyRole::Light(light) = &mut self.role {
+            light.wallet.end_look_up(&order.to);
+        }
+        Ok(id)
     }
 
     /// Begins to find out whether an address may be paid. None while a certified node is being asked.
@@ -146,6 +153,16 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
+    pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
+        let AnyRole::Light(light) = &mut self.role else {
+            return self.payment(id).map_or(Lookup::Absent, Lookup::Found);
+        };
+        let lookup = light.wallet.look_up_payment(&self.cx.clock, *id);
+        self.sleep.has_news |= lookup == Lookup::Pending;
+        lookup
+    }
+
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
     pub fn review_history(&mut self) -> bool {
@@ -193,6 +210,7 @@ impl<D: Disk> Device<D> {
         self.account = Some(Account {
             owner,
             head_queries,
+            earlier_finality: EarlierFinality::default(),
             reported,
             synced_head,
             log,
@@ -203,6 +221,7 @@ impl<D: Disk> Device<D> {
         });
         self.retry_chain_state();
         self.insert_own_blocks(None);
+        self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
     }
 
@@ -226,6 +245,7 @@ impl<D: Disk> Device<D> {
         let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
+        self.poll_earlier_finality();
         for _ in 0..CLAIMS_A_FLUSH {
             let Some(account) = &mut self.account else { return };
             let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };
