@@ -20,8 +20,19 @@ A send that rested on such a payment got out without it, and the ledger's deadli
 | Accounts were fetched, delivered and kept in order of address or of age. | They go in topological order, sources first. The exchange keeps the order of offers. |
 | A flow had 1 MB a day, and a mesh at full load packs 8 MB. | It has 16 MB. |
 
-Sources first is exact only where money has gone one way. A chain travels whole under its last signature, so accounts that have paid each other cannot be ordered.
-A send can then wait at the ledger until the walker's next trip.
+## Accounts that have paid each other
+Ordering whole accounts left a send at the ledger before its source, if two had paid each other and the contact was short. A wallet that delivered her own chain also sent it before its sources.
+
+The unit of order is now a segment of a chain (`light/src/wallet/sources.rs`). The accounts take turns, and each goes on until a send needs money that has not gone yet.
+A wallet offers the end of each segment, and a neighbour asks for one segment of an account at a time, so she gets a signature at every cut. Queries deliver segments in the same order, the owner's among them.
+
+The order is exact wherever the wallet has those signatures, up to 512 turns. A full node that got the chains in a bundle has none, and nor has a log of an earlier version. Such chains go in one query, which has
+room for about 2,600 blocks. Beyond that no order exists: each signed run has a source of the other, and only its signer could cut it.
+
+**Tests.** `a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other`, and three on money that goes round a ring, in `weeks/journeys.rs`.
+
+**Cost.** A segment takes about 470 bytes of radio to fetch, and 70 in the offers to each new neighbour. Where money has gone one way there is one for each 1,024 blocks. At worst there is one for each two blocks.
+No format changes.
 
 ## Tests
 The cases in `regressions/weeks.py` and `crates/device/tests/weeks`, where `journeys.rs` has the further variants, and `one_flow_keeps_up_with_a_mesh_at_full_load`.
@@ -46,12 +57,9 @@ Thirty wallets in a tree make 150 payments in ten hours (`weeks/cost.rs`, one ru
 `weeks/signing.rs` combines walkers with [the rule for signing](../docs/protocol.md#when-an-owner-may-sign). These held, with light, full and certified phones: trade after a power cut of every phone
 every night, a new key's first grant, and a wiped phone that overrules beside a certified one. No saved payment was lost, and nobody forked.
 
-Two things are open, with tests that are expected to fail.
+One thing is open, with tests that are expected to fail.
 - A wiped phone that has overruled still cannot sign if only light wallets ever reach it. A light wallet needs a certified node's answer and a full node's pages of its owner's sends,
   and a carried bundle does not make a full node caught up. Both were so before. A cure needs walkers to carry questions and answers, and was not tried.
-- Of two accounts that have paid each other, a short contact delivers a send before its source (`a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other`).
-  The next contact settles both. Money is at risk only if the send is forced first: its payer has cheated, or the operator has set a deadline. A carrier gets one signature for
-  each page, so it cannot split a chain where the other account's blocks belong.
 
 **Found later by the simulation.** A witness that lost its route a moment before its neighbour did still took the ledger to be in reach, and so did not offer a block that a gateway had confirmed.
 A wallet with no route of its own now always offers such blocks.

@@ -237,14 +237,28 @@ impl Link {
         offers.chunks(MOST_OFFERED).map(|items| Message::Offer(items.to_vec())).collect()
     }
 
+    fn awaits_segment_before(&self, clock: &Clock, id: &BlockId) -> bool {
+        let earlier = Item::Chain(BlockId { account: id.account, ..BlockId::FIRST })..Item::Chain(*id);
+        self.asked.range(earlier).any(|(_, (_, at))| !clock.expired(Timer::ItemRequest, *at))
+    }
+
     fn ask(&mut self, clock: &Clock, host: &impl Host, awaited: &mut Awaited) -> Vec<Message> {
         if self.asked.len() >= WINDOW && !self.available.is_empty() {
             self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
         }
-        let (mut messages, mut done) = (Vec::new(), Vec::new());
+        let (mut messages, mut done, mut is_held_up) = (Vec::new(), Vec::new(), false);
         for (item, fetch) in self.available.iter() {
             if self.asked.len() >= WINDOW {
                 break;
+            }
+            // A chain's next segment starts where the last one ends, and those after it may need its money.
+            if let Item::Chain(id) = item
+                && !fetch.is_needed
+            {
+                is_held_up = is_held_up || self.awaits_segment_before(clock, id);
+                if is_held_up {
+                    continue;
+                }
             }
             // A neighbour that offers an item and stalls must not hold up one that somebody waits for.
             let is_turn = match (item, awaited.get(item)) {

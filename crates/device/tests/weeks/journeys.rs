@@ -212,7 +212,6 @@ fn two_accounts_have_paid_each_other(deliveries: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a send has reached the ledger before its source")]
 fn a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other() {
     assert_eq!(two_accounts_have_paid_each_other(1), 0, "a send has reached the ledger before its source");
 }
@@ -220,6 +219,67 @@ fn a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_oth
 #[test]
 fn control_a_long_contact_delivers_both_of_two_accounts_that_have_paid_each_other() {
     assert_eq!(two_accounts_have_paid_each_other(usize::MAX), 0);
+}
+
+/// So many wallets hand all their money round a ring, so many times, and each signs `padding` other blocks in its turn.
+fn a_ring(wallets: usize, laps: usize, padding: usize) -> (Valley, Vec<BlockId>) {
+    let mut valley = Valley::new(&"l".repeat(wallets));
+    let ring = Vec::from_iter((STALL..STALL + wallets).chain([STALL]));
+    valley.mesh.chain(&ring);
+    valley.mesh.wait(10);
+    let mut sends = Vec::new();
+    for pair in ring.windows(2).cycle().take(wallets * laps) {
+        (0..padding).for_each(|_| _ = valley.mesh.pay(pair[0], GATEWAY, 1));
+        let send = valley.mesh.pay(pair[0], pair[1], valley.mesh.balance(pair[0]));
+        valley.mesh.within(20, |mesh| mesh.is_claimed(pair[1], &send));
+        sends.push(send);
+    }
+    valley.mesh.wait(60);
+    (valley, sends)
+}
+
+/// A contact with the gateway, during which no send may ever wait there.
+#[track_caller]
+fn deliver_in_order(valley: &mut Valley, carrier: usize) {
+    valley.mesh.join(carrier, GATEWAY);
+    valley.mesh.throughout(40, |mesh| mesh[GATEWAY].lattice().waiting_sends().count() == 0);
+    valley.mesh.cut(carrier, GATEWAY);
+}
+
+#[test]
+fn no_send_waits_at_any_moment_while_a_walker_delivers_money_that_has_gone_round_a_ring() {
+    // The last is more than one message can take.
+    for (wallets, laps, padding) in [(2, 3, 0), (5, 4, 0), (3, 3, 200), (3, 6, 200)] {
+        let (mut valley, sends) = a_ring(wallets, laps, padding);
+        valley.meet(WALKER, STALL);
+        valley.restart(WALKER);
+        deliver_in_order(&mut valley, WALKER);
+        assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)));
+    }
+}
+
+#[test]
+fn no_send_waits_while_one_of_the_ring_delivers_it_herself() {
+    for is_restarted in [false, true] {
+        let (mut valley, sends) = a_ring(3, 3, 200);
+        valley.mesh.cut_off(ALICE);
+        if is_restarted {
+            valley.restart(ALICE);
+        }
+        deliver_in_order(&mut valley, ALICE);
+        assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)));
+    }
+}
+
+#[test]
+fn a_walker_whose_visit_to_the_ring_is_cut_short_has_no_send_without_its_source() {
+    for supplies in 1..9 {
+        let (mut valley, _) = a_ring(3, 3, 0);
+        allow_messages_with_blocks(&mut valley, supplies);
+        valley.meet(WALKER, STALL);
+        valley.mesh.stop_meddling();
+        deliver_in_order(&mut valley, WALKER);
+    }
 }
 
 /// The walker gets only the first piece of the stall's bundle, and the stall then loses the rest.
