@@ -71,6 +71,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
+| B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |

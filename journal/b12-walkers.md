@@ -57,9 +57,7 @@ Thirty wallets in a tree make 150 payments in ten hours (`weeks/cost.rs`, one ru
 `weeks/signing.rs` combines walkers with [the rule for signing](../docs/protocol.md#when-an-owner-may-sign). These held, with light, full and certified phones: trade after a power cut of every phone
 every night, a new key's first grant, and a wiped phone that overrules beside a certified one. No saved payment was lost, and nobody forked.
 
-One thing is open, with tests that are expected to fail.
-- A wiped phone that has overruled still cannot sign if only light wallets ever reach it. A light wallet needs a certified node's answer and a full node's pages of its owner's sends,
-  and a carried bundle does not make a full node caught up. Both were so before. A cure needs walkers to carry questions and answers, and was not tried.
+A wiped phone that only light wallets reached could not sign even after an overrule, which is [a fault of its own](b02-among-light-wallets.md).
 
 **Found later by the simulation.** A witness that lost its route a moment before its neighbour did still took the ledger to be in reach, and so did not offer a block that a gateway had confirmed.
 A wallet with no route of its own now always offers such blocks.

@@ -1,6 +1,7 @@
 //! Signing: payments when a client asks, and receives by itself.
 
 use std::io;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
 use kestrel_proof::Judgement;
@@ -25,6 +26,8 @@ pub(crate) struct Account<F> {
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
     pub synced_head: Option<BlockId>,
+    /// When a neighbour first said what it holds of her chain.
+    pub first_answer_at: Option<Duration>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -195,6 +198,7 @@ impl<D: Disk> Device<D> {
             head_queries,
             reported,
             synced_head,
+            first_answer_at: None,
             log,
             last_signed,
             has_signed,

@@ -106,6 +106,10 @@ pub(crate) trait Role<D: Disk> {
     /// Asks a neighbour for the chain up to a block of hers, which that neighbour claims to have.
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
 
+    /// She has overruled the wait for the ledger, and no full node has answered. Lets her go by what the neighbours have
+    /// brought, if that has her chain.
+    fn restore_from_neighbours(&mut self, lacks_later_block: bool);
+
     /// What goes with her request for a receipt. None if that cannot be made yet.
     fn evidence_for_witness(&self, cx: &Context<D>, request: &KeepRequest) -> Option<Evidence>;
 

@@ -4,7 +4,7 @@ use std::io;
 
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
-use kestrel_wallet::Readiness;
+use kestrel_wallet::{LogEntry, Readiness};
 
 use crate::Device;
 use crate::role::AnyRole;
@@ -38,6 +38,9 @@ impl<D: Disk> Device<D> {
     pub fn overrule_wait(&mut self) -> io::Result<bool> {
         let Some(account) = &mut self.account else { return Ok(false) };
         let (had_lost_chain, later) = (account.owner.has_lost_chain(), account.owner.later_block());
+        if had_lost_chain && !self.role.is_caught_up() {
+            account.write(self.role.network(), LogEntry::Overruled(true))?;
+        }
         if !account.owner.overrule(&*self.role.view()) {
             return Ok(false);
         }
@@ -58,6 +61,8 @@ impl<D: Disk> Device<D> {
 impl<D: Disk> Device<D> {
     pub(crate) fn poll_waits(&mut self) {
         self.keep_returned_blocks();
+        self.restore_from_neighbours();
+        self.end_overrule();
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
         if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
@@ -81,6 +86,36 @@ impl<D: Disk> Device<D> {
             Some(Readiness::Listening) => tracing::info!("waiting for other peers and routes to answer"),
             Some(Readiness::Ready) => tracing::info!("the owner may sign"),
             None => {}
+        }
+    }
+
+    /// An owner who has overruled the wait for the ledger may have only light wallets in reach. They get as long as any hearsay
+    /// to pass on what they know of her chain, and a full node gets as long to answer. She then goes by what has come.
+    fn restore_from_neighbours(&mut self) {
+        let Some(account) = self.account.as_mut().filter(|account| !account.owner.has_signed()) else { return };
+        let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
+        if is_answered {
+            account.first_answer_at.get_or_insert(self.cx.clock.now());
+        }
+        if !account.owner.has_overruled() || !is_answered || self.role.view().is_caught_up() {
+            return;
+        }
+        let has_waited = account.first_answer_at.is_some_and(|at| self.cx.clock.expired(Timer::Hearsay, at));
+        if has_waited || account.owner.has_logged_block() {
+            self.role.restore_from_neighbours(account.owner.later_block().is_some());
+            if self.role.view().is_caught_up() {
+                self.cx.clock.wake_after(Timer::NextSlice);
+            }
+        }
+    }
+
+    /// An overrule is spent once her store has caught up. It must not end the wait that a new ledger key begins.
+    fn end_overrule(&mut self) {
+        if self.owner().is_some_and(|owner| owner.has_overruled()) && self.role.is_caught_up() && self.keep_all() {
+            let account = self.account.as_mut().expect("it was just read");
+            if account.write(self.role.network(), LogEntry::Overruled(false)).is_ok() {
+                self.cx.note_sync(account.sync());
+            }
         }
     }
 

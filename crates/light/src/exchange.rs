@@ -151,7 +151,7 @@ impl Exchange {
         let Some(link) = self.links.get_mut(&peer) else { return };
         for item in items {
             link.offers.remove(item);
-            if link.available.len() < MOST_REMEMBERED && !matches!(item, Item::Tail(..)) {
+            if link.available.len() < MOST_REMEMBERED {
                 link.available.push_back(*item);
             }
         }

@@ -26,6 +26,8 @@ pub enum Item {
     Leaf(BlockId),
     /// This block, with its account's chain back to a base. A long chain comes a page at a time.
     Chain(BlockId),
+    /// The newest leaf of this account, which is under the root with this number. Its head may not have changed.
+    NewerLeaf(Address, u64),
 }
 
 /// A request for an item.
@@ -41,7 +43,7 @@ impl Item {
     /// Whose blocks it is about.
     pub fn account(&self) -> Address {
         match self {
-            Self::Cheat(account) => *account,
+            Self::Cheat(account) | Self::NewerLeaf(account, _) => *account,
             Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
         }
     }
@@ -76,7 +78,9 @@ impl Want {
             Item::Cheat(_) => Err(TooLarge),
             Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
             Item::Tail(id, count) => builder.whole(PAGE_BYTES, |builder| builder.add_tail(&id, count.into())),
-            Item::Leaf(id) => builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, &id, known)),
+            Item::Leaf(BlockId { account, .. }) | Item::NewerLeaf(account, _) => {
+                builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, account, known))
+            }
             Item::Chain(id) => builder.whole(PAGE_BYTES, |builder| builder.add_chain_page(&id).map(drop)),
         };
     }
@@ -115,12 +119,12 @@ fn payee_of(prover: &impl Prover, send: &BlockId) -> Address {
 fn add_leaf<P: Prover>(
     builder: &mut Builder<'_, P>,
     prover: &P,
-    id: &BlockId,
+    account: Address,
     known: Option<BlockId>,
 ) -> Result<(), TooLarge> {
-    builder.add_base(prover.newest(&id.account).ok_or(TooLarge)?.id(), &[], SHOWN)?;
+    builder.add_base(prover.newest(&account).ok_or(TooLarge)?.id(), &[], SHOWN)?;
     // Without these the asker cannot tell whether its own blocks were anchored, or a rival was.
-    if let Some(known) = known.filter(|known| known.account == id.account) {
+    if let Some(known) = known.filter(|known| known.account == account) {
         _ = builder.add_links(&prover.rival(&known).unwrap_or(known));
     }
     Ok(())

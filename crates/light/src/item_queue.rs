@@ -33,7 +33,7 @@ impl<V: Default> ItemQueue<V> {
             Item::Cheat(_) => 0,
             Item::Payment(_) => 1,
             Item::Tail(..) => 2,
-            Item::Leaf(_) => 3,
+            Item::Leaf(_) | Item::NewerLeaf(..) => 3,
             Item::Chain(_) => 4,
         };
         let place = *self.places.entry(item).or_insert((kind, turn));

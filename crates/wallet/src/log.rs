@@ -32,4 +32,6 @@ pub enum LogEntry {
     Neighbours(Vec<u64>),
     /// What she knows that this device lacks of her chain, from now on.
     Chain(ChainState),
+    /// From now on, whether she has overruled the wait for the ledger, and her store has not caught up since.
+    Overruled(bool),
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::{Address, Aggregate, BlockId, BlsSignature, Body, Hash, Proof, Run, Verdict};
-use kestrel_light::{Hello, Item, Message as Light, Want};
+use kestrel_light::{Errand, ErrandKind, Hello, Item, Message as Light, Want};
 use kestrel_proof::{Base, Evidence};
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::Keep;
@@ -79,6 +79,38 @@ fn the_long_answer_to_one_errand_does_not_crowd_a_neighbours_leaf_out_of_the_rep
 #[test]
 fn control_a_walker_runs_her_errand_after_one_made_up_offer() {
     a_grant_arrives_despite(false, 1);
+}
+
+/// A key beside the payee's neighbour lists made-up errands all the time, and lies about the payee's.
+#[test]
+fn made_up_lists_neither_keep_a_grant_from_a_distant_payee_nor_cost_a_link_much() {
+    let (stall, alice, bob, attacker) = (3, 4, 5, 6);
+    let mut valley = Valley::new("lll");
+    valley.mesh.chain(&[stall, alice, bob]);
+    let bytes = Rc::new(Cell::new(0));
+    let counter = bytes.clone();
+    valley.mesh.meddle(move |from, to, message| {
+        if (from, to) == (alice, stall) && matches!(message, Message::Light(Light::Errands(..))) {
+            counter.set(counter.get() + message.encode().len());
+        }
+        vec![message]
+    });
+    let grant = valley.mesh.pay(GATEWAY, bob, 6000);
+    link_attacker(&mut valley.mesh, attacker, alice);
+    for round in 0..360 {
+        let mesh = &mut valley.mesh;
+        let ids = (0..255).map(|number| made_up(mesh, 0, 1, 255 * round + number));
+        let mut errands = vec![Errand { root: u64::MAX, ..Errand::own(mesh.address(bob)) }];
+        errands.extend(ids.map(|id| Errand { lacks: Some((9, id.hash)), ..Errand::own(Address(id.hash.0)) }));
+        for kind in [ErrandKind::Payments, ErrandKind::LostChain] {
+            say(mesh, alice, Message::Light(Light::Errands(kind, errands.clone())));
+        }
+        mesh.wait(10);
+    }
+    assert!(bytes.get() < 400 << 10, "an hour of it has cost a link {} bytes", bytes.get());
+    valley.round_trip(&[stall], 12);
+    valley.meet(WALKER, stall);
+    assert!(valley.mesh.is_final(bob, &grant), "the payee has not heard of the grant");
 }
 
 /// A payer signs each of 200 blocks by itself and then pays the wallet. Any block may have an aggregate signature, to which

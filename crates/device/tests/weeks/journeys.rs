@@ -324,7 +324,38 @@ fn a_walker_brings_a_grant_in_one_round_trip_though_her_battery_dies() {
 }
 
 #[test]
-#[should_panic(expected = "the payee has not heard of the grant")]
 fn a_walker_brings_a_grant_to_a_payee_whom_she_never_meets() {
     a_grant_arrives(STALL);
+}
+
+#[test]
+fn a_grant_comes_by_two_walkers_in_a_row_to_the_far_end_of_a_village() {
+    let (mut valley, first, payee) = (Valley::new("lllllll"), 9, 8);
+    valley.mesh.chain(&Vec::from_iter(STALL..=payee));
+    valley.mesh.wait(60);
+    let grant = valley.mesh.pay(GATEWAY, payee, 6000);
+    for (one, other) in [(first, STALL), (first, WALKER), (WALKER, GATEWAY), (WALKER, first), (first, STALL)] {
+        valley.meet(one, other);
+        [one, other].into_iter().for_each(|phone| valley.cut_power(phone));
+        valley.pass_hours(12);
+    }
+    assert!(valley.mesh.is_final(payee, &grant) && valley.mesh.is_claimed(payee, &grant));
+}
+
+#[test]
+fn a_village_that_comes_in_reach_of_the_ledger_together_runs_no_errands() {
+    let mut valley = Valley::new("llllll");
+    valley.mesh.chain(&Vec::from_iter(STALL..=8));
+    valley.pass_hours(1);
+    let asked = Rc::new(Cell::new(0));
+    let counter = asked.clone();
+    valley.mesh.meddle(move |_, to, message| {
+        if let Message::Light(kestrel_light::Message::Query { query, .. }) = &message {
+            counter.set(counter.get() + if to == GATEWAY { query.question.wants.len() } else { 0 });
+        }
+        vec![message]
+    });
+    valley.mesh.join(STALL, GATEWAY);
+    valley.mesh.wait(120);
+    assert_eq!(asked.get(), 0);
 }

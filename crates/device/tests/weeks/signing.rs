@@ -1,6 +1,9 @@
 //! The rule for signing, in a hamlet that only a walker joins to the gateway.
 
+use kestrel_device::Message;
 use kestrel_lattice::BlockId;
+use kestrel_light::{Item, Message as Light};
+use kestrel_wallet::Refusal;
 
 use crate::rig::{BALANCE, LEDGER};
 use crate::valley::{GATEWAY, Valley, WALKER};
@@ -137,13 +140,11 @@ fn a_wiped_phone_is_served_by_a_walker(kinds: &str) {
 }
 
 #[test]
-#[should_panic(expected = "she has overruled, and still cannot pay")]
 fn a_wiped_wallet_with_no_certified_phone_in_reach_pays_again() {
     a_wiped_phone_is_served_by_a_walker("lll");
 }
 
 #[test]
-#[should_panic(expected = "she has overruled, and still cannot pay")]
 fn a_wiped_full_phone_with_no_other_in_reach_pays_again() {
     a_wiped_phone_is_served_by_a_walker("Gll");
 }
@@ -151,4 +152,102 @@ fn a_wiped_full_phone_with_no_other_in_reach_pays_again() {
 #[test]
 fn control_a_wiped_phone_beside_a_certified_one_pays_again() {
     a_wiped_phone_is_served_by_a_walker("lGl");
+}
+
+/// A row of phones, of which the first is wiped after it has made so many settled payments, and one that is only saved.
+fn a_row_with_a_wiped_phone(kinds: &str, settled: usize) -> (Valley, Vec<BlockId>) {
+    let (mut valley, row) = (Valley::new(kinds), Vec::from_iter(STALL..STALL + kinds.len()));
+    valley.mesh.join(STALL, GATEWAY);
+    valley.mesh.wait(10);
+    let mut sends = vec![valley.mesh.pay(STALL, GATEWAY, 7)];
+    sends.extend((0..settled).map(|_| valley.mesh.pay(STALL, GATEWAY, 1)));
+    valley.mesh.within(120, |mesh| mesh.is_final(STALL, &sends[settled]));
+    valley.mesh.wait(10);
+    valley.mesh.cut_off(STALL);
+    valley.mesh.chain(&row);
+    valley.mesh.wait(10);
+    sends.push(trade(&mut valley, STALL, ALICE, 100));
+    valley.mesh.wait(30);
+    valley.mesh.lose_disk(STALL);
+    valley.mesh.join(STALL, ALICE);
+    (valley, sends)
+}
+
+#[test]
+fn a_wiped_phone_whom_the_walker_never_meets_gets_its_long_chain_back_and_pays_no_retry_twice() {
+    for kinds in ["llll", "Flll"] {
+        println!("the phones are {kinds}");
+        let (mut valley, mut sends) = a_row_with_a_wiped_phone(kinds, 2000);
+        valley.mesh.wait(60);
+        assert!(valley.mesh[STALL].overrule_wait().unwrap());
+        for _ in 0..4 {
+            valley.round_trip(&[STALL + 3], 12);
+            (WALKER..=STALL + 3).for_each(|phone| valley.cut_power(phone));
+            valley.mesh.wait(60);
+        }
+        valley.mesh.within(140, |mesh| mesh[STALL].may_sign());
+        assert_eq!(valley.mesh.balance(STALL), BALANCE - 2107);
+        let retry = valley.mesh.order(GATEWAY, 7);
+        assert_eq!(valley.mesh.submit(STALL, &retry), Err(Refusal::MaybePaid(sends[0])));
+        sends.push(trade(&mut valley, STALL, ALICE, 200));
+
+        // Having signed, she waits after a start no longer than anybody else.
+        valley.cut_power(STALL);
+        valley.mesh.within(15, |mesh| mesh[STALL].may_sign());
+        sends.push(trade(&mut valley, STALL, ALICE, 300));
+        assert_all_settle(&mut valley, &sends);
+    }
+}
+
+#[test]
+fn a_wiped_phone_that_a_walker_has_served_signs_nothing_until_its_owner_overrules() {
+    for kinds in ["ll", "Fl"] {
+        let (mut valley, _) = a_row_with_a_wiped_phone(kinds, 10);
+        (0..4).for_each(|_| valley.round_trip(&[STALL], 12));
+        valley.mesh.throughout(300, |mesh| !mesh[STALL].may_sign());
+        assert!(valley.mesh[STALL].overrule_wait().unwrap());
+        valley.mesh.within(15, |mesh| mesh[STALL].may_sign());
+    }
+}
+
+/// Her last payment is only on a phone three links away, which has long ago offered it to those between in vain.
+#[test]
+fn a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_holds() {
+    for kinds in ["llll", "Flll"] {
+        println!("the phones are {kinds}");
+        let (mut valley, holder) = (Valley::new(kinds), STALL + 3);
+        valley.mesh.join(STALL, holder);
+        let first = trade(&mut valley, STALL, holder, 100);
+        valley.mesh.lose_disk(STALL);
+        valley.mesh.join(STALL, ALICE);
+        (0..4).for_each(|_| valley.round_trip(&[STALL], 12));
+        valley.mesh.cut_off(STALL);
+
+        let payer = valley.mesh.address(STALL);
+        valley.mesh.meddle(move |_, _, mut message| {
+            if let Message::Light(Light::Offer(items)) = &mut message {
+                items.retain(|item| !matches!(item, Item::Chain(id) if id.account == payer));
+            }
+            vec![message]
+        });
+        valley.mesh.chain(&[ALICE, BOB, holder]);
+        valley.pass_hours(3);
+        valley.mesh.stop_meddling();
+
+        valley.cut_power(STALL);
+        valley.mesh.join(STALL, ALICE);
+        assert!(valley.mesh[STALL].overrule_wait().unwrap());
+        let second = trade(&mut valley, STALL, ALICE, 200);
+        assert_all_settle(&mut valley, &[first, second]);
+    }
+}
+
+/// It cannot tell a new order from a retry until it has read her settled sends, and nobody in the hamlet has those.
+#[test]
+#[should_panic(expected = "she has overruled, and still cannot pay")]
+fn a_wiped_wallet_in_a_hamlet_that_nobody_visits_pays_again() {
+    let (mut valley, _) = a_row_with_a_wiped_phone("ll", 100);
+    assert!(valley.mesh[STALL].overrule_wait().unwrap());
+    valley.pass_hours(24);
+    assert!(valley.mesh[STALL].may_sign(), "she has overruled, and still cannot pay");
 }

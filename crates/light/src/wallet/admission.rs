@@ -130,6 +130,7 @@ impl LightWallet {
             self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         }
         self.spreading.note_changes(&self.holdings.held, &changes);
+        self.errand_lists.note_changes(&changes);
         changes
     }
 

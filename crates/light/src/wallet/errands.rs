@@ -85,10 +85,14 @@ impl LightWallet {
     /// Drops the errands for neighbours who have come in reach of the ledger together with this wallet. Call it after
     /// [`LightWallet::follow_route`].
     pub fn drop_needless_errands(&mut self, exchange: &Exchange) {
-        if self.errands.is_empty() || !self.reaches_ledger() {
+        if !self.reaches_ledger() {
+            return self.end_page_fetching();
+        }
+        if self.errands.is_empty() && self.errand_lists.is_empty() {
             return;
         }
         for (_, neighbour) in exchange.light_links() {
+            self.drop_errand_lists_of(neighbour);
             self.end_errand(self.held().network().open_id(neighbour));
         }
     }
@@ -98,30 +102,47 @@ impl LightWallet {
         if !self.reaches_ledger() || !self.queries.congestion().is_zero() {
             return Vec::new();
         }
-        let want = |id: &BlockId| Want { item: Item::Leaf(*id), known: if id.seq == 0 { None } else { Some(*id) } };
+        let want = |id: BlockId| Want { item: Item::Leaf(id), known: if id.seq == 0 { None } else { Some(id) } };
         // The blocks up to a leaf can fill a report, and the node then leaves out the wants after them.
-        let mut errands = Vec::from_iter(&self.errands.open);
-        errands.sort_by_key(|id| id.seq > 0);
-        errands.into_iter().take(ERRANDS_A_QUERY).map(want).collect()
+        let (met, offered): (Vec<BlockId>, Vec<BlockId>) = self.errands.open.iter().partition(|id| id.seq == 0);
+        let listed = self.errand_lists.accounts().map(|account| self.held().network().open_id(account));
+        let mut wants = Vec::new();
+        for want in met.into_iter().chain(listed).chain(offered).map(want) {
+            if wants.len() == ERRANDS_A_QUERY {
+                break;
+            }
+            if !wants.contains(&want) {
+                wants.push(want);
+            }
+        }
+        if wants.is_empty() { Vec::from_iter(self.page_want()) } else { wants }
     }
 
     /// A query with these wants has been answered. If that was in vain, the next meeting brings the errand again.
     pub(super) fn finish_errands(&mut self, wants: &[Want]) {
         for want in wants {
-            if let Item::Leaf(id) = want.item
-                && self.end_errand(id)
-            {
+            let Item::Leaf(id) = want.item else { continue };
+            if id.seq == 0 {
+                Vec::from_iter(self.errand_lists.lacking(id.account)).into_iter().for_each(|it| self.plan_pages(it));
+            }
+            if self.end_errand(id) {
                 self.spreading.note_from_afar(id.account);
             }
         }
     }
 
     fn end_errand(&mut self, id: BlockId) -> bool {
-        let was_open = self.errands.remove(&id);
+        let was_open = self.remove_errand(&id);
         if was_open {
             self.records.push(Record::ErrandEnded(id));
         }
         was_open
+    }
+
+    /// Returns whether there was such an errand, of its own or in a neighbour's list.
+    pub(super) fn remove_errand(&mut self, id: &BlockId) -> bool {
+        let was_listed = id.seq == 0 && self.errand_lists.remove(&id.account);
+        self.errands.remove(id) || was_listed
     }
 
     /// Whether a node that reaches the ledger has lately answered, and a route to it is still claimed.

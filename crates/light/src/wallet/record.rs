@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Keyring, Network, PublicKey};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Keyring, Network, PublicKey, Run};
 use kestrel_proof::{Evidence, Judgement, StateRoot};
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Owned;
 use super::{Entry, Gap, LightWallet};
-use crate::SignedConfirmation;
+use crate::{Errand, ErrandKind, SignedConfirmation};
 
 /// One entry of a light wallet's log. Whatever a record rests on comes before it, so any prefix of the log is sound.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum Record {
     Confirmation(Box<SignedConfirmation>),
     /// The newest state root that it has seen.
     Root(StateRoot),
-    /// It knows the owner's chain: her key was new, or a certified node has confirmed her head.
+    /// It knows the owner's chain: her key was new, a certified node has confirmed her head, or she has overruled the wait for one.
     Restored,
     /// The checkpoint by which the agency has named a new ledger key. The records before it may be of the old one.
     Handover(Checkpoint),
@@ -50,6 +50,10 @@ pub enum Record {
     Anchored(BlockId, Body),
     /// The signed runs up to a witnessed block whose chain has lost its base.
     Unrooted(BlockId, Evidence),
+    /// A neighbour's list of errands, in place of its last of that kind.
+    Errands(ErrandKind, Address, Vec<Errand>),
+    /// Anchored blocks up to this one, which it carries for their owner.
+    LostPage(BlockId, Run),
 }
 
 impl Record {
@@ -127,7 +131,7 @@ impl LightWallet {
         log.extend(self.root.map(Record::Root));
         log.extend(held);
         log.extend(self.cheats.records());
-        log.extend(self.errands.records());
+        log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
@@ -159,7 +163,9 @@ impl LightWallet {
             Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
             Record::Root(root) => self.root = Some(root),
             Record::Errand(id) => _ = self.errands.add(id),
-            Record::ErrandEnded(id) => _ = self.errands.remove(&id),
+            Record::ErrandEnded(id) => _ = self.remove_errand(&id),
+            Record::Errands(kind, neighbour, errands) => _ = self.errand_lists.set(kind, neighbour, errands),
+            Record::LostPage(last, page) => self.lost_pages.add(last, page),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),

@@ -31,6 +31,16 @@ impl Owner {
         self.comparison.state().is_lost
     }
 
+    /// Whether she has overruled that wait, and her store has not caught up since.
+    pub fn has_overruled(&self) -> bool {
+        self.has_overruled && !self.has_lost_chain()
+    }
+
+    /// Whether her wallet log has any block.
+    pub fn has_logged_block(&self) -> bool {
+        self.last_logged.is_some()
+    }
+
     /// The highest block of hers that is known to exist, and is not held.
     pub fn later_block(&self) -> Option<BlockId> {
         self.comparison.state().later

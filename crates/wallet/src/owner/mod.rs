@@ -34,6 +34,8 @@ pub struct Owner {
     recovered: BTreeMap<BlockId, u64>,
     /// As in the last [`LogEntry::Chain`].
     logged_state: Option<ChainState>,
+    /// As in the last [`LogEntry::Overruled`].
+    has_overruled: bool,
     history: History,
 }
 
@@ -62,6 +64,7 @@ impl Owner {
             returned: None,
             recovered: BTreeMap::new(),
             logged_state: None,
+            has_overruled: false,
             history: History::default(),
         };
         for entry in entries {
@@ -105,6 +108,7 @@ impl Owner {
             }
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
+            LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
         }
         Vec::new()
     }

@@ -1,0 +1,157 @@
+//! The pages of anchored blocks that a wallet carries for an owner who has lost her chain, and has no route to a full node.
+//!
+//! She must read them all before she signs (see `gap`). A page needs no signature, since its owner knows the hash of its last
+//! block. A walker fetches the pages from that block downwards, and they go back as any errand's results do.
+
+use std::collections::VecDeque;
+
+use kestrel_lattice::{BlockId, Keyring, Network, Run};
+use kestrel_proof::Evidence;
+use kestrel_sync::Clock;
+
+use super::{LightWallet, Record};
+use crate::{Item, Want};
+
+/// A page has so many blocks at most.
+const PAGE_BLOCKS: u16 = 512;
+/// So many pages are kept, and fetched on one visit to the ledger. The oldest gives way.
+const MOST_PAGES: usize = 32;
+
+#[derive(Default)]
+pub(super) struct LostPages {
+    /// Each after the id of its last block.
+    pages: VecDeque<(BlockId, Run)>,
+    /// The last block of the next page of each chain. The chains take turns.
+    to_fetch: VecDeque<BlockId>,
+    /// How many pages have been asked for since the ledger came in reach.
+    fetched: usize,
+}
+
+impl LostPages {
+    pub fn add(&mut self, last: BlockId, page: Run) {
+        self.pages.retain(|(other, _)| *other != last);
+        if self.pages.len() == MOST_PAGES {
+            self.pages.pop_front();
+        }
+        self.pages.push_back((last, page));
+    }
+
+    /// The blocks of a page up to this one.
+    fn up_to(&self, network: &Network, id: &BlockId) -> Option<Run> {
+        let spanning = self
+            .pages
+            .iter()
+            .filter(|(last, page)| last.account == id.account && (page.seq..=last.seq).contains(&id.seq));
+        for (last, page) in spanning {
+            let bodies = page.bodies[..=(id.seq - page.seq) as usize].to_vec();
+            let run = Run { bodies, proof: None, ..*page };
+            if last == id || run.last_id(network).is_ok_and(|last| last == *id) {
+                return Some(run);
+            }
+        }
+        None
+    }
+
+    /// This block, and the one before each page that is held on the way down from it. The last is that of the first page not held.
+    fn descent(&self, network: &Network, from: BlockId) -> Vec<BlockId> {
+        std::iter::successors(Some(from), |id| self.up_to(network, id)?.prev_id()).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.pages.iter().map(|(last, page)| Record::LostPage(*last, page.clone()))
+    }
+}
+
+/// The walker, at the ledger.
+impl LightWallet {
+    /// Notes that an owner lacks her chain from this block down, or from her leaf if it is her `open`.
+    pub(super) fn plan_pages(&mut self, lacking: BlockId) {
+        let head = self.held().leaves(&lacking.account).next().map(|proof| proof.leaf.head);
+        let Some(first) = (if lacking.seq == 0 { head } else { Some(lacking) }) else { return };
+        let next = *self.lost_pages.descent(self.held().network(), first).last().expect("it has the first");
+        if next.seq > 0 && !self.lost_pages.to_fetch.contains(&next) && self.lost_pages.to_fetch.len() < MOST_PAGES {
+            self.lost_pages.to_fetch.push_back(next);
+        }
+    }
+
+    pub(super) fn page_want(&self) -> Option<Want> {
+        let last = self.lost_pages.to_fetch.front().filter(|_| self.lost_pages.fetched < MOST_PAGES)?;
+        Some(Want { item: Item::Tail(*last, PAGE_BLOCKS), known: None })
+    }
+
+    /// Takes the page that was asked for out of a report's evidence.
+    pub(super) fn take_fetched_page(&mut self, wants: &[Want], evidence: &mut Evidence) {
+        let Some(Want { item: Item::Tail(last, _), .. }) = self.page_want().filter(|want| wants.contains(want)) else {
+            return;
+        };
+        self.lost_pages.to_fetch.pop_front();
+        self.lost_pages.fetched += 1;
+        if let Some(before) = self.keep_page(last, evidence).filter(|before| before.seq > 0) {
+            self.plan_pages(before);
+        }
+    }
+
+    /// The ledger is out of reach, so a visit is over.
+    pub(super) fn end_page_fetching(&mut self) {
+        if self.lost_pages.fetched >= MOST_PAGES {
+            self.lost_pages.to_fetch.clear();
+        }
+        self.lost_pages.fetched = 0;
+    }
+
+    /// Returns the block before the page.
+    fn keep_page(&mut self, last: BlockId, evidence: &mut Evidence) -> Option<BlockId> {
+        let is_page = |run: &Run| run.bodies.len() <= PAGE_BLOCKS.into() && self.ends_at(run, &last);
+        let index = evidence.runs.iter().position(is_page)?;
+        let page = Run { proof: None, ..evidence.runs.remove(index) };
+        // Only the first block of a chain is an `open`, and that is far larger than any other.
+        if page.bodies.iter().any(|body| matches!(body, kestrel_lattice::Body::Open(_))) {
+            return None;
+        }
+        let before = page.prev_id();
+        self.records.push(Record::LostPage(last, page.clone()));
+        self.lost_pages.add(last, page);
+        self.errand_lists.note_page();
+        before
+    }
+}
+
+/// On the way back.
+impl LightWallet {
+    /// The pages that it can supply from this block down. It may hold the first blocks as evidence.
+    pub(super) fn page_offers(&self, lacking: BlockId) -> Vec<Item> {
+        let mut ends = self.lost_pages.descent(self.held().network(), lacking);
+        if ends.len() > 1 || !self.held().holds(&lacking) {
+            ends.pop();
+        }
+        ends.into_iter().map(|last| Item::Tail(last, PAGE_BLOCKS)).collect()
+    }
+
+    /// Whether its owner, or one on its lists, may lack the page that ends at this block, and it has no such page.
+    pub(super) fn wants_page(&self, last: &BlockId) -> bool {
+        if last.account == self.me {
+            return self.payments.memory.lacking().is_some_and(|lacking| last.seq <= lacking.seq);
+        }
+        self.errand_lists.lacking(last.account).any(|lacking| last.seq <= lacking.seq)
+            && self.lost_pages.up_to(self.held().network(), last).is_none()
+    }
+
+    pub(super) fn page_evidence(&self, last: &BlockId) -> Option<Evidence> {
+        self.lost_pages.up_to(self.held().network(), last).map(Evidence::of_run)
+    }
+
+    /// Takes a page out of a neighbour's evidence, if it follows from a block that is known to be lacking.
+    pub(super) fn take_supplied_page(&mut self, clock: &Clock, last: BlockId, evidence: &mut Evidence) {
+        if last.account == self.me {
+            return self.read_gap(clock, evidence);
+        }
+        let is_next = |lacking| self.lost_pages.descent(self.held().network(), lacking).last() == Some(&last);
+        if self.errand_lists.lacking(last.account).any(is_next) {
+            self.keep_page(last, evidence);
+        }
+    }
+}
