@@ -17,9 +17,6 @@
 **Cost.** The signatures are still kept, so the proofs can take up to 14 MB of disk by the builder's count, where they took 4. Pages cost up to 1 MB a day for one payer and one neighbour. Where the ledger is
 out of reach, one key can have 256 small requests passed to every wallet, and then one a minute. No format changes.
 
-**Still open.** A wallet's memory is bounded, so a partition that lasts long enough still fills the room. By extrapolation that is after six to eight weeks in this hamlet, and sooner in a larger one.
-The payer is not told before she signs, and that was not tried: she does not know what the payee holds. `a_payer_whose_proof_has_no_room_is_told_before_she_signs` is expected to fail.
-
 ## What was tried against it
 The tests are in `crates/device/tests/weeks/hostile.rs`. Each of these failed before its fix.
 
@@ -34,8 +31,19 @@ The tests are in `crates/device/tests/weeks/hostile.rs`. Each of these failed be
 These held: a flood of requests costs a link under 532 of them in ten minutes and then dies out, wallets that reach the ledger pass on none, and no id made a wallet panic.
 The test that withholds the pages now lets the requests about the payer's own account through, as it did before there were pages.
 
-Two more are open, each with a test that is expected to fail. In both the payment gets through once it is final, as it did before.
-- One key can use up the budget for passed-on requests on every link of a partition, since a request does not say who first made it. A payee then gets pages only from her own
-  neighbours (`a_flood_of_requests_does_not_stop_a_village_from_passing_on_honest_ones`). A cure needs signed requests, and was not tried.
-- Compaction drops the first pages of a chain of 6,000 blocks before the last has come, though the room would take it (`a_payee_fetches_a_chain_of_six_thousand_blocks`).
-  To put compaction off would let any neighbour raise the wallet's heap, so that was not tried.
+## Three more ways to stay `waiting`
+| Cause | Fix | Tests |
+|---|---|---|
+| One key used up the budget for passed-on requests on every link, since a request does not say who first made it. | A request for a send that a held receive names is charged to the account that signed that receive. No message changes. | `a_flood_of_requests_does_not_stop…`, `a_flood_of_requests_for_claimed_blocks…` |
+| Compaction dropped the first pages of a long chain before the last had come. Beyond 7,000 blocks the payee never even saw the send. | The send goes alone if its chain cannot, and starts the search. Compaction waits for that search's pages, up to the payer's room. | three `a_payee_fetches_a_…chain…` |
+| The first payer to show the village's common history was charged for all of it, and had only a quarter of the room. | A proof also fits if each account that signed its blocks stays within a quarter, and the payer within three. | `a_proof_beyond_its_payer_s_share…` |
+| With no room, the payer signed and was not told. | She asks a payee in range first, and a no refuses the order. | `a_payer_whose_proof_has_no_room…` and two more in `light/limits.rs` |
+
+**Cost.** While pages arrive, the heap can exceed its usual bound by what the proof would take if it were kept. One key with real payments behind it can take three quarters of the free room, where it took one.
+A cut-off payer with a large proof makes it once more, and waits one round trip. The payee prices a proof by its number of blocks, so near the limit her answer can be wrong either way.
+There is a new message, `Room`, and a new refusal, 422 `payee-no-room`.
+
+## What remains
+A verdict rests on every unsettled block behind the payment, and the payee must keep those to pay it on, or to judge it again after a double spend. They grow without limit while nothing is settled, and her memory does not.
+So a hamlet with no walker stops at last: by extrapolation after three to four months in this one, where it was six to eight weeks. A payer who cannot ask the payee signs as before
+(`a_payer_who_is_out_of_range_is_told_that_her_proof_has_no_room`): she sees the same whether the payee has room or not, and to refuse would stop the payments that do fit.

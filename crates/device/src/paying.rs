@@ -81,7 +81,9 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
+        let entry = self.propose(|owner, view| owner.pay(view, order))?;
+        self.check_room(order)?;
+        self.sign(entry)
     }
 
     /// Begins to find out whether an address may be paid. None while a certified node is being asked.
@@ -224,6 +226,7 @@ impl<D: Disk> Device<D> {
             self.record_saved(entry);
         }
         self.seek_witnesses();
+        self.tell_room();
     }
 
     fn claim(&mut self) {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
 use kestrel_light::{Ability, Arrival, Hello, Item, Query};
-use kestrel_proof::{Evidence, StateRoot, Verified};
+use kestrel_proof::{Evidence, Span, StateRoot, Verified};
 use kestrel_store::Disk;
-use kestrel_sync::Peer;
+use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::full::Full;
@@ -109,6 +109,9 @@ pub(crate) trait Role<D: Disk> {
     /// She has overruled the wait for the ledger, and no full node has answered. Lets her go by what the neighbours have
     /// brought, if that has her chain.
     fn restore_from_neighbours(&mut self, lacks_later_block: bool);
+
+    /// See [`crate::room::proof_spans`].
+    fn proof_spans(&self, config: &Config, head: BlockId, cents: u64, sure_bytes: usize) -> Option<Vec<Span>>;
 
     /// What goes with her request for a receipt. None if that cannot be made yet.
     fn evidence_for_witness(&self, cx: &Context<D>, request: &KeepRequest) -> Option<Evidence>;

@@ -81,10 +81,14 @@ pub(crate) fn evidence<D>(cx: &Context<D>, prover: &impl Prover, request: &KeepR
     let add_funds = |builder: &mut Builder<_>| builder.add_payment(&witness.address, &id, Sources::Fewest);
     let funds = if request.is_payee { builder.whole(cx.config.proof_bytes, add_funds) } else { Err(TooLarge) };
     if funds.is_err()
-        && add_chain(&mut builder).is_ok()
+        && let Ok(page_end) = add_chain(&mut builder)
         && let Some(base) = prover.start_before(&id)
     {
         _ = builder.add_base(base.id(), &[], 0);
+        // The payee then knows that the pages in between are worth their room.
+        if request.is_payee && page_end != id {
+            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&id, 1));
+        }
     }
     builder.finish_message()
 }

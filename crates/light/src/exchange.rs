@@ -146,6 +146,11 @@ impl Exchange {
         }
     }
 
+    /// Whether a neighbour has been asked for an item, or is about to be asked for its next page.
+    pub fn is_fetching(&self, peer: Peer, item: &Item) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.asked.contains_key(item) || link.available.contains(item))
+    }
+
     /// Takes a neighbour's offer.
     pub fn hear_offer(&mut self, peer: Peer, items: &[Item]) {
         let Some(link) = self.links.get_mut(&peer) else { return };

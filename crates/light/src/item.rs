@@ -64,7 +64,7 @@ impl Want {
         }
         let mut builder = Builder::new(prover, SUPPLY_BYTES);
         builder.skip(|id| Some(*id) == self.known);
-        _ = builder.whole(most, |builder| builder.add_chain(&send));
+        _ = add_without_funds(&mut builder, &send, most);
         builder.finish_message()
     }
 
@@ -94,7 +94,13 @@ fn add_payment<P: Prover>(
 ) -> Result<(), TooLarge> {
     let (payee, most) = (payee_of(prover, send), payment_cap(prover, send, proof_bytes));
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
-    proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
+    proved.or_else(|TooLarge| add_without_funds(builder, send, most))
+}
+
+/// The payer's own chain, or if even that is too long, the send alone. The payee can then fetch the rest in pages.
+fn add_without_funds<P: Prover>(builder: &mut Builder<'_, P>, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+    let chain = builder.whole(most, |builder| builder.add_chain(send));
+    chain.or_else(|TooLarge| builder.whole(most, |builder| builder.add_alone(send)))
 }
 
 /// The cap is on proofs of funds, and the payee has no other way to learn how a send was settled. Leaves alone show that it

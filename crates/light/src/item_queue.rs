@@ -46,6 +46,10 @@ impl<V: Default> ItemQueue<V> {
         }
     }
 
+    pub fn contains(&self, item: &Item) -> bool {
+        self.places.contains_key(item)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &(Item, V)> {
         self.queue.values()
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Block, BlockId, Enrolment, Proof, Run};
+use serde::{Deserialize, Serialize};
 
 use crate::{Base, BaseId, Evidence, Prover, Start};
 
@@ -23,6 +24,26 @@ const LONGEST_CHAIN: usize = 1 << 17;
 /// The evidence would be larger than was allowed, or some of it is not held.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct TooLarge;
+
+/// The blocks of one account in a proof.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The account.
+    pub account: Address,
+    /// The sequence number of the first.
+    pub first: u32,
+    /// That of the last.
+    pub last: u32,
+}
+
+impl Span {
+    /// The bytes that it adds for a reader who keeps the blocks up to this sequence number, or nothing of the account.
+    pub fn bytes_after(&self, kept: Option<u32>) -> usize {
+        let blocks = self.last.saturating_sub(self.first.saturating_sub(1).max(kept.unwrap_or(0))) as usize;
+        let base = if kept.is_none() { LEAF_BYTES } else { 0 };
+        base + blocks.saturating_mul(BLOCK_BYTES) + RUN_BYTES * blocks.div_ceil(Run::PAGE as usize)
+    }
+}
 
 /// Gathers evidence.
 pub struct Builder<'a, P> {
@@ -133,6 +154,36 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// How many of those sends the reader did not hold already.
     pub fn proved_anew(&self) -> usize {
         self.proved_anew
+    }
+
+    /// Marks what it has so far, for [`Builder::signed_bytes_since`].
+    pub fn mark(&self) -> usize {
+        self.added.len()
+    }
+
+    /// The bytes of the blocks and signatures that have been added since a mark, by account.
+    pub fn signed_bytes_since(&self, mark: usize) -> BTreeMap<Address, usize> {
+        let mut bytes = BTreeMap::new();
+        for added in &self.added[mark..] {
+            match added {
+                Added::Block(id) => *bytes.entry(id.account).or_default() += BLOCK_BYTES,
+                Added::End(id) => *bytes.entry(id.account).or_default() += end_bytes(&self.ends[id]),
+                _ => {}
+            }
+        }
+        bytes
+    }
+
+    /// For each account of which it has blocks, the sequence numbers of the first and the last.
+    pub fn spans(&self) -> Vec<Span> {
+        let mut spans: Vec<Span> = Vec::new();
+        for id in self.blocks.keys() {
+            match spans.last_mut() {
+                Some(span) if span.account == id.account => span.last = id.seq,
+                _ => spans.push(Span { account: id.account, first: id.seq, last: id.seq }),
+            }
+        }
+        spans
     }
 
     /// Adds all that `add` does, or nothing if that fails or takes over `most_bytes` more.
@@ -427,7 +478,7 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     fn add_end(&mut self, id: BlockId, proof: Option<(Proof, Vec<Enrolment>)>) -> Result<(), TooLarge> {
         if !self.ends.contains_key(&id) {
-            self.spend(RUN_BYTES + SIGNER_BYTES * proof.as_ref().map_or(0, |(_, signers)| signers.len()))?;
+            self.spend(end_bytes(&proof))?;
             self.ends.insert(id, proof);
             self.added.push(Added::End(id));
         }
@@ -443,4 +494,8 @@ impl<'a, P: Prover> Builder<'a, P> {
         self.bytes += bytes;
         if self.bytes > self.most_bytes { Err(TooLarge) } else { Ok(()) }
     }
+}
+
+fn end_bytes(proof: &Option<(Proof, Vec<Enrolment>)>) -> usize {
+    RUN_BYTES + SIGNER_BYTES * proof.as_ref().map_or(0, |(_, signers)| signers.len())
 }

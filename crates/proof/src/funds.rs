@@ -82,6 +82,21 @@ impl<P: Prover> Builder<'_, P> {
         Ok(())
     }
 
+    /// Adds what a proof of funds would need if a send of so many cents followed this block.
+    pub fn add_funds_after(&mut self, head: &BlockId, cents: u64) -> Result<(), TooLarge> {
+        let start = self.prover.newest(&head.account).ok_or(TooLarge)?;
+        self.spend_ahead(head.seq.saturating_sub(start.head.seq) as usize)?;
+        if head.seq > start.head.seq {
+            self.add_chain_from(&start, head)?;
+        }
+        let mut chosen = fewest_sources(self.prover, &start, &chain(self.prover, &start, head), cents);
+        chosen.sort_by_key(|source| source.seq);
+        for source in chosen.iter().rev() {
+            self.add_payment(&head.account, source, Sources::Fewest)?;
+        }
+        Ok(())
+    }
+
     fn add_leaves_about(&mut self, payee: &Address, send: &BlockId) -> Result<(), TooLarge> {
         self.prover.leaves_about(payee, send).into_iter().try_for_each(|leaf| self.add_base(leaf, &[*send], 0))
     }
@@ -139,7 +154,7 @@ impl<P: Prover> Builder<'_, P> {
         self.spend_ahead((send.seq - start.head.seq) as usize)?;
         let chain = chain(self.prover, start, send);
         let mut chosen = match sources {
-            Sources::Fewest => fewest_sources(self.prover, start, &chain),
+            Sources::Fewest => fewest_sources(self.prover, start, &chain, 0),
             Sources::Among(kept) => {
                 let received = chain.iter().filter_map(|(_, body)| source_of(body));
                 let late = start.waiting.iter().map(|(source, _)| *source);
@@ -215,8 +230,8 @@ fn grounds(prover: &impl Prover, payee: &Address, id: &BlockId) -> Vec<(Address,
     grounds
 }
 
-/// Replays a chain, and draws on the cheapest receives whenever a send is short of money.
-fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]) -> Vec<BlockId> {
+/// Replays a chain, and draws on the cheapest receives whenever a send is short of money, or fewer than `left` cents remain at its end.
+fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)], left: u64) -> Vec<BlockId> {
     let account = start.head.account;
     let (mut balance, mut chosen) = (start.balance, Vec::new());
     let mut unranked: Vec<_> = start.waiting.iter().map(|(source, lien)| (*source, Claim::Late(*lien))).collect();
@@ -239,6 +254,12 @@ fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]
             }
             Body::Open(_) => {}
         }
+    }
+    while balance < left {
+        candidates.extend(unranked.drain(..).map(|(source, claim)| rank(prover, &account, source, claim)));
+        let Some(Candidate { source, cents, .. }) = candidates.pop() else { break };
+        balance = balance.saturating_add(cents);
+        chosen.push(source);
     }
     chosen
 }

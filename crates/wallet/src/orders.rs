@@ -50,6 +50,11 @@ pub enum Refusal {
     /// The payee's `open` is not held.
     #[error("no enrolled account with that address is known here")]
     UnknownPayee,
+    /// The payee is a light wallet in range, and has said so. The payment would be `waiting` there until it was final.
+    #[error(
+        "the payee's phone has no room to check this payment until earlier ones have reached the ledger; nothing was paid"
+    )]
+    PayeeHasNoRoom,
     /// A receive of it would bring nothing, or might be a second one.
     #[error("that payment cannot be claimed now")]
     NotClaimable,

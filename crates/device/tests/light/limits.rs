@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockId, Verdict};
 use kestrel_sync::Config;
-use kestrel_wallet::Unsaved;
+use kestrel_wallet::{Refusal, Unsaved};
 
 use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
@@ -77,7 +77,6 @@ fn a_payment_whose_proof_has_no_room_waits_until_it_is_final() {
 }
 
 #[test]
-#[should_panic(expected = "the payer has signed, and the payee has nothing")]
 fn a_payer_whose_proof_has_no_room_is_told_before_she_signs() {
     let small = Config { light_proved_bytes: 16 << 10, ..Config::DEFAULT };
     let mut mesh = stall(small);
@@ -87,6 +86,76 @@ fn a_payer_whose_proof_has_no_room_is_told_before_she_signs() {
     let Ok(send) = mesh.submit(PAYER, &order) else { return };
     mesh.wait(60);
     assert!(mesh.is_applied(WALLET, &send), "the payer has signed, and the payee has nothing");
+}
+
+#[test]
+#[should_panic(expected = "the payer has signed, and the payee has nothing")]
+fn a_payer_who_is_out_of_range_is_told_that_her_proof_has_no_room() {
+    let small = Config { light_proved_bytes: 16 << 10, ..Config::DEFAULT };
+    let mut mesh = stall(small);
+    mesh.configure(PAYER, small);
+    mesh.cut_off(PAYER);
+    (0..200).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, 1));
+    let order = mesh.order(WALLET, 20);
+    let Ok(send) = mesh.submit(PAYER, &order) else { return };
+    mesh.join(PAYER, WALLET);
+    mesh.wait(60);
+    assert!(mesh.is_applied(WALLET, &send), "the payer has signed, and the payee has nothing");
+}
+
+/// The payer, of this kind, is paid by so many others who have each signed 40 blocks. She then hands all of it to the wallet.
+fn a_payment_that_rests_on_a_village(kind: char, villagers: usize) -> (Mesh, Result<BlockId, Refusal>) {
+    let mut mesh = Mesh::new(&format!("LGl{kind}{}", "l".repeat(villagers)));
+    let small = Config { light_proved_bytes: 64 << 10, ..Config::DEFAULT };
+    for villager in PAYER + 1..=PAYER + villagers {
+        (0..40).for_each(|_| _ = mesh.pay(villager, GATEWAY, 1));
+        mesh.join(villager, PAYER);
+        let send = mesh.pay(villager, PAYER, 100);
+        mesh.within(10, |mesh| mesh.is_claimed(PAYER, &send));
+        mesh.cut_off(villager);
+    }
+    [WALLET, PAYER].into_iter().for_each(|node| mesh.configure(node, small));
+    mesh.join(PAYER, WALLET);
+    mesh.wait(5);
+    let order = mesh.order(WALLET, mesh.balance(PAYER));
+    let answer = mesh.submit(PAYER, &order);
+    (mesh, answer)
+}
+
+#[test]
+fn a_proof_beyond_its_payer_s_share_is_kept_if_many_accounts_have_signed_it() {
+    for kind in ['l', 'F'] {
+        let (mut mesh, answer) = a_payment_that_rests_on_a_village(kind, 8);
+        mesh.within(10, |mesh| mesh.is_claimed(WALLET, &answer.unwrap()));
+        assert!(mesh[WALLET].light_wallet().unwrap().usage().proved > 32 << 10);
+    }
+}
+
+#[test]
+fn a_payer_whose_sources_have_no_room_is_refused_and_can_still_pay_from_her_settled_money() {
+    for kind in ['l', 'F'] {
+        let (mut mesh, answer) = a_payment_that_rests_on_a_village(kind, 14);
+        assert_eq!(answer, Err(Refusal::PayeeHasNoRoom));
+        let send = mesh.pay(PAYER, WALLET, BALANCE);
+        mesh.within(10, |mesh| mesh.is_claimed(WALLET, &send));
+    }
+}
+
+#[test]
+fn a_payee_whose_room_others_have_filled_refuses_even_a_small_proof_and_takes_every_payment_that_is_signed() {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(13)));
+    mesh.configure(WALLET, Config { light_proved_bytes: 12 << 10, ..Config::DEFAULT });
+    let mut refused = 0;
+    for payer in PAYER..PAYER + 12 {
+        mesh.join(payer, WALLET);
+        mesh.wait(5);
+        let order = mesh.order(WALLET, 20);
+        match mesh.submit(payer, &order) {
+            Ok(send) => mesh.within(10, |mesh| mesh.is_claimed(WALLET, &send)),
+            Err(refusal) => refused += usize::from(refusal == Refusal::PayeeHasNoRoom),
+        }
+    }
+    assert!((1..8).contains(&refused), "{refused} are refused");
 }
 
 #[test]

@@ -225,11 +225,27 @@ fn flood_of_requests_to(mesh: &mut Mesh, wallet: usize) {
     }
 }
 
-/// A request does not say who first made it, so a wallet cannot share its budget among those behind one neighbour.
 #[test]
-#[should_panic(expected = "the payment is still waiting after ten minutes")]
 fn a_flood_of_requests_does_not_stop_a_village_from_passing_on_honest_ones() {
     a_source_is_fetched_across_a_village(|mesh| flood_of_requests_to(mesh, VILLAGE[4]));
+}
+
+/// The attacker's own receives name the blocks that it asks for, and the whole village carries those.
+#[test]
+fn a_flood_of_requests_for_claimed_blocks_uses_up_only_the_claimant_s_budget() {
+    a_source_is_fetched_across_a_village(|mesh| {
+        let named = Vec::from_iter((0..600).map(|number| made_up(mesh, 0, 9, number)));
+        if mesh.town.heads[ATTACKER].seq < 600 {
+            named.iter().for_each(|source| _ = mesh.town.sign(ATTACKER, Body::Receive { source: *source }));
+            let id = mesh.town.heads[ATTACKER];
+            let bases = vec![Base::Open(Box::new(mesh.town.fixture.enrolment(ATTACKER as u64)))];
+            let run = Run::ending_at(&mesh.town.lattice, mesh.town.at(&id), 1);
+            let keep = Keep { id, evidence: Evidence { bases, ..Evidence::of_run(run) } };
+            say(mesh, VILLAGE[4], Message::Owner(kestrel_wallet::Message::Keep(keep)));
+            mesh.wait(30);
+        }
+        named.into_iter().for_each(|id| ask_for(mesh, VILLAGE[4], id));
+    });
 }
 
 #[test]

@@ -101,6 +101,7 @@ impl LightWallet {
         let changes = self.hold(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
         self.note_unrooted_own(clock, verified);
+        self.note_unrooted_payments(clock, verified);
         if changes.accounts.is_empty() {
             return changes;
         }

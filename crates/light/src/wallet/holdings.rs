@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Network};
 use kestrel_proof::{
-    BLOCK_BYTES, BaseId, Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified,
+    BLOCK_BYTES, BaseId, Builder, Changes, Evidence, PartialLattice, Prover, Sources, Span, TooLarge, Verified,
 };
 use kestrel_sync::Config;
 
@@ -31,6 +31,9 @@ pub(super) struct Holdings {
     bases: BTreeSet<BaseId>,
     /// The bytes that each of those payments added.
     proof_bytes: Charges,
+    /// The same bytes, by the accounts whose blocks they are. All but blocks and their signatures count as the payer's.
+    signed_bytes: BTreeMap<BlockId, BTreeMap<Address, usize>>,
+    by_signer: BTreeMap<Address, usize>,
     /// The latest block of each branch that it has witnessed, and the bytes of its chain.
     witnessed: Charges,
     /// The signed runs of those whose chains have lost their base, as to a new ledger key. `held` may not keep them.
@@ -89,6 +92,8 @@ impl Holdings {
             proved: BTreeSet::new(),
             bases: BTreeSet::new(),
             proof_bytes: Charges::default(),
+            signed_bytes: BTreeMap::new(),
+            by_signer: BTreeMap::new(),
             witnessed: Charges::default(),
             unrooted: BTreeMap::new(),
             touched: BTreeMap::new(),
@@ -125,14 +130,28 @@ impl Holdings {
         let mut refused = BTreeSet::new();
         for ProofToKeep { payee, send, is_free, was_kept } in proofs {
             let is_unlimited = is_free || was_kept;
-            let room =
-                if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
-            let (bytes, count) = (builder.bytes(), builder.proved_anew());
-            match builder.whole(room, |builder| builder.add_payment(&payee, &send, Sources::Fewest)) {
-                Ok(()) if !is_free && builder.proved_anew() > count => {
-                    self.proof_bytes.add(send, builder.bytes() - bytes)
+            let room = if is_unlimited { usize::MAX } else { self.most_for_payer(&send.account, config) };
+            let (bytes, count, mark) = (builder.bytes(), builder.proved_anew(), builder.mark());
+            let added = builder.whole(room, |builder| {
+                builder.add_payment(&payee, &send, Sources::Fewest)?;
+                let mut by_signer = builder.signed_bytes_since(mark);
+                let unsigned = builder.bytes() - bytes - by_signer.values().sum::<usize>();
+                *by_signer.entry(send.account).or_default() += unsigned;
+                if is_unlimited || self.has_room(&send.account, &by_signer, config) {
+                    Ok(by_signer)
+                } else {
+                    Err(TooLarge)
                 }
-                Ok(()) => {}
+            });
+            match added {
+                Ok(by_signer) if !is_free && builder.proved_anew() > count => {
+                    for (signer, bytes) in by_signer {
+                        self.proof_bytes.add(send, bytes);
+                        *self.by_signer.entry(signer).or_default() += bytes;
+                        *self.signed_bytes.entry(send).or_default().entry(signer).or_default() += bytes;
+                    }
+                }
+                Ok(_) => {}
                 Err(TooLarge) => _ = refused.insert(send),
             }
         }
@@ -143,9 +162,56 @@ impl Holdings {
         refused
     }
 
+    /// The most that one more proof of a payer's can take, whoever has signed its blocks. The others keep a share.
+    pub fn most_for_payer(&self, payer: &Address, config: &Config) -> usize {
+        self.proof_bytes.room_for_shares(payer, config.light_proved_bytes, SHARE - 1)
+    }
+
+    /// Whether a proof with so many bytes of each account fits: in its payer's share, or else in those of its signers.
+    ///
+    /// In a village that has long been cut off, every proof rests on everybody's blocks. To charge them all to the first
+    /// payer who shows them would stop trade while most of the room is free.
+    fn has_room(&self, payer: &Address, by_signer: &BTreeMap<Address, usize>, config: &Config) -> bool {
+        let (most, bytes) = (config.light_proved_bytes, by_signer.values().sum::<usize>());
+        if bytes <= self.proof_bytes.room(payer, most) {
+            return true;
+        }
+        let mut largest_first = Vec::from_iter(by_signer);
+        largest_first.sort_by_key(|(_, bytes)| Reverse(**bytes));
+        let mut total = self.proof_bytes.total;
+        for (signer, bytes) in largest_first {
+            let own = self.by_signer.get(signer).copied().unwrap_or(0);
+            if own + bytes > most.saturating_sub(total - own) / SHARE {
+                return false;
+            }
+            total += bytes;
+        }
+        bytes <= self.most_for_payer(payer, config)
+    }
+
+    /// Whether a proof with these blocks would fit, as far as their number shows.
+    pub fn would_have_room(&self, owner: &Address, payer: &Address, spans: &[Span], config: &Config) -> bool {
+        let mut by_signer = BTreeMap::new();
+        for span in spans.iter().filter(|span| span.account != *owner) {
+            let all = BlockId { account: span.account, ..BlockId::FIRST }..=BlockId {
+                account: span.account,
+                seq: u32::MAX,
+                hash: Hash::MAX,
+            };
+            by_signer.insert(span.account, span.bytes_after(self.proved.range(all).next_back().map(|id| id.seq)));
+        }
+        self.has_room(payer, &by_signer, config)
+    }
+
     /// A payment's proof is no longer needed.
     pub fn release_proof(&mut self, send: &BlockId) {
         self.proof_bytes.remove(send);
+        for (signer, bytes) in self.signed_bytes.remove(send).unwrap_or_default() {
+            let left = self.by_signer.remove(&signer).unwrap_or(0).saturating_sub(bytes);
+            if left > 0 {
+                self.by_signer.insert(signer, left);
+            }
+        }
     }
 
     /// The blocks that it keeps as a witness.
@@ -219,9 +285,9 @@ impl Holdings {
         }
     }
 
-    /// Whether it is time to compact.
-    pub fn is_overgrown(&self, written: usize, config: &Config) -> bool {
-        let slack = config.light_slack_bytes.max(self.kept_heap / 4);
+    /// Whether it is time to compact. `arriving` is the heap of the pages of a proof that is not whole yet.
+    pub fn is_overgrown(&self, written: usize, arriving: usize, config: &Config) -> bool {
+        let slack = config.light_slack_bytes.max(self.kept_heap / 4) + arriving;
         self.held.heap() > self.kept_heap + slack || written > slack
     }
 
@@ -315,8 +381,12 @@ fn signed_runs(held: &PartialLattice, id: &BlockId) -> Evidence {
 impl Charges {
     /// How many more bytes an account may be charged, out of `most` for all.
     fn room(&self, account: &Address, most: usize) -> usize {
+        self.room_for_shares(account, most, 1)
+    }
+
+    fn room_for_shares(&self, account: &Address, most: usize, shares: usize) -> usize {
         let own = self.by_account.get(account).copied().unwrap_or(0);
-        (most.saturating_sub(self.total - own) / SHARE).saturating_sub(own)
+        (most.saturating_sub(self.total - own) / SHARE * shares).saturating_sub(own)
     }
 
     fn add(&mut self, id: BlockId, bytes: usize) {

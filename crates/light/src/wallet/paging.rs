@@ -5,13 +5,14 @@
 //! decided. So each page proves itself, and she fetches nothing that she holds.
 //!
 //! A neighbour may have dropped a chain that it only carried. It then asks its own neighbours, and the chain spreads back
-//! by offers, as a new block would.
+//! by offers, as a new block would. Each such request is charged to an account that has claimed the send, so a key that floods
+//! requests uses up only its own budget, however many wallets have passed them on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Keyring};
-use kestrel_proof::{Judgement, PartialLattice, Prover};
+use kestrel_lattice::{Address, BlockId, Body, Keyring};
+use kestrel_proof::{BLOCK_BYTES, BLOCK_HEAP, Judgement, PartialLattice, Prover, Verified};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use super::LightWallet;
@@ -20,15 +21,23 @@ use crate::{Exchange, Item};
 
 /// So many pages are asked for at a time.
 const PAGES_A_ROUND: usize = 8;
-/// A neighbour may have so many requests passed on at once, and then one in each [`Timer::LongestSourceSearch`].
+/// So many requests are passed on at once, and then one in each [`Timer::LongestSourceSearch`]: for the sends that one account
+/// has claimed, and for one neighbour if no held receive names the block.
 const PASSED_ON: u32 = 256;
+/// So many payers' sends are searched for while nothing roots them, and each so many times.
+const MOST_UNROOTED: usize = 64;
+const UNROOTED_SEARCHES: u32 = 4;
 /// The kilobytes of pages that one neighbour is asked for, for one payer's payments: at once, and then in a day.
 const FETCHED_KB: (u32, u32) = (1 << 10, 1 << 10);
 
 pub(super) struct Paging {
     /// The payments that may be waiting for sources: when each is next searched for, and how often it has been.
     waiting: BTreeMap<BlockId, (Duration, u32)>,
+    /// Of each payer, the latest of those that has been shown without its chain, and so has no entry.
+    unrooted: BTreeMap<Address, BlockId>,
     search: Option<Search>,
+    /// The heap of the pages that have come for a proof that is not whole yet. Compaction must not drop those.
+    arriving_heap: usize,
     /// By payer and neighbour, so that those who lack the pages cannot use up the budget of one who has them.
     fetched: Meter<(Address, Address)>,
     /// The items that have lately been asked for or answered: for whose payment, and when. A long chain has many pages.
@@ -36,6 +45,9 @@ pub(super) struct Paging {
     /// The blocks that it has lately asked for on others' behalf, and when. Any may be made up, so none stands for another.
     passed_on: BTreeMap<BlockId, Duration>,
     passed_on_for: Meter,
+    /// The same for the blocks that a held receive names, and by the account that has signed that.
+    claimed_passed_on: BTreeMap<BlockId, Duration>,
+    passed_on_for_claimant: Meter,
 }
 
 /// The fetching of one payment's sources.
@@ -48,14 +60,53 @@ struct Search {
     /// The requests of the last round that have not been answered, and when that began.
     unanswered: BTreeSet<Item>,
     round_at: Duration,
+    /// When a page last came.
+    page_at: Option<Duration>,
 }
 
 impl Paging {
     pub fn new() -> Self {
-        let passed_on_for = Meter::new(PASSED_ON, Timer::LongestSourceSearch.period());
-        let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
-        let (waiting, requested, passed_on) = Default::default();
-        Self { waiting, search: None, fetched, requested, passed_on, passed_on_for }
+        Self {
+            waiting: BTreeMap::new(),
+            unrooted: BTreeMap::new(),
+            search: None,
+            arriving_heap: 0,
+            fetched: Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1),
+            requested: BTreeMap::new(),
+            passed_on: BTreeMap::new(),
+            passed_on_for: Meter::new(PASSED_ON, Timer::LongestSourceSearch.period()),
+            claimed_passed_on: BTreeMap::new(),
+            passed_on_for_claimant: Meter::new(PASSED_ON, Timer::LongestSourceSearch.period()),
+        }
+    }
+
+    pub fn arriving_heap(&self) -> usize {
+        self.arriving_heap
+    }
+
+    /// Says whether a request for a block may be passed on, and charges for it.
+    fn may_pass_on(
+        &mut self,
+        now: Duration,
+        from: Address,
+        id: BlockId,
+        mut claimants: impl Iterator<Item = Address>,
+    ) -> bool {
+        for passed_on in [&mut self.passed_on, &mut self.claimed_passed_on] {
+            passed_on.retain(|_, at| now < *at + Timer::LongestSourceSearch.period());
+            if passed_on.contains_key(&id) {
+                return false;
+            }
+        }
+        if claimants.any(|claimant| self.passed_on_for_claimant.take(now, claimant)) {
+            self.claimed_passed_on.insert(id, now);
+            return true;
+        }
+        let has_budget = self.passed_on.len() < PASSED_ON as usize && self.passed_on_for.take(now, from);
+        if has_budget {
+            self.passed_on.insert(id, now);
+        }
+        has_budget
     }
 
     /// A payment to the owner is waiting. A report, or the neighbours' offers, get a moment to bring its sources.
@@ -85,7 +136,15 @@ impl LightWallet {
         let has_time = !clock.expired(Timer::LongestSourceSearch, search.since);
         let is_of_use = !links.is_empty() && has_time && !self.reaches_ledger() && self.lacks_sources(&search.send);
         let pages = if is_of_use { search.next_pages(self.held(), links) } else { Vec::new() };
+        if pages.is_empty() && is_of_use && search.awaits_next_page(clock, exchange) {
+            self.paging.search = Some(search);
+            return;
+        }
         if pages.is_empty() {
+            // On a slow link, the next search goes on from the pages that have come.
+            if has_time || !self.is_waiting(&search.send) {
+                self.paging.arriving_heap = 0;
+            }
             return self.end_search(clock, search.send);
         }
         (search.unanswered, search.round_at) = (pages.iter().map(|(_, item)| *item).collect(), clock.now());
@@ -105,13 +164,9 @@ impl LightWallet {
         if self.held().holds(&id) || self.held().covered_since(&id).is_some() || self.reaches_ledger() {
             return;
         }
-        let (paging, now) = (&mut self.paging, clock.now());
-        paging.passed_on.retain(|_, at| now < *at + Timer::LongestSourceSearch.period());
-        let is_repeat = paging.passed_on.contains_key(&id);
-        if is_repeat || paging.passed_on.len() >= PASSED_ON as usize || !paging.passed_on_for.take(now, from) {
+        if !self.paging.may_pass_on(clock.now(), from, id, self.holdings.held.claimants(id)) {
             return;
         }
-        paging.passed_on.insert(id, now);
         for (other, _) in Vec::from_iter(exchange.links().filter(|(other, _)| *other != peer)) {
             exchange.hear_offer(other, &[item]);
         }
@@ -124,7 +179,43 @@ impl LightWallet {
         self.paging.fetched.spend(clock.now(), (*payer, from), kilobytes(bytes));
         if let Some(search) = &mut self.paging.search {
             search.unanswered.remove(item);
+            search.page_at = Some(clock.now());
         }
+    }
+
+    /// A neighbour's answer has taken so much heap. If it is a page, it may stay, up to the room that its payer has.
+    pub(super) fn note_arriving(&mut self, item: &Item, heap: usize) {
+        let Some(search) = &self.paging.search else { return };
+        if self.paging.requested.contains_key(item) {
+            let most = self.holdings.most_for_payer(&search.send.account, &self.config) / BLOCK_BYTES * BLOCK_HEAP;
+            self.paging.arriving_heap = most.min(self.paging.arriving_heap + heap);
+        }
+    }
+
+    /// Searches for the chain of any send to the owner that has come without it.
+    pub(super) fn note_unrooted_payments(&mut self, clock: &Clock, verified: &Verified) {
+        for run in verified.runs().iter().filter(|run| run.last().account != self.me) {
+            let is_to_owner = |body: &Body| matches!(body, Body::Send { to, .. } if *to == self.me);
+            if self.held().holds(&run.last()) || !run.run().bodies.iter().any(is_to_owner) {
+                continue;
+            }
+            let sends = run.run().blocks(self.held().network()).filter(|(_, block)| is_to_owner(&block.body));
+            let Some((send, _)) = sends.last().filter(|(send, _)| self.is_unheard_of(send)) else { continue };
+            let paging = &mut self.paging;
+            if paging.unrooted.len() == MOST_UNROOTED && !paging.unrooted.contains_key(&send.account) {
+                continue;
+            }
+            if let Some(earlier) = paging.unrooted.insert(send.account, send).filter(|earlier| *earlier != send)
+                && self.payments.get(&earlier).is_none()
+            {
+                paging.waiting.remove(&earlier);
+            }
+            paging.waiting.entry(send).or_insert((clock.now(), 0));
+        }
+    }
+
+    fn is_unheard_of(&self, send: &BlockId) -> bool {
+        self.payments.get(send).is_none() && !self.held().holds(send) && self.held().covered_since(send).is_none()
     }
 
     /// Of the payments that are due, the one that has been searched for least goes first.
@@ -132,11 +223,15 @@ impl LightWallet {
         let due = self.paging.waiting.iter().filter(|(_, (due_at, _))| clock.reached(*due_at));
         let (&send, &(_, number)) = due.min_by_key(|(_, (due_at, searches))| (*searches, *due_at))?;
         let (tried, unanswered) = Default::default();
-        Some(Search { send, number, since: clock.now(), tried, unanswered, round_at: Duration::ZERO })
+        Some(Search { send, number, since: clock.now(), tried, unanswered, round_at: Duration::ZERO, page_at: None })
     }
 
     fn end_search(&mut self, clock: &Clock, send: BlockId) {
         let searches = self.paging.waiting.remove(&send).map_or(0, |(_, searches)| searches) + 1;
+        let is_unrooted = self.paging.unrooted.get(&send.account) == Some(&send);
+        if is_unrooted && (searches >= UNROOTED_SEARCHES || !self.is_unheard_of(&send)) {
+            self.paging.unrooted.remove(&send.account);
+        }
         if self.is_waiting(&send) {
             let pause = Timer::Unconfirmed.backoff(Timer::LongestUnconfirmed, searches);
             self.paging.waiting.insert(send, (clock.now() + pause, searches));
@@ -146,7 +241,10 @@ impl LightWallet {
     }
 
     fn is_waiting(&self, send: &BlockId) -> bool {
-        self.payments.get(send).is_some_and(|entry| entry.closed_at.is_none() && entry.judgement == Judgement::WAITING)
+        match self.payments.get(send) {
+            Some(entry) => entry.closed_at.is_none() && entry.judgement == Judgement::WAITING,
+            None => self.paging.unrooted.get(&send.account) == Some(send) && self.is_unheard_of(send),
+        }
     }
 
     /// A payment may also be waiting for want of room, which no page would cure.
@@ -156,6 +254,12 @@ impl LightWallet {
 }
 
 impl Search {
+    /// Whether a long chain is still coming.
+    fn awaits_next_page(&self, clock: &Clock, exchange: &Exchange) -> bool {
+        self.tried.iter().any(|(peer, item)| exchange.is_fetching(*peer, item))
+            && self.page_at.is_some_and(|at| !clock.expired(Timer::ItemRequest, at))
+    }
+
     /// One request for each of a few accounts. The payer is asked first, since she holds the whole proof. An account's
     /// latest send goes first, since its chain has the earlier ones.
     fn next_pages(&self, held: &PartialLattice, mut links: Vec<(Peer, Address)>) -> Vec<(Peer, Item)> {

@@ -100,7 +100,7 @@ impl Record {
 impl LightWallet {
     /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.
     pub fn compact(&mut self, clock: &Clock, written: usize) -> Option<Vec<Record>> {
-        if !self.holdings.is_overgrown(written, &self.config) {
+        if !self.holdings.is_overgrown(written, self.paging.arriving_heap(), &self.config) {
             return None;
         }
         let mut owned = Owned {

@@ -22,6 +22,7 @@ pub struct Problem {
     detail: String,
     /// For programs, where one status has several causes: `not-ready`, `waiting`, `storage-full`, `key-reused`,
     /// `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
+    /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
@@ -80,6 +81,7 @@ impl From<Refusal> for Problem {
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
+            Refusal::PayeeHasNoRoom => (StatusCode::UNPROCESSABLE_ENTITY, "payee-no-room"),
             Refusal::NotClaimable => (StatusCode::UNPROCESSABLE_ENTITY, "not-claimable"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),

@@ -15,6 +15,7 @@ problem-waiting = إحدى دفعاتك تنتظر وصول مالها.
 problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا لتوفير مساحة.
 problem-key-reused = ابدأ هذه الدفعة من جديد.
 problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.
+problem-payee-no-room = لا مساحة في هاتف المستلم للتحقق من رصيدك. حاول مرة أخرى بعد أن يأتي أحد من مكان متصل.
 problem-too-little = رصيدك لا يكفي.
 problem-not-claimable = لا يمكن استلام هذه الدفعة الآن.
 problem-bad-address = هذا ليس رمز كيستريل. تحقق منه وحاول مرة أخرى.

@@ -15,6 +15,7 @@ problem-waiting = One of your payments is waiting for its money.
 problem-storage-full = This phone is full. Delete something to make room.
 problem-key-reused = Start this payment again.
 problem-unknown-payee = This phone does not know that person yet.
+problem-payee-no-room = Their phone has no room to check your money. Try again after someone has come from a connected place.
 problem-too-little = You do not have enough money.
 problem-not-claimable = This payment cannot be taken now.
 problem-bad-address = That is not a Kestrel code. Check it and try again.

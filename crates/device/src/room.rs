@@ -1,0 +1,118 @@
+//! A light wallet gives a payment a verdict only if it can keep its proof of funds. Where the ledger is out of reach, a payment
+//! without one would stay `waiting` for days. So a payer whose proof is large asks the payee first, if that is a neighbour.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_light::{Destination, Message, Room};
+use kestrel_proof::{BLOCK_BYTES, Builder, Prover, Span};
+use kestrel_store::Disk;
+use kestrel_sync::{Config, Peer, Timer};
+use kestrel_wallet::{Order, Refusal};
+
+use crate::Device;
+
+/// A payer may take a quarter of a payee's free room. While half is free, a proof of this fraction of the room always fits.
+const SURE_FRACTION: usize = 8;
+
+/// What has been said of room on one link.
+#[derive(Default)]
+pub(crate) struct RoomExchange {
+    is_theirs_low: bool,
+    is_ours_low: bool,
+    /// By amount: when the neighbour was asked, and what it has answered.
+    questions: BTreeMap<u64, (Duration, Option<bool>)>,
+}
+
+/// The payer's side.
+impl<D: Disk> Device<D> {
+    /// Refuses an order if its payee says that she has no room for the proof. Silence stops no payment.
+    pub(crate) fn check_room(&mut self, order: &Order) -> Result<(), Refusal> {
+        let route = self.cx.router.route();
+        if self.cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
+            return Ok(());
+        }
+        let mut neighbours = self.cx.neighbours.iter_mut();
+        let Some((&peer, payee)) = neighbours.find(|(_, it)| it.is_light && it.address == order.to) else {
+            return Ok(());
+        };
+        let (clock, cents) = (&self.cx.clock, order.amount.cents());
+        payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::PayeeAnswer.period());
+        match payee.room.questions.get(&cents) {
+            Some((_, Some(false))) => return Err(Refusal::PayeeHasNoRoom),
+            Some((at, None)) if !clock.expired(Timer::PayeeRequest, *at) => return Err(Refusal::Checking),
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        let sure_bytes = if payee.room.is_theirs_low { 0 } else { self.cx.config.light_proved_bytes / SURE_FRACTION };
+        let Some(head) = self.role.view().head() else { return Ok(()) };
+        let Some(spans) = self.role.proof_spans(&self.cx.config, head, cents, sure_bytes) else { return Ok(()) };
+
+        let now = self.cx.clock.now();
+        self.cx.neighbour(peer).room.questions.insert(cents, (now, None));
+        self.cx.send(peer, Message::Room(Room::Question(cents, spans)));
+        self.sleep.has_news = true;
+        Err(Refusal::Checking)
+    }
+}
+
+/// The blocks in the proof of a send of so many cents after `head`, unless that takes no more than `sure_bytes`. The prover
+/// holds `unsettled` blocks that could be in it.
+pub(crate) fn proof_spans(
+    (prover, unsettled): (&impl Prover, usize),
+    config: &Config,
+    head: BlockId,
+    cents: u64,
+    sure_bytes: usize,
+) -> Option<Vec<Span>> {
+    let next = Span { account: head.account, first: head.seq + 1, last: head.seq + 1 };
+    // At worst each block is of another account. Most payments end here, and no proof is made for them.
+    if (unsettled + 1) * next.bytes_after(None) <= sure_bytes {
+        return None;
+    }
+    let mut builder = Builder::new(prover, config.light_proved_bytes.saturating_mul(4));
+    // What it has of a proof that is even larger is enough to ask about.
+    _ = builder.add_funds_after(&head, cents);
+    if builder.bytes() + BLOCK_BYTES <= sure_bytes {
+        return None;
+    }
+    let mut spans = builder.spans();
+    match spans.iter_mut().find(|span| span.account == head.account) {
+        Some(own) => own.last = next.last,
+        None => spans.push(next),
+    }
+    spans.sort_by_key(|span| std::cmp::Reverse(span.last - span.first));
+    spans.truncate(Room::MOST_SPANS);
+    Some(spans)
+}
+
+/// Either side.
+impl<D: Disk> Device<D> {
+    pub(crate) fn hear_room(&mut self, peer: Peer, room: Room) {
+        match room {
+            Room::IsLow(is_low) => self.cx.neighbour(peer).room.is_theirs_low = is_low,
+            Room::Question(cents, spans) => {
+                let payer = self.cx.address_of(peer);
+                let has_room = self.light_wallet().is_none_or(|wallet| wallet.has_room_for(&payer, &spans));
+                self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
+            }
+            Room::Answer(cents, has_room) => {
+                if let Some((_, answer)) = self.cx.neighbour(peer).room.questions.get_mut(&cents) {
+                    *answer = Some(has_room);
+                }
+            }
+        }
+    }
+
+    /// A light wallet tells its neighbours when its room becomes low, and when it no longer is.
+    pub(crate) fn tell_room(&mut self) {
+        let Some(wallet) = self.light_wallet() else { return };
+        let is_low = wallet.usage().proved > self.cx.config.light_proved_bytes / 2;
+        let untold = self.cx.neighbours.iter().filter(|(_, it)| it.room.is_ours_low != is_low).map(|(peer, _)| *peer);
+        for peer in Vec::from_iter(untold) {
+            self.cx.neighbour(peer).room.is_ours_low = is_low;
+            self.cx.send(peer, Message::Room(Room::IsLow(is_low)));
+        }
+    }
+}
