@@ -74,9 +74,11 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
+| B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
+| B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
@@ -108,6 +110,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B25 | [One key went past its budget, and took 26 MB with 66 bytes](b25-budgets-and-reconciliations.md) |
 | B25, B32 | [Claims of invented sends made every later checkpoint dear](b25-claims-of-invented-sends.md) |
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
+| B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

@@ -72,11 +72,17 @@ impl LightWallet {
                 if last.seq == anchored.seq && last != anchored {
                     self.dead_tips.insert(last);
                 }
+                if is_displaced && !held.holds(&last) {
+                    self.losers.lost.insert(last, run.clone());
+                } else if !held.holds(&last) && self.payments.memory.gap.is_some_and(|gap| gap.spans(last.seq)) {
+                    self.losers.undecided.insert(last, run.clone());
+                }
                 return true;
             }
             if self.dead_tips.contains(&prev) {
                 self.dead_tips.remove(&prev);
                 self.dead_tips.insert(last);
+                self.losers.lost.insert(last, run.clone());
                 return true;
             }
         }
@@ -147,6 +153,7 @@ impl LightWallet {
         {
             self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
             self.dead_tips.clear();
+            self.lookups = Default::default();
         }
         changes
     }
@@ -163,6 +170,7 @@ impl LightWallet {
         for account in Vec::from_iter(self.held().addresses()) {
             self.note_cheating(account);
             self.watch_tips(clock, account);
+            self.book_first_offer(clock, account);
         }
         self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
