@@ -14,7 +14,7 @@
 **Tests.** In `crates/device/tests/weeks/signing.rs`, each with a light wallet and a full phone: the two `a_wiped_…_pays_again`, `a_wiped_phone_whom_the_walker_never_meets…`,
 `a_wiped_phone_that_a_walker_has_served_signs_nothing_until_its_owner_overrules` and `a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_holds`.
 
-**Cost.** She waits two minutes after each start until she has signed once. A wallet carries up to 32 pages, about 1 MB. The wallet log has a new entry, `Overruled`, and the light wallet's log a new record, `LostPage`.
+**Cost.** She waits two minutes after each start until she has signed once. A wallet carries up to 64 pages, about 2 MB. The wallet log has a new entry, `Overruled`, and the light wallet's log a new record, `LostPage`.
 After an overrule she relies on light wallets, which hold less than a certified node would. A phone that overruled under an earlier version has no such entry, and needs a full node as before.
 
 **What remains.** With no walker and no full node, a phone whose settled blocks nobody in the hamlet holds still cannot pay (`a_wiped_wallet_in_a_hamlet_that_nobody_visits_pays_again`). Take two runs.

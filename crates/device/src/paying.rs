@@ -31,6 +31,8 @@ pub(crate) struct Account<F> {
     pub synced_head: Option<BlockId>,
     /// When a neighbour first said what it holds of her chain.
     pub first_answer_at: Option<Duration>,
+    /// Since when she has always had such a neighbour.
+    pub answered_since: Option<Duration>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -219,6 +221,7 @@ impl<D: Disk> Device<D> {
             reported,
             synced_head,
             first_answer_at: None,
+            answered_since: None,
             log,
             last_signed,
             has_signed,

@@ -38,10 +38,10 @@ impl<D: Disk> Device<D> {
             return Ok(());
         };
         let (clock, cents) = (&self.cx.clock, order.amount.cents());
-        payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::PayeeAnswer.period());
+        payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::RoomAnswer.period());
         match payee.room.questions.get(&cents) {
             Some((_, Some(false))) => return Err(Refusal::PayeeHasNoRoom),
-            Some((at, None)) if !clock.expired(Timer::PayeeRequest, *at) => return Err(Refusal::Checking),
+            Some((at, None)) if !clock.expired(Timer::RoomQuestion, *at) => return Err(Refusal::Checking),
             Some(_) => return Ok(()),
             None => {}
         }

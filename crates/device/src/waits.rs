@@ -90,11 +90,16 @@ impl<D: Disk> Device<D> {
         let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
         if is_answered {
             account.first_answer_at.get_or_insert(self.cx.clock.now());
+            account.answered_since.get_or_insert(self.cx.clock.now());
+        } else {
+            account.answered_since = None;
         }
         if !account.owner.has_overruled() || !is_answered || self.role.view().is_caught_up() {
             return;
         }
-        let has_waited = account.first_answer_at.is_some_and(|at| self.cx.clock.expired(Timer::Hearsay, at));
+        // She may have spent that time alone. Her errand must also have time to cross the village that she has come to.
+        let has_waited = account.first_answer_at.is_some_and(|at| self.cx.clock.expired(Timer::Hearsay, at))
+            && account.answered_since.is_some_and(|at| self.cx.clock.expired(Timer::HeadRepliesAfterLoss, at));
         if has_waited || account.owner.has_logged_block() {
             self.role.restore_from_neighbours(account.owner.later_block().is_some());
             if self.role.view().is_caught_up() {

@@ -8,7 +8,7 @@ use kestrel_lattice::BlockId;
 use kestrel_sync::transfer::{self, PieceStore};
 use kestrel_sync::{Config, session};
 
-use crate::rig::{BALANCE, LEDGER};
+use crate::rig::{BALANCE, Dice, LEDGER};
 use crate::valley::{GATEWAY, Valley, WALKER};
 
 const STALL: usize = 3;
@@ -358,4 +358,28 @@ fn a_village_that_comes_in_reach_of_the_ledger_together_runs_no_errands() {
     valley.mesh.join(STALL, GATEWAY);
     valley.mesh.wait(120);
     assert_eq!(asked.get(), 0);
+}
+
+/// Twenty people have traded at random for long, so everybody has spent everybody's money. The walker takes only part of it.
+#[test]
+fn a_walker_who_takes_part_of_a_hamlet_s_trade_leaves_no_send_waiting() {
+    const PEOPLE: std::ops::Range<usize> = 3..23;
+    let (mut valley, mut dice) = (Valley::new(&"l".repeat(PEOPLE.len())), Dice::new(1));
+    PEOPLE.skip(1).for_each(|person| valley.mesh.join(STALL, person));
+    valley.mesh.wait(10);
+    for _ in 0..400 {
+        let (payer, payee) = (dice.roll(PEOPLE), dice.roll(PEOPLE));
+        let cents = valley.mesh.balance(payer).min(dice.roll(1..6000) as u64);
+        if payer != payee && cents > 0 {
+            let send = valley.mesh.pay(payer, payee, cents);
+            valley.mesh.within(20, |mesh| mesh.is_claimed(payee, &send));
+        }
+    }
+    for _ in 0..4 {
+        let left = allow_messages_with_blocks(&mut valley, 15);
+        valley.meet(WALKER, STALL);
+        assert_eq!(left.get(), 0, "the contacts are meant to be too short for all");
+        valley.mesh.stop_meddling();
+        deliver_in_order(&mut valley, WALKER);
+    }
 }

@@ -211,8 +211,7 @@ fn a_wiped_phone_that_a_walker_has_served_signs_nothing_until_its_owner_overrule
 }
 
 /// Her last payment is only on a phone three links away, which has long ago offered it to those between in vain.
-#[test]
-fn a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_holds() {
+fn a_distant_neighbour_holds_her_payment(overrules_alone: bool) {
     for kinds in ["llll", "Flll"] {
         println!("the phones are {kinds}");
         let (mut valley, holder) = (Valley::new(kinds), STALL + 3);
@@ -234,12 +233,25 @@ fn a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_hold
         valley.pass_hours(3);
         valley.mesh.stop_meddling();
 
-        valley.cut_power(STALL);
-        valley.mesh.join(STALL, ALICE);
+        if !overrules_alone {
+            valley.cut_power(STALL);
+        }
         assert!(valley.mesh[STALL].overrule_wait().unwrap());
+        valley.mesh.wait(1);
+        valley.mesh.join(STALL, ALICE);
         let second = trade(&mut valley, STALL, ALICE, 200);
         assert_all_settle(&mut valley, &[first, second]);
     }
+}
+
+#[test]
+fn a_wiped_phone_does_not_sign_over_a_payment_that_only_a_distant_neighbour_holds() {
+    a_distant_neighbour_holds_her_payment(false);
+}
+
+#[test]
+fn nor_does_one_that_has_spent_its_wait_alone() {
+    a_distant_neighbour_holds_her_payment(true);
 }
 
 /// It cannot tell a new order from a retry until it has read her settled sends, and nobody in the hamlet has those.

@@ -245,6 +245,7 @@ impl LightWallet {
     /// A neighbour has said hello. If it lists nothing on this link, it has no lost chain to tell of.
     pub(super) fn forget_lost_chains_of(&mut self, peer: Peer, neighbour: Address) {
         self.errand_lists.offered.remove(&peer);
+        self.errand_lists.nonce = self.errand_lists.nonce.wrapping_add(1);
         self.errand_lists.has_news = true;
         self.set_errand_list(ErrandKind::LostChain, neighbour, Vec::new());
     }

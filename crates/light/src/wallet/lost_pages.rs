@@ -5,22 +5,25 @@
 
 use std::collections::VecDeque;
 
-use kestrel_lattice::{BlockId, Keyring, Network, Run};
+use kestrel_lattice::{BlockId, Body, Keyring, Network, Run};
 use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 
+use super::gap::take_run;
 use super::{LightWallet, Record};
 use crate::{Item, Want};
 
 /// A page has so many blocks at most.
 const PAGE_BLOCKS: u16 = 512;
-/// So many pages are kept, and fetched on one visit to the ledger. The oldest gives way.
+/// So many pages are fetched on one visit to the ledger, and kept. As many again are kept of those that neighbours have
+/// supplied, which may be made up. The oldest gives way.
 const MOST_PAGES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct LostPages {
     /// Each after the id of its last block.
     pages: VecDeque<(BlockId, Run)>,
+    relayed: VecDeque<(BlockId, Run)>,
     /// The last block of the next page of each chain. The chains take turns.
     to_fetch: VecDeque<BlockId>,
     /// How many pages have been asked for since the ledger came in reach.
@@ -28,12 +31,13 @@ pub(super) struct LostPages {
 }
 
 impl LostPages {
-    pub fn add(&mut self, last: BlockId, page: Run) {
-        self.pages.retain(|(other, _)| *other != last);
-        if self.pages.len() == MOST_PAGES {
-            self.pages.pop_front();
+    pub fn add(&mut self, last: BlockId, page: Run, is_relayed: bool) {
+        let pages = if is_relayed { &mut self.relayed } else { &mut self.pages };
+        pages.retain(|(other, _)| *other != last);
+        if pages.len() == MOST_PAGES {
+            pages.pop_front();
         }
-        self.pages.push_back((last, page));
+        pages.push_back((last, page));
     }
 
     /// The blocks of a page up to this one.
@@ -41,6 +45,7 @@ impl LostPages {
         let spanning = self
             .pages
             .iter()
+            .chain(&self.relayed)
             .filter(|(last, page)| last.account == id.account && (page.seq..=last.seq).contains(&id.seq));
         for (last, page) in spanning {
             let bodies = page.bodies[..=(id.seq - page.seq) as usize].to_vec();
@@ -58,11 +63,12 @@ impl LostPages {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+        self.pages.is_empty() && self.relayed.is_empty()
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.pages.iter().map(|(last, page)| Record::LostPage(*last, page.clone()))
+        let fetched = self.pages.iter().map(|(last, page)| Record::LostPage(*last, page.clone(), false));
+        fetched.chain(self.relayed.iter().map(|(last, page)| Record::LostPage(*last, page.clone(), true)))
     }
 }
 
@@ -90,7 +96,7 @@ impl LightWallet {
         };
         self.lost_pages.to_fetch.pop_front();
         self.lost_pages.fetched += 1;
-        if let Some(before) = self.keep_page(last, evidence).filter(|before| before.seq > 0) {
+        if let Some(before) = self.keep_page(last, evidence, false).filter(|before| before.seq > 0) {
             self.plan_pages(before);
         }
     }
@@ -104,17 +110,15 @@ impl LightWallet {
     }
 
     /// Returns the block before the page.
-    fn keep_page(&mut self, last: BlockId, evidence: &mut Evidence) -> Option<BlockId> {
-        let is_page = |run: &Run| run.bodies.len() <= PAGE_BLOCKS.into() && self.ends_at(run, &last);
-        let index = evidence.runs.iter().position(is_page)?;
-        let page = Run { proof: None, ..evidence.runs.remove(index) };
-        // Only the first block of a chain is an `open`, and that is far larger than any other.
-        if page.bodies.iter().any(|body| matches!(body, kestrel_lattice::Body::Open(_))) {
+    fn keep_page(&mut self, last: BlockId, evidence: &mut Evidence, is_relayed: bool) -> Option<BlockId> {
+        let page = Run { proof: None, ..take_run(self.held().network(), evidence, &last)? };
+        // An `open` is far larger than any other block, and belongs in no page.
+        if page.bodies.len() > PAGE_BLOCKS.into() || page.bodies.iter().any(|body| matches!(body, Body::Open(_))) {
             return None;
         }
         let before = page.prev_id();
-        self.records.push(Record::LostPage(last, page.clone()));
-        self.lost_pages.add(last, page);
+        self.records.push(Record::LostPage(last, page.clone(), is_relayed));
+        self.lost_pages.add(last, page, is_relayed);
         self.errand_lists.note_page();
         before
     }
@@ -151,7 +155,7 @@ impl LightWallet {
         }
         let is_next = |lacking| self.lost_pages.descent(self.held().network(), lacking).last() == Some(&last);
         if self.errand_lists.lacking(last.account).any(is_next) {
-            self.keep_page(last, evidence);
+            self.keep_page(last, evidence, true);
         }
     }
 }

@@ -52,8 +52,8 @@ pub enum Record {
     Unrooted(BlockId, Evidence),
     /// A neighbour's list of errands, in place of its last of that kind.
     Errands(ErrandKind, Address, Vec<Errand>),
-    /// Anchored blocks up to this one, which it carries for their owner.
-    LostPage(BlockId, Run),
+    /// Anchored blocks up to this one, which it carries for their owner, and whether a neighbour has supplied them.
+    LostPage(BlockId, Run, bool),
 }
 
 impl Record {
@@ -165,7 +165,7 @@ impl LightWallet {
             Record::Errand(id) => _ = self.errands.add(id),
             Record::ErrandEnded(id) => _ = self.remove_errand(&id),
             Record::Errands(kind, neighbour, errands) => _ = self.errand_lists.set(kind, neighbour, errands),
-            Record::LostPage(last, page) => self.lost_pages.add(last, page),
+            Record::LostPage(last, page, is_relayed) => self.lost_pages.add(last, page, is_relayed),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
