@@ -7,7 +7,7 @@
 **Fix.**
 - The wallet log records the overrule until the store has caught up. With it, and 120 s after a neighbour's first answer, the owner goes by what light wallets have brought (`device/src/waits.rs`).
   A light wallet needs a leaf or a block of hers. A full node needs a checkpoint that counts, which a carried bundle brings, and still tells nobody that it has caught up.
-- A certified node used to gather what the whole hamlet knew of her. In its place, her phone lists itself as lost, that errand crosses up to eight links, and every holder offers her blocks and her leaf.
+- A certified node used to gather what the whole hamlet knew of her. In its place, her phone lists itself as lost, that errand crosses up to 16 links, and every holder offers her blocks and her leaf.
   A block that has been proved stops her as before.
 - A walker fetches the pages of her anchored chain, and they go back the way the errand came (`light/src/wallet/lost_pages.rs`). So she still reads all her sends before she signs.
 

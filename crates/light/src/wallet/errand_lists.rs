@@ -14,18 +14,22 @@ use kestrel_lattice::{Address, BlockId, Hash, Keyring};
 use kestrel_proof::Changes;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
+use super::view::OUTDATED_MINUTES;
 use super::{LightWallet, Record};
 use crate::message::MOST_ERRANDS;
 use crate::{Destination, Errand, ErrandKind, Exchange, Item, Message};
 
 /// An errand crosses so many links.
-const MOST_HOPS: u8 = 8;
+const MOST_HOPS: u8 = 16;
 /// A list of [`ErrandKind::LostChain`] has so many entries.
 const MOST_LOST: usize = 16;
 /// The lists of one kind that are kept have this many times as many entries in all as one may have.
 const KEPT_LISTS: usize = 4;
 /// A neighbour is sent so many lists of one kind at once.
-const SENT_BURST: u32 = 12;
+const SENT_BURST: u32 = 16;
+/// A leaf is passed back, whatever it shows, if it is so many minutes newer than the owner's. The root that comes with a walker
+/// would otherwise make her proofs outdated.
+const STALE_MINUTES: u32 = OUTDATED_MINUTES / 2;
 /// A list counts as this many kilobytes of evidence, so a neighbour cannot fill the log with them.
 const LIST_KB: u64 = 64;
 
@@ -193,7 +197,9 @@ impl Lists {
             let errand = Errand { hops: errand.hops + 1, root: 0, ..*errand };
             let place = *places.entry((errand.account, errand.lacks, errand.nonce)).or_insert(merged.len());
             match merged.get_mut(place) {
-                Some(first) => first.hops = first.hops.min(errand.hops),
+                Some(first) => {
+                    (first.hops, first.minute) = (first.hops.min(errand.hops), first.minute.min(errand.minute))
+                }
                 None => merged.push(errand),
             }
         }
@@ -239,6 +245,9 @@ impl LightWallet {
         }
         self.heard.spend(clock.now(), from, LIST_KB);
         errands.retain(|errand| errand.account != self.me);
+        if kind == ErrandKind::Payments {
+            errands.iter_mut().for_each(|errand| (errand.lacks, errand.nonce) = (None, 0));
+        }
         self.set_errand_list(kind, from, errands);
     }
 
@@ -287,7 +296,10 @@ impl LightWallet {
             for (peer, neighbour) in exchange.light_links() {
                 let Some(mut errands) = lists.take_due(clock, peer, neighbour) else { continue };
                 for errand in &mut errands {
-                    errand.root = self.holdings.held.leaves(&errand.account).next().map_or(0, |proof| proof.number);
+                    let held = &self.holdings.held;
+                    if let Some(root) = held.leaves(&errand.account).next().and_then(|proof| held.root(proof.number)) {
+                        (errand.root, errand.minute) = (root.number, errand.minute.max(root.minute));
+                    }
                 }
                 messages.push((peer, Message::Errands(lists.kind, errands)));
             }
@@ -330,9 +342,20 @@ impl LightWallet {
         }
     }
 
+    /// An offer of an account's newest leaf, if that is much newer than the one before it and has unsettled blocks after it.
+    /// Whoever has been paid with their money needs it, or her own proofs are outdated.
+    pub(super) fn fresher_leaf(&self, account: &Address) -> Option<Item> {
+        let mut roots = self.held().leaves(account).filter_map(|proof| self.held().root(proof.number));
+        let (newest, before) = (roots.next()?, roots.next()?);
+        let is_of_use =
+            newest.minute.saturating_sub(before.minute) > STALE_MINUTES && !self.unsettled_tips(*account).is_empty();
+        if is_of_use { Some(Item::NewerLeaf(*account, newest.number)) } else { None }
+    }
+
     fn newer_leaf(&self, errand: &Errand, kind: ErrandKind) -> Option<Item> {
         let proof = self.held().leaves(&errand.account).next()?;
-        let is_of_use = kind == ErrandKind::LostChain || proof.leaf.unclaimed.items().next().is_some();
+        let is_fresher = self.held().root(proof.number)?.minute.saturating_sub(errand.minute) > STALE_MINUTES;
+        let is_of_use = kind == ErrandKind::LostChain || is_fresher || proof.leaf.unclaimed.items().next().is_some();
         if is_of_use && proof.number > errand.root { Some(Item::NewerLeaf(errand.account, proof.number)) } else { None }
     }
 }
