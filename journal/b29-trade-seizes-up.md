@@ -35,7 +35,7 @@ The test that withholds the pages now lets the requests about the payer's own ac
 | Cause | Fix | Tests |
 |---|---|---|
 | One key used up the budget for passed-on requests on every link, since a request does not say who first made it. | A request for a send that a held receive names is charged to the account that signed that receive. No message changes. | `a_flood_of_requests_does_not_stop…`, `a_flood_of_requests_for_claimed_blocks…` |
-| Compaction dropped the first pages of a long chain before the last had come. Beyond 7,000 blocks the payee never even saw the send. | The send goes alone if its chain cannot, and starts the search. Compaction waits for that search's pages, up to the payer's room. | three `a_payee_fetches_a_…chain…` |
+| Compaction dropped the first pages of a long chain before the last had come. Beyond 7,000 blocks the payee never even saw the send. | The send goes alone if its chain cannot, and starts the search. Compaction waits for that search's pages, up to the payer's room. | `a_payee_fetches_a_chain_of_six_thousand_blocks`, `a_payee_fetches_a_chain_that_is_too_long…` |
 | The first payer to show the village's common history was charged for all of it, and had only a quarter of the room. | A proof also fits if each account that signed its blocks stays within a quarter, and the payer within three. | `a_proof_beyond_its_payer_s_share…` |
 | With no room, the payer signed and was not told. | She asks a payee in range first, and a no refuses the order. | `a_payer_whose_proof_has_no_room…` and two more in `light/limits.rs` |
 
