@@ -27,6 +27,7 @@ so a village whose uplink returns fetches nothing. A leaf is passed back if it h
 
 **Cost.** Where the ledger is out of reach, each meeting costs 45 bytes for each account in the list, at most 12 KB each way. A key that keeps changing its lists costs a link under 400 KB in the first hour,
 and by the limits about 4 MB a day. A walker fetches up to 1,024 more leaves of 1 KB on a trip, and each resident up to 256 twice a day, which can take a quarter of the room for carried blocks. There is a new message, `Errands`, a new item, `NewerLeaf`, and a new record in the light wallet's log.
+Thirty linked wallets with no full node hear 229 KB each in ten hours of trade, against 224 KB before (`weeks/cost.rs`, one run).
 
 **Limits.** A list has 256 accounts, the nearest first. In a larger village a walker serves those around the people whom she meets.
 
