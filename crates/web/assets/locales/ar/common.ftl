@@ -18,6 +18,7 @@ problem-looking-up = هذه الدفعة ليست في هذا الهاتف، و�
 problem-left-history = هذه الدفعة قديمة، ولم يعد هذا الهاتف يعرضها.
 problem-checking-payee = يتحقق هذا الهاتف من أن لهذا الشخص حسابًا. قد يستغرق ذلك دقيقة.
 problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.
+problem-payee-no-room = لا مساحة في هاتف المستلم للتحقق من رصيدك. حاول مرة أخرى بعد أن يأتي أحد من مكان متصل.
 problem-too-little = رصيدك لا يكفي.
 problem-not-claimable = لا يمكن استلام هذه الدفعة الآن.
 problem-bad-address = هذا ليس رمز كيستريل. تحقق منه وحاول مرة أخرى.
