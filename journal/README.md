@@ -71,10 +71,14 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
+| B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
+| B5 | [A restored ledger anchored the money for whose loss it had rejected a send](b05-loser-anchored.md) |
+| B5 | [A ledger's folder from before a restore halted the mesh](b05-old-folder.md) |
+| B5 | [A light gateway did not answer for the checkpoints that it had relayed](b05-light-gateway.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
@@ -95,6 +99,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
+| B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
@@ -103,6 +108,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
 | B21 | [A hidden signature spoiled every bundle that a node packed](b21-hidden-signature.md) |
 | B21 | [A large entry was never committed over a slow line](b21-slow-line-to-postgresql.md) |
+| B21 | [A fail-over of PostgreSQL took 31 s](b21-failover.md) |
 | B22 | [Nodes that never started or signed again](b22-starts-that-failed.md) |
 | B23 | [What somebody with no key could do](b23-strangers.md) |
 | B24 | [No link over IPv6, or below 1,500 bytes](b24-smaller-datagrams.md) |
@@ -116,6 +122,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
+| B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
