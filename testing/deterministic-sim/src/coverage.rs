@@ -94,6 +94,7 @@ kinds! {
     Repair: "aggregates repaired",
     Payment: "payments signed",
     Saved: "payments saved",
+    CircuitReceipt: "receipts given on circuits",
     SpentOnward: "orders by the poor for more than they started with",
     Retry: "retries answered with the same block",
     KeyReused: "keys refused for another payment",

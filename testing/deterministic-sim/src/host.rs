@@ -177,6 +177,8 @@ impl World {
             self.coverage.note_if(lattice.evicted() > 0, Event::StartFromArchive);
         }
         device.set_config(self.plan.config);
+        // From now on it keeps them for the checks.
+        device.take_sent_on_circuits();
         if self.plan.certified.contains(&host) {
             device.certify(self.certificate(host));
         }
@@ -282,6 +284,7 @@ impl World {
         let Host { unanswered, process, .. } = &mut self.hosts[host];
         unanswered.truncate(unanswered.len() - process.as_ref().map_or(0, |process| process.observed.answers.len()));
         self.check_device(host)?;
+        self.check_circuits(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
         self.note_flushed(host);

@@ -29,6 +29,8 @@ pub(crate) struct Circuits {
     nonces: blake3::OutputReader,
     next_peer: u64,
     opener: Opener,
+    /// What it has sent on circuits, if a test is watching.
+    watched: Option<Vec<Message>>,
 }
 
 struct End {
@@ -51,6 +53,7 @@ impl Circuits {
             nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
             next_peer: Peer::FIRST_CIRCUIT.0,
             opener: Opener::default(),
+            watched: None,
         }
     }
 
@@ -73,6 +76,12 @@ impl<D: Disk> Device<D> {
     /// How many full nodes it is joined to through light wallets.
     pub fn circuits(&self) -> usize {
         self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
+    }
+
+    /// For tests, which see only cells on the links: the messages that it has sent on circuits since the last call. None
+    /// are kept before the first call.
+    pub fn take_sent_on_circuits(&mut self) -> Vec<Message> {
+        self.circuits.watched.replace(Vec::new()).unwrap_or_default()
     }
 
     /// Begins a flush.
@@ -159,6 +168,9 @@ impl<D: Disk> Device<D> {
     }
 
     fn seal(&mut self, leg: Leg, message: &Message) {
+        if let Some(watched) = &mut self.circuits.watched {
+            watched.push(message.clone());
+        }
         let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
         self.seal_bytes(leg, stream, &message.encode());
     }
