@@ -184,11 +184,19 @@ impl World {
 
 /// What happens to disks, and who is in reach.
 impl World {
-    /// A fault has taken something from a host's disk, or may have.
-    pub fn note_damaged_disk(&mut self, host: usize) {
+    /// A fault has taken these blocks from a host's disk, and perhaps more. If that disk had been wiped, its wallet must
+    /// still wait for the ledger, and hold every anchored block but those that it had got back and has now lost again.
+    pub fn note_damaged_disk(&mut self, host: usize, lost: &BTreeSet<Hash>) {
         let memory = &mut self.hosts[host].memory;
         memory.proved.clear();
-        memory.wiped = None;
+        if let Some(wiped) = memory.wiped.as_mut().filter(|wiped| wiped.has_heard_from_ledger) {
+            wiped.anchored.retain(|id| !lost.contains(&id.hash));
+        }
+    }
+
+    /// A host has been given an old disk, on which nothing shows that a later one was wiped.
+    pub fn note_old_disk(&mut self, host: usize) {
+        self.hosts[host].memory.wiped = None;
     }
 
     /// An owner has taken on herself the risk that her wallet was waiting to rule out.
