@@ -42,6 +42,7 @@ kinds! {
     TornWrite: "files with torn or holed writes",
     CrashInFlush: "crashes between two disk operations",
     CrashInRecovery: "crashes during recovery",
+    CrashInListening: "crashes while an owner listened for answers",
     Recovery: "recoveries",
     CutLog: "recoveries that cut the log",
     RepairedFile: "recoveries that repaired a file from its parity",

@@ -183,7 +183,7 @@ impl World {
             device.certify(self.certificate(host));
         }
         // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
-        let is_hasty = self.random.percent(80);
+        let is_hasty = self.plan.skips_listening && self.random.percent(80);
         let leap = if is_hasty { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
         let blocks = device.light_wallet().map_or_else(|| device.lattice().len() as usize, |it| it.held().blocks());
         trace!(self, "{} starts with {blocks} blocks", self.hosts[host].name);

@@ -60,11 +60,26 @@ pub struct Plan {
     pub duplication: u64,
     pub reordering: u64,
     pub database_failure: u64,
+    /// Most starts skip the time for which a wallet listens, if it has nothing to learn. Otherwise none does.
+    pub skips_listening: bool,
     pub edges: Vec<[usize; 2]>,
 }
 
 impl Plan {
-    pub fn draw(random: &mut Random) -> Self {
+    /// Draws a seed's plan, and returns it with the source of all later draws.
+    pub fn of(seed: u64) -> (Self, Random) {
+        let mut random = Random::new(seed);
+        let mut plan = Self::draw(&mut random);
+        // These have a source of their own, so that adding one leaves the other seeds as they were.
+        let mut rare = Random::new(!seed);
+        if rare.percent(12) {
+            plan.skips_listening = false;
+            plan.fault_phase += Duration::from_secs(15);
+        }
+        (plan, random)
+    }
+
+    fn draw(random: &mut Random) -> Self {
         // A large mesh costs as much as a dozen small ones.
         let is_large = random.percent(3);
         let wallets = if is_large { random.within(9..=30) } else { 2 + random.skewed(0..=6) } as usize;
@@ -138,6 +153,7 @@ impl Plan {
             duplication: random.sometimes(1..=20),
             reordering: random.sometimes(1..=40),
             database_failure: random.sometimes(1..=20),
+            skips_listening: true,
             edges: Vec::new(),
         };
         if random.percent(50) {

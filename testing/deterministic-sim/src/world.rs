@@ -47,8 +47,7 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
-        let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut random);
+        let ((plan, mut random), fixture) = (Plan::of(seed), Fixture::new(seed));
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
