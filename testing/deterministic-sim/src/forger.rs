@@ -54,7 +54,7 @@ impl World {
         }
     }
 
-    fn spoil(&mut self, bytes: &mut Vec<u8>, kind: Event) {
+    pub fn spoil(&mut self, bytes: &mut Vec<u8>, kind: Event) {
         self.coverage.note(kind);
         let at = self.random.below(bytes.len());
         match self.random.below(5) {

@@ -62,6 +62,10 @@ pub struct Plan {
     pub database_failure: u64,
     /// Most starts skip the time for which a wallet listens, if it has nothing to learn. Otherwise none does.
     pub skips_listening: bool,
+    /// How many in a hundred cells a relay alters in the fault phase.
+    pub tampering: u64,
+    /// How often a host's calendar is set back.
+    pub calendar_faults: u64,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -75,6 +79,12 @@ impl Plan {
         if rare.percent(12) {
             plan.skips_listening = false;
             plan.fault_phase += Duration::from_secs(15);
+        }
+        if rare.percent(30) {
+            plan.tampering = rare.skewed(1..=30);
+        }
+        if rare.percent(8) {
+            plan.calendar_faults = rare.within(1..=8);
         }
         (plan, random)
     }
@@ -154,6 +164,8 @@ impl Plan {
             reordering: random.sometimes(1..=40),
             database_failure: random.sometimes(1..=20),
             skips_listening: true,
+            tampering: 0,
+            calendar_faults: 0,
             edges: Vec::new(),
         };
         if random.percent(50) {
