@@ -175,6 +175,7 @@ kinds! {
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
     BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
+    ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
@@ -182,7 +183,8 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 10] = [
+const RARE: [Event; 11] = [
+    Event::ProofRotted,
     Event::RefusedLog,
     Event::Overruled,
     Event::Stranded,

@@ -24,9 +24,10 @@ pub struct Host {
     pub key: PublicKey,
     pub address: Address,
     pub disk: MemoryDisk,
-    pub backups: Vec<MemoryDisk>,
-    /// A bit has flipped on one of its disks.
-    pub has_rotted: bool,
+    /// Old copies of the disk, each with its `lost_proofs`.
+    pub backups: Vec<(MemoryDisk, BTreeSet<BlockId>)>,
+    /// The archived blocks on this disk whose checkpoints a flipped bit has taken.
+    pub lost_proofs: BTreeSet<BlockId>,
     pub process: Option<Process>,
     /// Blocks that its disk has been seen to hold durably.
     pub durable: BTreeSet<Hash>,
@@ -87,7 +88,7 @@ impl Host {
             identity,
             disk: MemoryDisk::default(),
             backups: Vec::new(),
-            has_rotted: false,
+            lost_proofs: BTreeSet::new(),
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
@@ -115,7 +116,11 @@ impl Host {
             lattice.store_mut().set_caught_up(true);
         });
         device.flush(Duration::ZERO).and_then(|_| device.sync()).expect("a sound disk takes it");
-        self.backups.push(self.disk.copy());
+        self.back_up();
+    }
+
+    pub fn back_up(&mut self) {
+        self.backups.push((self.disk.copy(), self.lost_proofs.clone()));
     }
 
     pub fn process(&mut self) -> &mut Process {
@@ -163,8 +168,7 @@ impl World {
         }
         self.coverage.note_if(is_cut_short, Event::Resumed);
         if let Some(lattice) = device.lattice_if_full() {
-            let unproved = self.oracle.unproved(lattice, self.hosts[host].has_rotted);
-            ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+            self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
             let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id));
             ensure!(
