@@ -104,8 +104,8 @@ fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
         assert_served(&cluster, &wallets, 3 * round);
     }
     await_known_cheats(&wallets, 2);
-    // A wallet asks again after 1, 2, 4 and 8 seconds.
-    std::thread::sleep(Duration::from_secs(20));
+    // A wallet asks again after 1, 2, 4, 8 and 16 seconds.
+    std::thread::sleep(Duration::from_secs(35));
     assert_served(&cluster, &wallets, 100);
     for wallet in &wallets {
         println!("a wallet has received {} bytes", heard(wallet));
