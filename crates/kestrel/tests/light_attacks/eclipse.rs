@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
-    cluster, first_advice, invented, light, mainland, overruled, page, ready,
+    cluster, first_advice, has_advice, invented, light, mainland, overruled, page, ready,
 };
 
 const NEIGHBOUR: usize = 3;
@@ -186,7 +186,7 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
             relay_if(wire, link, |query| query.question.is_retry && !query.question.blocks.contains(&id));
         }
         seen = page(wallets[0], &id);
-        seen["advice"] != "wait"
+        has_advice(&seen)
     });
     seen
 }
@@ -237,10 +237,13 @@ fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_n
     wire.claim_to_be_the_ledger();
     let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
     wire.keep(id, after(&old_leaf, [run]));
+    let mut seen = Value::Null;
     eventually("the page gives advice", || {
         relay(&mut wire, &mut link);
-        page(&stall, &id)["advice"] != "wait"
+        seen = page(&stall, &id);
+        has_advice(&seen)
     });
+    assert_ne!(seen["advice"], "accept", "{seen}");
     assert_ne!(page(&stall, &id)["advice"], "accept", "{}", page(&stall, &id));
 }
 

@@ -17,7 +17,7 @@ use crate::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_
 use crate::third_audit::{happens_within, relay, spend_the_grant};
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, invented, light, mainland, overruled, page, payment, ready, show_pages,
+    first_advice, has_advice, invented, light, mainland, overruled, page, payment, ready, show_pages,
 };
 
 /// An honest light wallet between `NEAR` and the stall.
@@ -350,7 +350,7 @@ fn blank_the_gateway_s_lacking_a_payment_does_not_let_a_lesser_node_pass_it() {
             }
         }
         seen = page(&stall, &id);
-        seen["advice"] != "wait"
+        has_advice(&seen)
     });
     assert_ne!(seen["advice"], "accept", "{seen}");
 }

@@ -142,7 +142,7 @@ fn liar_no_forged_or_circular_proof_is_believed() {
     cheat.wire(&stall).show(after(&cheat.wire(&gateway).leaf(cheat.head), [there]));
     mule.wire(&stall).show(after(&mule.wire(&gateway).leaf(mule.head), [back]));
     eventually("she has heard of it", || payment(&stall, id)["verdict"].is_string());
-    assert_ne!(payment(&stall, id)["verdict"], "applied");
+    assert_eq!(payment(&stall, id)["verdict"], "waiting");
 }
 
 /// Each of these once held a light wallet's only thread for minutes, or for many seconds. They now take many messages.
@@ -157,7 +157,9 @@ fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
     let (id, runs) = cheat.sign_pages(&cheat.open(), claims.concat());
     show_pages(&cheat, &mut cheat.wire(&stall), runs);
     println!("claims: {:?}", began.elapsed());
-    assert_ne!(page(&stall, &id)["verdict"], "applied");
+    // Its proof is far longer than she keeps, so she does not list it at all.
+    assert_eq!(page(&stall, &id)["detail"], "this wallet has no such payment");
+    assert_eq!(payment(&stall, id)["detail"], "this device holds no such payment");
 
     let (signer, key) = (Cheat::new(&cluster, 13), cluster.member(13).identity.key);
     let (head, run) = signer.sign(&signer.head, vec![send(me, 1, 0)]);

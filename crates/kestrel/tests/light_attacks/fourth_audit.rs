@@ -16,7 +16,7 @@ use serde_json::Value;
 use crate::third_audit::{happens_within, relay, spend_the_grant};
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, invented, light, mainland, page, payment, ready, show_pages,
+    first_advice, has_advice, invented, light, mainland, page, payment, ready, show_pages,
 };
 
 /// An honest light wallet between the gateway and the stall.
@@ -166,7 +166,7 @@ fn sieve_dropping_one_stall_s_queries_two_links_away_does_not_end_her_check() {
             wire.send(Light::Report(label, report));
         }
         seen = page(&stall, &id);
-        seen["advice"] != "wait"
+        has_advice(&seen)
     });
     assert_ne!(seen["advice"], "accept", "{seen}");
 }
@@ -206,7 +206,7 @@ fn decoy_a_certified_node_that_is_behind_passes_no_check_that_the_gateway_was_no
             wire.send(Light::Report(label, report));
         }
         seen = page(&stall, &id);
-        seen["advice"] != "wait"
+        has_advice(&seen)
     });
     assert_ne!(seen["advice"], "accept", "{seen}");
 }
@@ -499,9 +499,7 @@ fn encore_an_old_payment_that_comes_with_her_claim_of_it_is_not_accepted_again()
     archive.leaf(head);
 
     let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
-    let next_number = stall.get("wallet").1["payments"].as_u64();
     cheat.wire(&stall).show(evidence);
-    eventually("her page has stopped waiting", || page(&stall, &id)["advice"] != "wait");
-    let seen = page(&stall, &id);
-    assert!(!(seen["number"].as_u64() >= next_number && seen["advice"] == "accept"), "{next_number:?}: {seen}");
+    let seen = first_advice(&stall, &id);
+    assert!(seen["advice"] == "risky" && seen["check"] == "maybe-claimed", "{seen}");
 }

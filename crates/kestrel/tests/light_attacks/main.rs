@@ -102,13 +102,18 @@ fn page(stall: &Process, id: &BlockId) -> Value {
     stall.get(&format!("history/{id}")).1
 }
 
+/// Whether a page tells the payee what to do. An error does not, and nor does the advice to wait.
+fn has_advice(page: &Value) -> bool {
+    matches!(page["advice"].as_str(), Some("accept" | "risky" | "refuse"))
+}
+
 /// The first page that tells the payee anything but to wait. She acts on that.
 #[track_caller]
 fn first_advice(stall: &Process, id: &BlockId) -> Value {
     let mut seen = Value::Null;
     eventually("the page gives advice", || {
         seen = page(stall, id);
-        seen["advice"].as_str().is_some_and(|advice| advice != "wait")
+        has_advice(&seen)
     });
     seen
 }

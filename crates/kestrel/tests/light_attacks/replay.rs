@@ -57,11 +57,8 @@ fn encore(cents: usize) {
         for (form, evidence) in forms.iter().enumerate() {
             wire.keep(id, evidence.clone());
             assert!(wire.is_up());
-            eventually("her page has stopped waiting", || page(&stall, &id)["advice"] != "wait");
-            // This is how the till finds the payment that answers its request.
-            let seen = page(&stall, &id);
-            let is_new = seen["number"].as_u64() >= before["payments"].as_u64();
-            assert!(!(is_new && seen["advice"] == "accept"), "form {form}: {seen}");
+            let seen = first_advice(&stall, &id);
+            assert!(seen["advice"] == "risky" && seen["check"] == "maybe-claimed", "form {form}: {seen}");
         }
         assert_eq!(stall.get("wallet").1["money"]["balance"], before["money"]["balance"]);
         if !dials.is_empty() {
