@@ -18,7 +18,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -30,6 +30,7 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "evidence", run: light::evidence, seeds: light::evidence_seeds },
     Target { name: "liar", run: light::liar, seeds: scripts },
     Target { name: "stolen-key", run: light::stolen_key, seeds: scripts },
+    Target { name: "wiped", run: light::wiped, seeds: scripts },
     Target { name: "asker", run: light::asker, seeds: scripts },
     Target { name: "light-message", run: light::message, seeds: light::message_seeds },
     Target { name: "light-records", run: light::records, seeds: light::record_seeds },

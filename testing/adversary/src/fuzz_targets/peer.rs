@@ -84,11 +84,24 @@ impl Pair {
         Self { upstream: Some(upstream), ..Self::of([victim, cheat], Duration::from_secs(12)) }
     }
 
+    /// The victim has an empty disk, and its owner has not overruled the wait for the ledger. The cheat is certified.
+    pub fn wiped(is_light: bool) -> Self {
+        let disk = MemoryDisk::default();
+        let victim = if is_light { WORLD.open_light(VICTIM, disk) } else { WORLD.open_device(VICTIM, disk) };
+        let mut cheat = certified(CHEAT);
+        cheat.overrule_wait().unwrap();
+        Self::linked([victim.unwrap(), cheat], Duration::from_secs(12))
+    }
+
     fn of(mut devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
         // They are set up from bare keys, and no ledger runs.
         for device in &mut devices {
             device.overrule_wait().unwrap();
         }
+        Self::linked(devices, now)
+    }
+
+    fn linked(devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
         let (heard, said, signed) = Default::default();
         let mut pair = Self { devices, upstream: None, signs_again: false, link: Peer(0), now, heard, said, signed };
         pair.relink();
