@@ -97,6 +97,9 @@ pub enum Event {
         /// Wiped, not rolled back.
         #[serde(default)]
         empty: bool,
+        /// It was the ledger's mirror, and the main disk is as it was.
+        #[serde(default)]
+        mirror: bool,
     },
     /// The node's neighbours are kept in reach whenever it loses its disk, so nothing excuses a fork.
     NoExcuse,

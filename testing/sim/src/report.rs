@@ -41,6 +41,7 @@ struct Report {
     forked_accounts: usize,
     excused_forks: usize,
     excused_losses: usize,
+    unrepaired_ledgers: usize,
     renumbered: usize,
     crashes: usize,
     disks_lost: usize,
@@ -143,6 +144,7 @@ impl Report {
             forked_accounts: record.forked.len(),
             excused_forks: findings.excused_forks,
             excused_losses: findings.excused_losses,
+            unrepaired_ledgers: findings.unrepaired_ledgers,
             renumbered: findings.renumbered,
             crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
             disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
@@ -284,6 +286,10 @@ impl fmt::Display for Report {
             let (forks, losses) = (self.excused_forks, self.excused_losses);
             write!(out, "{crashes} crashes, {disks_lost} lost disks. ")?;
             writeln!(out, "{forks} forks by wallets that could not know better cost {losses} saved payments.")?;
+        }
+        if self.unrepaired_ledgers > 0 {
+            let count = self.unrepaired_ledgers;
+            writeln!(out, "{count} crashes of the ledger came before it had refilled a lost disk.")?;
         }
         if self.renumbered > 0 {
             let count = self.renumbered;

@@ -67,7 +67,7 @@ fn empty_nodes_wait(record: &Record, funds: &Funds, findings: &mut Findings) {
     let is_only_ledger = record.nodes.values().filter(|node| node.role == Role::Ledger).count() == 1;
     for Entry { t, node, event } in &record.history {
         match event {
-            Event::DiskLost { empty } => drop(wiped.insert(node, empty.then_some(*t))),
+            Event::DiskLost { empty, .. } => drop(wiped.insert(node, empty.then_some(*t))),
             Event::Account { address, call } if record.nodes[node].role == Role::Ledger => {
                 // A new ledger knows only the accounts that gateways have brought to it, but those it must never deny.
                 let mut since =

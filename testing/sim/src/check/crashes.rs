@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::dumps::Holdings;
 use super::light::Gaps;
-use super::record::{NodeLog, Record};
+use super::record::Record;
 use super::{Findings, Promise};
 use crate::history::{Event, Verdict};
 use crate::plan::Role;
@@ -52,23 +52,26 @@ pub(super) fn check(record: &Record, holdings: &BTreeMap<&str, Holdings>, findin
             format!("{node} said \"saved\" at {t:.2} s, and the crashes left {id} on no other disk")
         });
     }
-    for (ledger, log) in record.nodes.iter().filter(|(_, log)| log.role == Role::Ledger) {
+    for (ledger, _) in record.nodes.iter().filter(|(_, log)| log.role == Role::Ledger) {
         for (down, held) in crashes.left.get(ledger.as_str()).into_iter().flatten() {
-            anchors_survive(record, log, *down, held, findings);
+            anchors_survive(record, ledger, *down, held, findings);
         }
     }
 }
 
-/// A ledger that was given an old or empty disk is held to this again once it has anchored a newer payment.
-fn anchors_survive(record: &Record, ledger: &NodeLog, down: f64, held: &Holdings, findings: &mut Findings) {
+/// A ledger whose main disk was replaced by an old or empty one has to copy its checkpoints back first. It has done so once
+/// it has anchored a newer payment.
+fn anchors_survive(record: &Record, ledger: &str, down: f64, held: &Holdings, findings: &mut Findings) {
     let anchored = || {
         record
             .observations()
             .filter(|seen| seen.t < down && seen.status.is_final && seen.status.verdict != Verdict::Lost)
     };
-    if let Some(lost) = ledger.disks_lost.iter().rfind(|lost| **lost <= down) {
+    let mut before = record.history.iter().filter(|entry| entry.node == ledger && entry.t <= down);
+    if let Some(lost) = before.rfind(|entry| matches!(entry.event, Event::DiskLost { mirror: false, .. })) {
         let ordered = record.order_times();
-        if !anchored().any(|seen| ordered.get(seen.id).is_some_and(|ordered| ordered > lost)) {
+        if !anchored().any(|seen| ordered.get(seen.id).is_some_and(|ordered| *ordered > lost.t)) {
+            findings.unrepaired_ledgers += usize::from(anchored().any(|seen| held.get(seen.id) != Some(&true)));
             return;
         }
     }

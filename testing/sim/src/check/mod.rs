@@ -79,6 +79,8 @@ pub struct Findings {
     pub excused_losses: usize,
     /// The anchors and balances that only a ledger showed, of checkpoints that were destroyed with both its disks.
     pub renumbered: usize,
+    /// The crashes of a ledger that had lost its main disk, and had yet to copy some anchor back to it.
+    pub unrepaired_ledgers: usize,
 }
 
 impl Findings {

@@ -140,7 +140,7 @@ impl Record {
                     let log = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {
                         Event::Crash => log.crashes.push(*t),
-                        Event::DiskLost { empty } => {
+                        Event::DiskLost { empty, .. } => {
                             log.disks_lost.push(*t);
                             if *empty {
                                 log.wipes.push(*t);

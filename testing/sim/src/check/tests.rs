@@ -175,7 +175,9 @@ fn a_crash_must_leave_what_was_confirmed() {
     breaks(Promise::Saved, &[("b confirmed A.2.a", &with(&[b, shown_as_saved]))]);
     // A ledger with a new disk is excused only until it anchors a newer payment.
     let wiped = |line| with(&[l, ("history", "", line)]);
-    assert_eq!(judge(&wiped("{'t':9,'node':'l','event':'disk-lost'}")).breaches, []);
+    let excused = judge(&wiped("{'t':9,'node':'l','event':'disk-lost'}"));
+    assert_eq!((excused.breaches, excused.unrepaired_ledgers), (vec![], 1));
+    breaks(Promise::Finality, &[("took its anchor", &wiped("{'t':9,'node':'l','event':'disk-lost','mirror':true}"))]);
     breaks(Promise::Finality, &[("took its anchor", &wiped("{'t':0.5,'node':'l','event':'disk-lost'}"))]);
 }
 

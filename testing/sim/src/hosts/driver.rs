@@ -15,7 +15,7 @@ use crate::client::sleep;
 use crate::faults::Step;
 use crate::history::{Entry, Event};
 use crate::locked;
-use crate::mesh::Mesh;
+use crate::mesh::{Disk, Mesh};
 use crate::plan::Plan;
 use crate::scenario::{Action, Scenario};
 
@@ -138,7 +138,7 @@ impl Watcher {
                 self.note(stage, if news.is_new { "starts again with empty disks" } else { "starts again" });
             }
             if news.is_new && stage != Stage::Starting {
-                nodes.iter().for_each(|&node| mesh.note_lost_disk(node, true));
+                nodes.iter().for_each(|&node| mesh.note_lost_disk(node, Disk::Main, true));
             }
         } else if !self.is_up {
             self.note(stage, "answers again");

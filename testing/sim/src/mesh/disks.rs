@@ -82,7 +82,7 @@ impl Mesh {
     pub(crate) fn replace_disk(&self, node: usize, disk: Disk, old: Option<&Path>) -> Result<()> {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
-        self.note_lost_disk(node, old.is_none());
+        self.note_lost_disk(node, disk, old.is_none());
         machine::replace_folder(&self.disk(node, disk), old)
     }
 
@@ -90,7 +90,7 @@ impl Mesh {
     pub(crate) fn flip_a_bit(&self, node: usize) -> Result<()> {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
-        self.note_lost_disk(node, false);
+        self.note_lost_disk(node, Disk::Main, false);
         let mut files = machine::files_in(&self.disk(node, Disk::Main))?;
         files.retain(|file| !file.ends_with("api-token") && file.metadata().is_ok_and(|file| file.len() > 0));
         let Some(file) = files.choose(&mut rand::rng()) else { return Ok(()) };
@@ -114,9 +114,9 @@ impl Mesh {
         machine::output(restore.stdin(fs::File::open(phrase)?)).map(drop)
     }
 
-    pub(crate) fn note_lost_disk(&self, node: usize, empty: bool) {
+    pub(crate) fn note_lost_disk(&self, node: usize, disk: Disk, empty: bool) {
         self.devices[node].disks_lost.fetch_add(1, SeqCst);
-        self.record(node, Event::DiskLost { empty });
+        self.record(node, Event::DiskLost { empty, mirror: disk == Disk::Mirror });
     }
 
     /// Changes whenever the node's disk, and with it its memory of idempotency keys, is lost.

@@ -154,7 +154,7 @@ impl Mesh {
                 Event::Node { role: planned.role, address: mesh.address(node).to_owned(), light: planned.light },
             );
             if planned.is_newcomer() {
-                mesh.note_lost_disk(node, true);
+                mesh.note_lost_disk(node, Disk::Main, true);
                 mesh.record(node, Event::NoExcuse);
             }
         }
