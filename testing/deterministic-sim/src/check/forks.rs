@@ -395,6 +395,10 @@ impl World {
         let Host { process, forgotten, .. } = &self.hosts[host];
         let later = process.as_ref().and_then(|process| process.device.owner()?.later_block());
         known.extend(later.filter(|id| forgotten.contains(&id.hash)));
+        // She may have lost the memory of such a block too, and be waiting for one that she can still get back.
+        if later.is_some_and(|id| self.observed_at_ledger().get(&id).is_some()) {
+            return false;
+        }
         let is_gone = |id: &BlockId| {
             self.observed_at_ledger().get(id).is_none()
                 && !(0..self.plan.honest()).any(|other| other != host && self.can_prove(other, id))
