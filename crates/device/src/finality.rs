@@ -24,6 +24,8 @@ pub(crate) struct EarlierFinality {
     /// The owner's last block, and the number of the newest state root, that the disk had.
     head_at_start: Option<BlockId>,
     root_at_start: u64,
+    /// Whether a light wallet's disk had no leaf of hers that takes the place of the void ones.
+    is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one.
     is_old_disk: bool,
     /// Whether she has chosen to go on with what the devices in reach know.
@@ -58,13 +60,26 @@ impl<D: Disk> Device<D> {
 
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
-        self.has_compared_chain() && (!self.lacks_earlier_finality() || self.is_new_payment(send))
+        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send);
+        self.has_compared_chain() && (is_level || self.is_new_payment(send))
+    }
+
+    /// Whether a light wallet may have shown a payment as final under a void checkpoint: it had that payment when it became
+    /// ready, and has yet to hear a node call it anything but final.
+    fn may_have_been_reopened(&self, send: &BlockId) -> bool {
+        let (Some(account), Some(wallet)) = (&self.account, self.light_wallet()) else { return false };
+        let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
+        let number = self.role.view().number_of(send);
+        let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
+        is_judging_again && is_earlier && !wallet.is_called_provisional(send)
     }
 
     /// Call it once the role has the blocks of the wallet log.
     pub(crate) fn note_what_disk_had(&mut self) {
         let (head, root) = (self.role.view().head(), self.state_root().map_or(0, |root| root.number));
+        let is_judging_again = self.light_wallet().is_some_and(|wallet| wallet.own_leaf_number() < self.last_repeat());
         if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
+            earlier.is_judging_again = is_judging_again;
             (earlier.head_at_start, earlier.root_at_start) = (head, root);
         }
     }
@@ -78,6 +93,7 @@ impl<D: Disk> Device<D> {
             let first_new = self.full().map_or_else(|| self.role.view().next_number(), |full| full.lattice.len());
             at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new });
         }
+        let last_repeat = self.last_repeat();
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
         earlier.at_ready = at_ready;
         if !owner.has_signed()
@@ -86,8 +102,16 @@ impl<D: Disk> Device<D> {
             earlier.is_old_disk |= head.seq > at_start.seq;
         }
         if let (AnyRole::Light(light), Some(at_ready), false) = (&self.role, at_ready, earlier.has_verdicts) {
-            earlier.has_verdicts = light.wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+            let has_repeats = !earlier.is_judging_again || light.wallet.has_settled_again(last_repeat);
+            earlier.has_verdicts = has_repeats && light.wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
         }
+    }
+
+    /// If the ledger's key has voided checkpoints, the number of the last one that it repeats, and otherwise zero. A light
+    /// wallet judges again all that those had made final, and only a state root from that number on can make it so again.
+    fn last_repeat(&self) -> u64 {
+        let voiding = self.role.network().successors().iter().filter(|it| it.repeats_to > it.after + 1);
+        voiding.map(|it| it.repeats_to).max().unwrap_or(0)
     }
 
     /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
@@ -104,7 +128,7 @@ impl<D: Disk> Device<D> {
         match &self.role {
             AnyRole::Light(_) => {
                 let has_news = earlier.certified_root > 0 || awaits_any_root && signed > earlier.root_at_start;
-                has_news && !earlier.has_verdicts
+                (has_news || earlier.is_judging_again) && !earlier.has_verdicts
             }
             // No checkpoint counts after an equivocation, and nothing is sure then in any case.
             AnyRole::Full(full) if full.lattice.equivocation().is_some() => false,

@@ -10,6 +10,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{HeadReply, Message};
 
+use crate::paying::Account;
 use crate::{Device, Offence};
 
 /// The questions and answers on one link.
@@ -37,21 +38,26 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_head_reply(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
-        let HeadReply { is_caught_up, head, evidence, mut checkpoints } = reply;
+        let (is_caught_up, head) = (reply.is_caught_up, reply.head);
         self.cx.neighbour(peer).head_exchange.is_caught_up = is_caught_up;
+        // The answer counts even if its evidence cannot be checked here.
+        let admitted = self.take_head_proofs(peer, reply);
+        let Some(Account { owner, .. }) = &mut self.account else { return admitted };
+        if let Some(lacking) = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head) {
+            self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
+        }
+        admitted
+    }
+
+    /// What an answer proves of her chain is so even if the link has been restarted since, and may never be said again.
+    pub(crate) fn take_head_proofs(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
+        let HeadReply { evidence, mut checkpoints, .. } = reply;
         if checkpoints.first().is_some_and(|first| first.handover.is_some()) {
             self.role.follow_key_rotation(&self.cx, &checkpoints.remove(0));
         }
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.note_own_anchors(self.role.network(), &checkpoints);
-        // The answer counts even if its evidence cannot be checked here.
-        let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
-
-        let owner = &mut self.account.as_mut().expect("it was just read").owner;
-        if let Some(lacking) = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head) {
-            self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
-        }
-        admitted
+        self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified))
     }
 
     /// Shows the owner some evidence that her role has taken. It may have blocks of hers that she has forgotten.

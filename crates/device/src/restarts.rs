@@ -1,8 +1,8 @@
 //! Starting a link's protocol afresh without closing the link, as both ends must when one learns of a new ledger key.
 //!
 //! The end that restarts raises the link's *epoch*, and sends [`Message::Restart`] in each lane. The other end then does the
-//! same. Each drops what a lane brings before the present epoch's `Restart`, so neither hears anything of an earlier epoch.
-//! Inside the device the link takes a new [`Peer`], so that the result of an old job cannot be taken for a new one's.
+//! same. Each drops what a lane brings before the present epoch's `Restart`, so neither hears anything of an earlier epoch,
+//! except proofs of its owner's blocks. Inside the device the link takes a new [`Peer`], so that the result of an old job cannot be taken for a new one's.
 
 use std::collections::BTreeMap;
 

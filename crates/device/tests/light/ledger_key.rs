@@ -1,11 +1,12 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Keyring, SecretKey, Successor};
+use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Keyring, Run, SecretKey, Successor};
+use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip};
-use kestrel_wallet::Refusal;
 use kestrel_wallet::page::Limit;
+use kestrel_wallet::{HeadReply, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -17,9 +18,14 @@ const STALE_GATEWAY: usize = 5;
 
 /// Puts a ledger with a new key in the old one's place. Only the first checkpoint stands.
 pub fn replace_ledger(mesh: &mut Mesh) {
+    replace_ledger_with_repeats(mesh, 0);
+}
+
+/// The same, but the new key's next so many checkpoints are to be repeats of the void ones.
+fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
     let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
     let (after, prev) = mesh.town.lattice.last_checkpoint();
-    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 + repeats };
     let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], 1, successor)));
     let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
     let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
@@ -137,6 +143,83 @@ fn payments_that_were_final_under_the_old_key_are_judged_again_and_nothing_is_si
     }
 }
 
+#[test]
+fn a_payment_that_was_final_is_not_shown_as_provisional_while_the_repeats_are_on_their_way() {
+    for restarts in [false, true] {
+        let mut mesh = Mesh::new("LGll");
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
+        let send = mesh.pay(PAYER, PAYEE, 20);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &send) && mesh.is_final(PAYEE, &send));
+        let takes_nothing_back = |mesh: &Mesh| {
+            [PAYER, PAYEE].iter().all(|it| mesh.is_final(*it, &send) || !mesh[*it].may_show_provisional(&send))
+        };
+
+        mesh.is_settling = false;
+        replace_ledger_with_repeats(&mut mesh, 1);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.throughout(60, |mesh| takes_nothing_back(mesh));
+        if restarts {
+            [PAYER, PAYEE].into_iter().for_each(|wallet| mesh.cut_power(wallet));
+            mesh.chain(&[GATEWAY, PAYER, PAYEE]);
+            mesh.throughout(60, |mesh| takes_nothing_back(mesh));
+        }
+        let new = mesh.pay(PAYER, PAYEE, 3);
+        mesh.within(5, |mesh| mesh.is_applied(PAYEE, &new) && mesh[PAYEE].may_show_provisional(&new));
+
+        mesh.is_settling = true;
+        mesh.within(130, |mesh| {
+            assert!(takes_nothing_back(mesh));
+            [PAYER, PAYEE].iter().all(|it| mesh.is_final(*it, &send) && mesh[*it].has_compared())
+        });
+    }
+}
+
+/// Gives the payer the new ledger key on a link of its own, which that restarts. Returns the link.
+fn tell_new_key(mesh: &mut Mesh) -> Peer {
+    let handover = mesh[LEDGER].network().handover().unwrap().clone();
+    let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[GATEWAY].public(), mesh.uptime(PAYER));
+    mesh[PAYER].link_up(peer, key);
+    mesh[PAYER].receive(peer, &Message::from(gossip::Message::Checkpoints(vec![handover])).encode(), now);
+    mesh[PAYER].flush(now).unwrap();
+    peer
+}
+
+#[test]
+fn an_unsaved_payment_that_rested_on_a_void_leaf_outlasts_compaction() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.configure(PAYER, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    for cents in [1, 2] {
+        let earlier = mesh.pay(PAYER, GATEWAY, cents);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    }
+    mesh.wait(3);
+    mesh.cut_off(PAYER);
+    let unsaved = mesh.pay(PAYER, GATEWAY, 3);
+
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    let peer = tell_new_key(&mut mesh);
+    mesh[PAYER].link_down(peer);
+    mesh.wait(10);
+    mesh.join(GATEWAY, PAYER);
+    mesh.within(130, |mesh| mesh.is_final(LEDGER, &unsaved) && mesh[PAYER].may_sign());
+}
+
+#[test]
+fn an_answer_that_was_sent_before_a_link_restarted_still_proves_a_later_block() {
+    let mut mesh = Mesh::new("LGlll");
+    let forgotten = forget_key_and_block(&mut mesh);
+    let block = mesh[LEDGER].lattice().block(mesh[LEDGER].lattice().find(&forgotten).unwrap());
+    let evidence = Evidence::of_run(Run::of_block(block, mesh.town.keys[PAYER].sign_block(&forgotten)));
+    let reply = HeadReply { is_caught_up: true, head: Some(forgotten), evidence, checkpoints: Vec::new() };
+
+    let (peer, now) = (tell_new_key(&mut mesh), mesh.uptime(PAYER));
+    mesh[PAYER].receive(peer, &Message::from(kestrel_wallet::Message::HeadReply(reply)).encode(), now);
+    let later = mesh[PAYER].owner().unwrap().later_block();
+    assert!(later == Some(forgotten) || mesh[PAYER].view().unwrap().holds(&forgotten));
+}
+
 /// The new key makes the payer read her chain again. Her history still lists the payment, but compaction has dropped its block.
 #[test]
 fn a_wallet_asks_at_once_for_a_missing_block_of_its_own_even_if_that_payment_is_final() {
@@ -188,7 +271,8 @@ fn void_a_witnessed_chain(mesh: &mut Mesh, payments: usize, compacts: bool) -> B
     mesh.join(PAYEE, RELAY);
     mesh.wait(2);
     mesh.cut_off(RELAY);
-    assert_eq!(mesh[RELAY].light_wallet().unwrap().held().holds(&saved), !compacts);
+    let relay = mesh[RELAY].light_wallet().unwrap();
+    assert!(!relay.held().holds(&saved) && relay.unrooted().count() == 1);
     saved
 }
 

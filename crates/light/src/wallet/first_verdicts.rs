@@ -23,6 +23,27 @@ impl LightWallet {
         !earlier.any(|(send, _)| is_awaited(send)) && !unknown.any(is_awaited)
     }
 
+    /// Whether it has got back what void checkpoints had settled, which takes a state root with at least this number. It has
+    /// if it holds the owner's leaf of such a root, or if a node has called none of her other payments final.
+    pub fn has_settled_again(&self, last_repeat: u64) -> bool {
+        if self.own_leaf_number() >= last_repeat {
+            return true;
+        }
+        let mut unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
+        let has_root = self.root.is_some_and(|root| root.number >= last_repeat);
+        has_root && unproved.all(|(send, _)| self.is_called_provisional(send))
+    }
+
+    /// The number of the state root of the owner's newest leaf, or zero if none is held.
+    pub fn own_leaf_number(&self) -> u64 {
+        self.held().leaves(&self.me).next().map_or(0, |leaf| leaf.number)
+    }
+
+    /// Whether a node has reported on a payment, and has not called it final.
+    pub fn is_called_provisional(&self, send: &BlockId) -> bool {
+        self.watches.get(send).is_some_and(|watch| watch.standing.is_some()) && !self.is_called_final(send)
+    }
+
     /// Whether the node that last reported on a payment called it final.
     pub fn is_called_final(&self, send: &BlockId) -> bool {
         let standing = self.watches.get(send).and_then(|watch| watch.standing);

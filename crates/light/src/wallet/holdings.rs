@@ -210,11 +210,13 @@ impl Holdings {
         self.unrooted.insert(id, runs);
     }
 
-    /// Sets aside the witnessed blocks that rested on the leaves which a new ledger key has just voided.
+    /// Sets aside the witnessed blocks that rested on the leaves which a new ledger key has just voided, and drops all that did.
     pub fn set_aside_unrooted(&mut self) {
-        for id in self.witnessed.charges.keys() {
-            if Builder::new(&self.held, usize::MAX).add_chain(id).is_err() {
-                self.unrooted.entry(*id).or_insert_with(|| signed_runs(&self.held, id));
+        let witnessed = Vec::from_iter(self.witnessed.charges.keys().map(|id| (*id, signed_runs(&self.held, id))));
+        self.held.drop_unrooted();
+        for (id, runs) in witnessed {
+            if !self.held.holds(&id) || Builder::new(&self.held, usize::MAX).add_chain(&id).is_err() {
+                self.unrooted.entry(id).or_insert(runs);
             }
         }
     }

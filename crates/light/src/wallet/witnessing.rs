@@ -27,6 +27,11 @@ impl LightWallet {
         Keeping::Kept
     }
 
+    /// The signed runs of each witnessed chain that has lost its base.
+    pub fn unrooted(&self) -> impl Iterator<Item = &Evidence> {
+        self.holdings.unrooted().values()
+    }
+
     /// An account's highest witnessed block whose chain has lost its base, with as many of its last runs as fit in a message.
     pub fn unrooted_tip(&self, account: Address) -> Option<(BlockId, Evidence)> {
         let (id, runs) = self.holdings.unrooted().iter().rfind(|(id, _)| id.account == account)?;
