@@ -32,6 +32,8 @@ kinds! {
     RootWithheld: "state roots withheld",
     RootReplayed: "state roots replayed",
     NewLedgerKey: "new ledger keys",
+    Equivocation: "those of them that followed an equivocation, and voided checkpoints",
+    Switching: "flushes of a full node that had yet to count all the repeats",
     StolenLedgerKey: "forgeries under a replaced ledger key",
     FollowedLedgerKey: "running devices that learned of one",
     Pause: "pauses",
@@ -176,6 +178,7 @@ kinds! {
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
     BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
+    ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
@@ -184,7 +187,8 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 11] = [
+const RARE: [Event; 12] = [
+    Event::ProofVoided,
     Event::ProofRotted,
     Event::RefusedLog,
     Event::Overruled,

@@ -66,6 +66,8 @@ pub struct Plan {
     pub tampering: u64,
     /// How often a host's calendar is set back.
     pub calendar_faults: u64,
+    /// The ledger's key is replaced because it has signed a number twice, so the new one voids checkpoints.
+    pub has_equivocation: bool,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -86,6 +88,7 @@ impl Plan {
         if rare.percent(8) {
             plan.calendar_faults = rare.within(1..=8);
         }
+        plan.has_equivocation = plan.key_rotations > 0 && rare.percent(50);
         (plan, random)
     }
 
@@ -166,6 +169,7 @@ impl Plan {
             skips_listening: true,
             tampering: 0,
             calendar_faults: 0,
+            has_equivocation: false,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -1,7 +1,8 @@
 //! The agency replaces the ledger's key, by the steps of `kestrel replace-ledger`. No other node knows at first.
 //!
-//! The old key has not equivocated here, so the new one goes on from the last checkpoint and no final verdict changes.
-//! A thief then uses it against the nodes that know that it is replaced.
+//! The new key goes on from the last checkpoint, unless the old one has signed a number twice. It then voids the
+//! checkpoints from there on, and repeats them. The rival anchors nothing, so in neither case may a final verdict change.
+//! A thief then uses the old key against the nodes that know that it is replaced.
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, SecretKey};
@@ -37,6 +38,7 @@ impl World {
         }
         new.update();
 
+        let rival = self.equivocate(&mut old);
         let (agency, key) = (self.fixture.key(0), SecretKey::from_seed(self.random.bytes()));
         let sides = [old];
         let plan = HandoverPlan::new(&sides, &new);
@@ -48,7 +50,10 @@ impl World {
         let (number, hash) = new.last_checkpoint();
         trace!(self, "THE LEDGER'S KEY IS REPLACED, from checkpoint {number}");
         self.coverage.note(Event::NewLedgerKey);
-        self.oracle.expect_empty_checkpoint(hash);
+        match &rival {
+            Some(rival) => self.oracle.void_checkpoints(rival, &new),
+            None => self.oracle.expect_empty_checkpoint(hash),
+        }
         let swaps = self.replicas.all()[0].swaps + 1;
         self.replicas = Replicas::new(new.network(), self.plan.is_mirrored);
         record_checkpoints(&new, &key, self.replicas.database()).map_err(failed)?;
@@ -74,7 +79,38 @@ impl World {
             let (host, delay) = (self.wallet(0), self.random.millis(2000..=12_000));
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.mislead_host(host) });
         }
-        Ok(())
+        rival.map_or(Ok(()), |rival| self.show_rival(&rival))
+    }
+
+    /// In some seeds, has the old key sign one of its numbers again, and adds that to the side that the agency collects.
+    fn equivocate(&mut self, side: &mut Stored) -> Option<Checkpoint> {
+        let (last, first) = (side.last_checkpoint().0, self.replicas.all()[0].first_entries + 1);
+        if !self.plan.has_equivocation || last < first || last != self.oracle.released() {
+            return None;
+        }
+        let number = last - self.random.skewed(0..=last - first);
+        let prev = side.checkpoints_numbered(number).next().expect("it is counted").prev;
+        let key = &self.hosts[self.plan.wallets].identity.key;
+        let rival = Checkpoint::sign(side.network(), key, number, prev, Vec::new());
+        side.insert_checkpoint(&rival);
+        side.update();
+        trace!(self, "THE LEDGER'S KEY SIGNS CHECKPOINT {number} AGAIN");
+        self.coverage.note(Event::Equivocation);
+        Some(rival)
+    }
+
+    /// Mostly a wallet's full node gets the rival, before it hears of the new key. One that is behind may count it.
+    fn show_rival(&mut self, rival: &Checkpoint) -> Checked {
+        let host = self.random.below(self.plan.wallets - self.plan.light_wallets);
+        let Some(process) = self.hosts[host].process.as_mut().filter(|it| it.paused_until <= self.now) else {
+            return Ok(());
+        };
+        if self.random.percent(30) || !rival.is_authentic(process.device.network()) {
+            return Ok(());
+        }
+        trace!(self, "IT IS SHOWN TO HOST {host}");
+        process.device.admit(|lattice| lattice.insert_checkpoint(rival));
+        self.flush(host)
     }
 
     /// Shows a full node that knows of the new key a payment that nobody signed, under a checkpoint of the old key's.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Verdict, plain};
+use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Lattice, Verdict, plain};
 use kestrel_ledger::Tip;
 
 use super::cheating::proven_cheats;
@@ -22,6 +22,9 @@ impl World {
             self.coverage.note_if(!checkpoint.is_signed(), Event::Unsigned);
             let tip @ Tip { number, hash } =
                 Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
+            if self.oracle.void_checkpoints.contains_key(&hash) {
+                continue;
+            }
             if let Some(known) = self.oracle.checkpoints.insert(number, hash) {
                 ensure!(known == hash, "{name} holds a second checkpoint numbered {number}");
             } else {
@@ -45,6 +48,10 @@ impl World {
             return Ok(());
         }
 
+        // Until it has every repeat it keeps the verdicts of the void checkpoints, whatever it counts.
+        let is_switching = lattice.is_switching();
+        self.coverage.note_if(is_switching, Event::Switching);
+        let counted = self.oracle.standing_number(lattice.last_checkpoint());
         let (mut has_flipped, mut has_bounce, mut verdicts) = (false, false, 0_u128);
         for (at, held) in lattice.refs(0..lattice.len()).zip(&mut observed.held).filter(|(at, _)| !lattice.is_void(*at))
         {
@@ -55,8 +62,9 @@ impl World {
             verdicts = verdicts.wrapping_add(weight.wrapping_mul(word.into()));
             self.coverage.note_if(new.is_waiting() && at.0 + 1 == lattice.len(), Event::Waiting);
             let is_anchored = lattice.is_anchored(at);
-            let is_due = self.oracle.anchors.get(id).is_some_and(|number| *number <= lattice.last_checkpoint().0);
-            ensure!(is_anchored == is_due, "{name} is wrong about whether {id:?} is anchored");
+            let is_due = self.oracle.anchors.get(id).is_some_and(|number| *number <= counted);
+            let is_right = is_anchored == is_due || is_switching && (!is_anchored || self.oracle.is_anchored(id));
+            ensure!(is_right, "{name} is wrong about whether {id:?} is anchored");
             has_bounce |= !matches!(new.verdict, Verdict::Waiting | Verdict::Applied);
             if new == old {
                 continue;
@@ -91,15 +99,22 @@ impl World {
         }
         ensure!(money <= lattice.minted().into(), "{name} shows more money than was minted");
         balances.values().for_each(|both| _ = opinion.update(both.as_flattened()));
+        if is_switching {
+            return Ok(());
+        }
         let opinion = opinion.update(&verdicts.to_le_bytes()).finalize();
-        let in_a_row = (lattice.last_checkpoint().0 + 1..).zip(lattice.pending_checkpoints());
-        let checkpoints =
-            lattice.last_checkpoint().0 + in_a_row.take_while(|(due, held)| *due == held.0).count() as u64;
-        let known = *self.oracle.opinions.entry((observed.sum, checkpoints)).or_insert(opinion);
+        // After an equivocation it counts no more of them.
+        let pending = lattice.pending_checkpoints().filter(|_| lattice.equivocation().is_none());
+        let in_a_row = (lattice.last_checkpoint().0 + 1..).zip(pending).take_while(|(due, held)| *due == held.0);
+        let (checkpoints, hash) = in_a_row.last().map_or(lattice.last_checkpoint(), |(_, held)| held);
+        // A node that holds void checkpoints is compared with those that hold the same.
+        let void = self.oracle.void_checkpoints.contains_key(&hash).then_some(hash);
+        let known = *self.oracle.opinions.entry((observed.sum, checkpoints, void)).or_insert(opinion);
         ensure!(known == opinion, "{name} disagrees with a device that held the same blocks");
 
         // The plain rule is slow, so it is asked most often where a mistake is likeliest.
-        if self.random.percent(if has_flipped { 25 } else { 1 }) { self.check_rule(host) } else { Ok(()) }
+        let is_due = self.random.percent(if has_flipped { 25 } else { 1 });
+        if is_due && lattice.equivocation().is_none() { self.check_rule(host) } else { Ok(()) }
     }
 
     pub(super) fn check_rule(&mut self, host: usize) -> Checked {
@@ -126,6 +141,36 @@ impl World {
 }
 
 impl Oracle {
+    /// A new key has voided the checkpoints from the rival's number on. Its handover takes that number, and each repeat has
+    /// the number after that of the checkpoint that it repeats. `merged` counts them all.
+    pub fn void_checkpoints(&mut self, rival: &Checkpoint, merged: &Lattice<impl BlockStore>) {
+        let (first, network) = (rival.number, merged.network());
+        let numbers = self.anchors.values_mut().chain(self.void_checkpoints.values_mut());
+        numbers.filter(|number| **number >= first).for_each(|number| *number += 1);
+        let void = self.checkpoints.split_off(&first).into_iter().map(|(number, hash)| (hash, number + 1));
+        self.void_checkpoints.extend(void.chain([(rival.hash(network), first - 1)]));
+        for number in first..=merged.last_checkpoint().0 {
+            let checkpoint = merged.checkpoints_numbered(number).next().expect("it is counted");
+            self.checkpoints.insert(number, checkpoint.hash(network));
+        }
+        for ((number, owner), balance) in std::mem::take(&mut self.settled) {
+            if number < first {
+                self.settled.insert((number, owner), balance);
+            } else {
+                self.void_settled.insert((number, owner, balance));
+            }
+            if number + 1 >= first {
+                self.settled.insert((number + 1, owner), balance);
+            }
+        }
+        self.opinions.retain(|(_, checkpoints, _), _| *checkpoints < first);
+    }
+
+    /// The number of a checkpoint, or if it is void, that of one that stands and anchors the same.
+    pub(super) fn standing_number(&self, (number, hash): (u64, Hash)) -> u64 {
+        self.void_checkpoints.get(&hash).copied().unwrap_or(number)
+    }
+
     /// Takes in a checkpoint that some device holds for the first time.
     fn release(&mut self, checkpoint: &Checkpoint, hash: &Hash) -> Checked {
         let number = checkpoint.number;
