@@ -65,13 +65,13 @@ impl<D: Disk> Device<D> {
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it had that payment when it became
-    /// ready, and has yet to hear a node call it anything but final.
+    /// ready, and no node that has counted the repeats has since called it anything but final.
     fn may_have_been_reopened(&self, send: &BlockId) -> bool {
         let (Some(account), Some(wallet)) = (&self.account, self.light_wallet()) else { return false };
         let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
         let number = self.role.view().number_of(send);
         let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
-        is_judging_again && is_earlier && !wallet.is_called_provisional(send)
+        is_judging_again && is_earlier && !wallet.is_called_provisional(send, self.last_repeat())
     }
 
     /// Call it once the role has the blocks of the wallet log.

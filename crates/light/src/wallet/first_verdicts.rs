@@ -31,7 +31,7 @@ impl LightWallet {
         }
         let mut unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
         let has_root = self.root.is_some_and(|root| root.number >= last_repeat);
-        has_root && unproved.all(|(send, _)| self.is_called_provisional(send))
+        has_root && unproved.all(|(send, _)| self.is_called_provisional(send, last_repeat))
     }
 
     /// The number of the state root of the owner's newest leaf, or zero if none is held.
@@ -39,9 +39,10 @@ impl LightWallet {
         self.held().leaves(&self.me).next().map_or(0, |leaf| leaf.number)
     }
 
-    /// Whether a node has reported on a payment, and has not called it final.
-    pub fn is_called_provisional(&self, send: &BlockId) -> bool {
-        self.watches.get(send).is_some_and(|watch| watch.standing.is_some()) && !self.is_called_final(send)
+    /// Whether a node with a state root from this number on has reported on a payment, and has not called it final.
+    pub fn is_called_provisional(&self, send: &BlockId, root: u64) -> bool {
+        self.watches.get(send).is_some_and(|watch| watch.standing.is_some() && watch.root >= root)
+            && !self.is_called_final(send)
     }
 
     /// Whether the node that last reported on a payment called it final.

@@ -38,6 +38,8 @@ pub(super) struct Batch {
 pub(super) struct Watch {
     /// What a full node last said of it, certified or not.
     pub standing: Option<Standing>,
+    /// The number of that node's state root then.
+    pub root: u64,
     /// When a certified node first said that it holds it.
     pub confirmed_at: Option<Duration>,
     /// Whether one that reaches the ledger has said so.
@@ -104,6 +106,7 @@ impl Watches {
         let watch = self.get(&id).copied();
         let watch = watch.unwrap_or(Watch {
             standing: None,
+            root: 0,
             confirmed_at: None,
             is_at_gateway: false,
             is_sent_unasked,
