@@ -178,6 +178,8 @@ kinds! {
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
     BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
+    SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
+    DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
@@ -187,7 +189,8 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 12] = [
+const RARE: [Event; 13] = [
+    Event::SlowToSettle,
     Event::ProofVoided,
     Event::ProofRotted,
     Event::RefusedLog,
