@@ -258,6 +258,14 @@ impl World {
         lacking
     }
 
+    /// Whether a running host lacks blocks of its owner's, none of which any answer has named to it since its start.
+    pub(super) fn is_unaware_of_old_disk(&self, host: usize) -> bool {
+        let named = &self.hosts[host].process.as_ref().expect("it is running").observed.contacts.named;
+        let lacking = self.forgotten_own_blocks(host);
+        let is_named = |id: &BlockId| named.iter().any(|head| self.oracle.leads_to(id, head));
+        !lacking.is_empty() && !lacking.iter().any(is_named)
+    }
+
     /// The blocks of its owner's that a host lacks and could ask for now, each with the links that the question must pass.
     ///
     /// She can ask her neighbours, the ledger, and whichever certified node her route leads to.
