@@ -188,8 +188,9 @@ kinds! {
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 13] = [
+/// These take a few thousand seeds. None is a fault or an attack, and most count the use of an exception in the checks.
+const RARE: [Event; 14] = [
+    Event::CircuitReceipt,
     Event::SlowToSettle,
     Event::ProofVoided,
     Event::ProofRotted,
