@@ -77,6 +77,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
+| B6 | [Light wallets under a ledger key that voids checkpoints](b06-void-checkpoints-on-light-wallets.md) |
 | B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |

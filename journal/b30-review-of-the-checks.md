@@ -18,13 +18,13 @@ Counts are uses in the seeds 0 to 999.
 | E6 | Moving the ledger's clock past the deadline | Removed. The agency forces a send whose money no honest disk has: 289 |
 | E7 | A saved payment vanishes after any two faults | Narrowed and counted: 121 with both disks lost, 11 with a hostile witness |
 | E8 | "Saved" with one copy | Narrowed and counted: 36 with a lost witness, 79 with a hostile one |
-| E9 | Faults that are never drawn | Still there, but for a stolen ledger key that has been replaced |
+| E9 | Faults that are never drawn | Narrowed. Equivocations, altered cells and calendars that go back are now drawn, and [found three bugs](b06-void-checkpoints-on-light-wallets.md). Not drawn: two sides that conflict, a stolen certificate, and an honest node's that expires |
 | E10 | Gaps in a light wallet's history | Removed. A client looks up each payment that the history lacks, and those are counted |
 | E11 | Overruling a ledger that waits for a hostile key | Still there, and counted. It now applies at every start: 185 |
-| E12 | A rotted disk holds blocks that it cannot prove | Still there. Not counted |
-| E13 | 300 s to settle, and limits on liars | Still there |
-| E14 | `kestrel sim` spares neighbours and spaces out lost disks | Still there. Those runs allow no fork at all |
-| E15 | `kestrel sim` is lenient about anchors and witnesses after a lost disk | Still there. Not counted |
+| E12 | A rotted disk holds blocks that it cannot prove | Narrowed to the blocks whose checkpoints a flip took from that very disk, and counted: 0, and 13 in 7,000 other seeds. Their signatures are gone, so only a peer can cure it |
+| E13 | 300 s to settle, and limits on liars | Still there. Runs that take over 60 s are counted, and so are the damaged links that are ended |
+| E14 | `kestrel sim` spares neighbours and spaces out lost disks | Still there. Those runs allow no fork at all. They leave out the two cases with no cure, which the deterministic simulation draws and counts |
+| E15 | `kestrel sim` is lenient about anchors and witnesses after a lost disk | Narrowed to a lost main disk, and counted. Still there and not counted: any disk that was not dumped may be the witness, and a light wallet may lack what could have been anchored |
 
 ## What had been changed to fit
 
@@ -37,10 +37,10 @@ Counts are uses in the seeds 0 to 999.
 | 09cf7c6, `herald` ignored | It runs, and is expected to fail |
 | c24a1d1, 720acf7, 30086d5, limits written down | Restoring from a cut-off node is fixed. The slow circuit and the liars are still there (B26) |
 | 9edc3c0, claims dropped from the README | "Provisional for ever" is fixed (B16). The run at ten payments a second has not been repeated |
-| Weaker wording of promise 7, and of a light wallet's history | Still there. Forfeits can now be paid out (B12) |
-| 2550576, `refetch` watches for 20 s and not 35 | Still there |
+| Weaker wording of promise 7, and of a light wallet's history | Restored. Promise 7 has its first bound again, and a forced send, which it had excepted, adds only its forfeit. A light wallet looks up what its history lacks (B16) |
+| 2550576, `refetch` watches for 20 s and not 35 | Restored, and it passes |
 | 70a2006, `ledger-backup` | Removed, but the check gained `unshared_spell` |
-| 987a8b1, 66df98f, `power-cuts-bulk` and four weaker checks | Still there |
+| 987a8b1, 66df98f, `power-cuts-bulk` and four weaker checks | Six downloads are paused again, and one run held. Two checks are narrowed (E12, E15), and one is counted (E13). Aimed faults still kill no node that is paused or cut off |
 | a591505 and others; 5651272 and others | Sound, or restored already |
 
 ## Forks of a block that no other honest disk held
@@ -55,14 +55,15 @@ blocks that had never been saved. The other 36 were saved, and each of their wit
 - `regressions/run` passed a case that printed nothing, and could take a failed rig for a listed bug if its message had several lines.
 - The expected failure of the circuit search would also have passed if the search never ended. That of the full node's download had no control with a full node.
 - The page's test of a bounce required only that the ledger was not signing, which is so for 6 s after any start. It now requires the wait for that gateway.
+- A flipped bit no longer ends the check that a wiped wallet waits for the ledger.
+- In one seed of eight no wallet skips its listening, and the fuzz target `wiped` reaches a wallet that waits for the ledger.
+- A wallet that waits for a block which the ledger holds is no longer overruled as stranded.
 
 ## Still weaker than it could be
-- Any damage to a wiped wallet's disk, even one flipped bit, ends the check that it waits for the ledger.
+- After an equivocation, a node that has raised the alarm or is switching keys is not compared with the plain rule. Its final verdicts are still checked.
+- A payment is not looked up on an old disk until some answer has named a block that it lacks. Until then the wallet can answer 404 (seed 3300073), as it tells a stale balance.
 - The time that a holder may be in reach before a fork fails the run is 3 s, and 3 s more for each link. That is a bound on the wait, and not a case with no cure.
-- A wallet that has forgotten nothing skips its 6 s of listening in 80% of starts. It has nothing to fork from, so that hides no fork, but faults strike less often in that state.
 - New draws in the plan gave every seed another meaning. The three seeds in which a lying relay kept a long line behind (B26) no longer replay that.
-- The fuzz targets overrule every device at its start, so no fuzzed input reaches a wallet that waits for the ledger.
-- `endless_proofs…` reads its first verdict from the page, where a payment that is not listed also counts as not applied. It was as lenient before.
 - The attacks of `seventh_audit.rs` that are listed as expected failures have no controls, so they would fail as expected for any cause.
 - `a_stolen_key_can_be_stopped_from_spending` has no step that tries to stop the thief, since none exists. It will not notice a cure.
 
@@ -84,7 +85,7 @@ By reading only, and by somebody who wrote none of them.
 |---|---|---|
 | dac9d0a | `is_stranded` counts the block that a wallet log names | A little wider, and sound. It takes the device's word, but only for a block that a fault did take from that disk, and that no honest disk can prove. |
 | 77de93e | Sets of blocks were compared by id where some were void | No. A block that a node had dropped still counted as held, there and in the check that the ledger has every saved payment. Only the digests would have differed. It is replaced: the checks forget a void block, the sums must be equal again, and a node may not drop a block that it has called final or given a receipt for. |
-| dac9d0a | A lying full node's receipt is inferred from its disk | No. If only such a node holds a chain, a wallet that calls it saved with no receipt at all now passes, and its later loss is excused. The old check was wrong, since it cannot see a receipt on a circuit. Runs with no lying full node are checked as before. Still there. |
+| dac9d0a | A lying full node's receipt is inferred from its disk | No. If only such a node holds a chain, a wallet that calls it saved with no receipt at all now passes, and its later loss is excused. The old check was wrong, since it cannot see a receipt on a circuit. Runs with no lying full node are checked as before. It is replaced: the checks now see each receipt that is sent on a circuit. |
 | 77de93e | `an_unsigned_checkpoint_…` closes the doubter's silent link | Yes. She now waits for a silent neighbour, which is another test's subject. Both assertions stand, and the believer's link has answered. |
 | 691ebe1 | Three tests restore with a small `light_history` | Yes. They need a wallet that has forgotten the payment, and a restored one now fetches it. The limit is lifted before the replay, and no assertion changed. The one in `known_faults.rs` does not assert that it was forgotten, and never did. |
 | ff2aae0 | "a restored phone…" expects a question first | Yes. It keeps its assertions, and adds that nothing is signed before the answer. |
@@ -101,5 +102,5 @@ A further reader checked the changes that followed [the second fix of B15](b15-a
 | The simulation allows a hang-up in the flush that makes blocks void | Narrowly weaker, and by design. |
 | The rest | As strict. |
 
-Two tests would have passed on any error, and now ask for the very answer. Seven assertions in `light_attacks` that advice is not `accept` would still pass on a 404.
+Two tests would have passed on any error, and now ask for the very answer. So do the seven in `light_attacks` that had passed on a 404, and `endless_proofs…`.
 By reading, a witness offers its block again after compaction only if it is cut off at that moment. If it loses its route later, the offer waits for its next turn, up to an hour.

@@ -11,4 +11,6 @@ Both are in `crates/device/tests/light/circuits.rs`.
 
 The attacks that still work were `#[ignore]`d, so nothing noticed if they rotted. They now run, as expected failures.
 
+`refetch` watches for 35 s again, and `power-cuts-bulk` pauses six downloads. [The review](b30-review-of-the-checks.md#what-had-been-changed-to-fit) has the rest.
+
 **Cost.** CI takes longer.

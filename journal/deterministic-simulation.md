@@ -275,9 +275,8 @@ Twelve seeds had failed on earlier trees.
   since those blocks must fit in one page.
 - A ledger's snapshot is put back only while some gateway has the last checkpoint, and that gateway keeps its disk until the ledger has caught up. If the ledger can
   learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#every-start-listens), and both are counted.
-- Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
-  inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
-  four starts in five skip.
+- Not simulated: an equivocation whose sides conflict, a stolen certificate or an honest node's that expires, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
+  inside SQLite, a bit that flips under a running process, and floods of anything but requests.
 
 ## Wrong guesses
 - I expected the rule to be the safest part. It had the worst bug.
