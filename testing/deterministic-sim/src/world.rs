@@ -47,8 +47,7 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
-        let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut random);
+        let ((plan, mut random), fixture) = (Plan::of(seed), Fixture::new(seed));
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
@@ -105,6 +104,7 @@ impl World {
         self.scatter(self.plan.movements, Self::movement);
         self.scatter(self.plan.returns, Self::return_elsewhere);
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
+        self.scatter(self.plan.calendar_faults, Self::set_calendar_back);
         self.after(self.plan.fault_phase, Self::heal);
         self.watch_reach()?;
         while let Some(((at, _), event)) = self.events.pop_first() {

@@ -190,11 +190,19 @@ impl World {
 
 /// What happens to disks, and who is in reach.
 impl World {
-    /// A fault has taken something from a host's disk, or may have.
-    pub fn note_damaged_disk(&mut self, host: usize) {
+    /// A fault has taken these blocks from a host's disk, and perhaps more. If that disk had been wiped, its wallet must
+    /// still wait for the ledger, and hold every anchored block but those that it had got back and has now lost again.
+    pub fn note_damaged_disk(&mut self, host: usize, lost: &BTreeSet<Hash>) {
         let memory = &mut self.hosts[host].memory;
         memory.proved.clear();
-        memory.wiped = None;
+        if let Some(wiped) = memory.wiped.as_mut().filter(|wiped| wiped.has_heard_from_ledger) {
+            wiped.anchored.retain(|id| !lost.contains(&id.hash));
+        }
+    }
+
+    /// A host has been given an old disk, on which nothing shows that a later one was wiped.
+    pub fn note_old_disk(&mut self, host: usize) {
+        self.hosts[host].memory.wiped = None;
     }
 
     /// An owner has taken on herself the risk that her wallet was waiting to rule out.
@@ -254,6 +262,14 @@ impl World {
             lacking.retain(|id| !view.holds(id) && !self.oracle.is_dead(id));
         }
         lacking
+    }
+
+    /// Whether a running host lacks blocks of its owner's, none of which any answer has named to it since its start.
+    pub(super) fn is_unaware_of_old_disk(&self, host: usize) -> bool {
+        let named = &self.hosts[host].process.as_ref().expect("it is running").observed.contacts.named;
+        let lacking = self.forgotten_own_blocks(host);
+        let is_named = |id: &BlockId| named.iter().any(|head| self.oracle.leads_to(id, head));
+        !lacking.is_empty() && !lacking.iter().any(is_named)
     }
 
     /// The blocks of its owner's that a host lacks and could ask for now, each with the links that the question must pass.
@@ -393,6 +409,10 @@ impl World {
         let Host { process, forgotten, .. } = &self.hosts[host];
         let later = process.as_ref().and_then(|process| process.device.owner()?.later_block());
         known.extend(later.filter(|id| forgotten.contains(&id.hash)));
+        // She may have lost the memory of such a block too, and be waiting for one that she can still get back.
+        if later.is_some_and(|id| self.observed_at_ledger().get(&id).is_some()) {
+            return false;
+        }
         let is_gone = |id: &BlockId| {
             self.observed_at_ledger().get(id).is_none()
                 && !(0..self.plan.honest()).any(|other| other != host && self.can_prove(other, id))
