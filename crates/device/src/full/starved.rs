@@ -69,7 +69,7 @@ impl<D: Disk> Full<D> {
         if self.starvation.flooded.is_none_or(is_lost)
             && !self.is_in_backlog()
             && !self.roots.is_busy(&self.lattice)
-            && cx.floor.has_budget(&cx.clock, Purpose::Watch)
+            && cx.floor.may_flood(&cx.clock, Purpose::Watch)
         {
             self.flood_own_blocks(cx);
         }

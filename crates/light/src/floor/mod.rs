@@ -9,6 +9,7 @@
 //!
 //! Every device pays for a flooded query, so an asker sends one only when its route has been silent for long.
 
+mod backoff;
 mod distances;
 mod flooded_query;
 mod link;
@@ -22,6 +23,7 @@ pub use flooded_query::{FloodedQuery, Purpose, SMALL_BYTES, SlotKey};
 use kestrel_lattice::{Address, BlockId, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
+use self::backoff::Backoff;
 use self::link::Link;
 use self::slot::Slot;
 use crate::{Destination, Message, Query, Report};
@@ -54,6 +56,7 @@ pub struct Floor {
     unconsidered: BTreeSet<SlotKey>,
     /// By purpose.
     budgets: [Meter; 3],
+    backoffs: [Backoff; 3],
 }
 
 /// A flooded query that no enrolled asker signed, or that is too large. No honest device passes one on.
@@ -76,6 +79,7 @@ impl Floor {
             unpaid: BTreeSet::new(),
             unconsidered: BTreeSet::new(),
             budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
+            backoffs: Default::default(),
         }
     }
 
@@ -135,15 +139,20 @@ impl Floor {
 
 /// For the device's own owner.
 impl Floor {
-    /// Whether it may flood another query. It leaves half of its budget unused, so that it waits here, where it knows why,
-    /// and not at a relay, where that would look like silence.
-    pub fn has_budget(&self, clock: &Clock, purpose: Purpose) -> bool {
+    /// Whether it may flood a query now. Call it in every flush for as long as one is due.
+    ///
+    /// An asker leaves half of its budget unused, so that it waits here, where it knows why, and not at a relay, where that
+    /// would look like silence. It also backs off while many others are flooding.
+    pub fn may_flood(&mut self, clock: &Clock, purpose: Purpose) -> bool {
         let (burst, _) = ASKER_BYTES[purpose as usize];
-        let has_budget = self.budgets[purpose as usize].left(clock.now(), &self.me) > u64::from(burst / 2);
-        if !has_budget {
+        if self.budgets[purpose as usize].left(clock.now(), &self.me) <= u64::from(burst / 2) {
             clock.wake_after(Timer::Retry);
+            return false;
         }
-        has_budget
+        let others = self.slots.iter().filter(|(key, _)| key.purpose == purpose && key.asker != self.me);
+        let crowd = others.filter(|(_, slot)| slot.is_recent(clock)).count();
+        let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
+        self.backoffs[purpose as usize].is_over(clock, crowd, draw.as_bytes())
     }
 
     /// Floods a query, in place of its last for the same purpose.

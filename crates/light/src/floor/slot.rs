@@ -74,6 +74,10 @@ impl Slot {
         self.answers.iter().map(|answer| answer.by).min()
     }
 
+    pub fn is_recent(&self, clock: &Clock) -> bool {
+        self.is_paid && clock.now() < self.since + Timer::FloodCrowd.period()
+    }
+
     pub fn has_expired(&self, clock: &Clock) -> bool {
         clock.now() >= self.since + Timer::FloodLifetime.period()
     }

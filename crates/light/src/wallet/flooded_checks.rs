@@ -122,8 +122,8 @@ impl LightWallet {
         if overdue.is_empty() && !self.payees.is_overdue(clock) || !self.flooded_checks.is_free(awaited) {
             return;
         }
-        let has_route = self.routed_to.is_some_and(|node| node <= awaited);
-        if has_route && !self.flooded_checks.is_silent(clock, awaited) || !floor.has_budget(clock, Purpose::Check) {
+        let has_route = self.has_had_route(clock);
+        if has_route && !self.flooded_checks.is_silent(clock, awaited) || !floor.may_flood(clock, Purpose::Check) {
             return;
         }
         overdue.truncate(MOST_CHECKED);

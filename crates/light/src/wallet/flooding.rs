@@ -101,6 +101,12 @@ impl LightWallet {
         self.flood_checks_if_silent(clock, floor);
     }
 
+    /// Whether any route to a certified node has lately been claimed. Under congestion routes come and go, and a distance
+    /// to the ledger outlasts its route, so a wallet that has had one must not take itself for cut off by a liar.
+    pub(super) fn has_had_route(&self, clock: &Clock) -> bool {
+        self.routed_at.is_some_and(|at| !clock.expired(Timer::LongestCheck, at))
+    }
+
     fn flood_if_silent(&mut self, clock: &Clock, floor: &mut Floor) {
         let Some(best) = self.distances.best() else {
             (self.flooding.silent_since, self.flooding.relies_on) = (None, None);
@@ -108,7 +114,7 @@ impl LightWallet {
         };
         self.flooding.relies_on.take_if(|node| *node < best);
         let Some((query, asked, sent_at)) = self.queries.unanswered_by(best) else { return };
-        let has_route = self.routed_to.is_some_and(|node| node <= best);
+        let has_route = self.has_had_route(clock);
         let is_starved = !asked.wants.is_empty()
             && self.queries.losses_with_wants() >= LOST_WITH_WANTS
             && clock.expired(Timer::FloodAgain, sent_at);
@@ -116,7 +122,7 @@ impl LightWallet {
             return;
         }
         let Some(losses) = self.flooding.losses_if_free(clock, best) else { return };
-        if !floor.has_budget(clock, Purpose::Watch) {
+        if !floor.may_flood(clock, Purpose::Watch) {
             return;
         }
 
