@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 pub(super) struct Offers {
     /// The links whose other end has said hello.
     greeted: BTreeSet<Peer>,
+    /// The latest epoch of each link that has been restarted, and the one that each of the other end's lanes has reached.
+    epochs: BTreeMap<Peer, u32>,
+    heard_epochs: BTreeMap<(Peer, usize), u32>,
     /// The blocks that either end has offered.
     offered: BTreeSet<(Peer, BlockId)>,
     /// Those that the wallet has yet to offer, and since when.
@@ -29,6 +32,14 @@ pub(super) struct Offers {
 }
 
 impl Offers {
+    /// A link that either end has restarted is a new one, and needs a new hello.
+    pub fn note_restart(&mut self, peer: Peer, epoch: u32) {
+        if self.epochs.get(&peer) < Some(&epoch) {
+            self.epochs.insert(peer, epoch);
+            self.greeted.remove(&peer);
+        }
+    }
+
     /// Takes note of a message that the wallet sends or hears.
     pub fn note(&mut self, peer: Peer, items: &[Item]) {
         for item in items {
@@ -44,7 +55,15 @@ impl World {
     pub fn note_offer_heard(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
         let offers = &mut self.hosts[host].process().observed.offers;
         match kestrel_node::Message::decode(bytes) {
-            Some(kestrel_node::Message::Light(Message::Hello(_))) => _ = offers.greeted.insert(peer),
+            Some(kestrel_node::Message::Restart { epoch, lane }) => {
+                offers.note_restart(peer, epoch);
+                offers.heard_epochs.insert((peer, lane as usize), epoch);
+            }
+            Some(hello @ kestrel_node::Message::Light(Message::Hello(_)))
+                if offers.heard_epochs.get(&(peer, hello.lane() as usize)) == offers.epochs.get(&peer) =>
+            {
+                offers.greeted.insert(peer);
+            }
             Some(kestrel_node::Message::Light(Message::Offer(items))) => offers.note(peer, &items),
             _ => {}
         }
