@@ -247,11 +247,24 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | c4c39684 | 200,000 | 2, not yet explained. In 6800035470 a wallet advises accepting before a certified node in reach has had time to answer. In 6800074952 a wallet's last two blocks do not reach the ledger in time. |
 | 85de5fc, with checks that know of void blocks | 5,000 from 20000 | 2: 22490, and 21738, where two more checks were wrong about void blocks. |
 | a37a18c | 8,000 from 30000 | 2: 32742 and 35538. |
+| 362af27, with real receipts | 6,000 from 3100000 | 0 |
+| The same, with the new faults but for equivocations | 7,000 from 3200000 | 5: the first four rows below. |
+| With the fixes of B1, B3, B15 and B16, and equivocations | 3,000 from 3300000, and 4,000 from 3400000 | 3: the next two rows. |
+| The same, only the seeds that may equivocate | 583 of the first 12,000 | [Three bugs](b06-void-checkpoints-on-light-wallets.md), and 4505. |
 
-Three of those still fail, and `tests/seeds.rs` replays each as an expected failure. They were read from their traces, and no fix was tried.
-- **32742** has been [fixed](b05-loser-anchored.md) since.
-- **22490.** After a full disk and an unfinished merge, a gateway's owner is still listening 300 s after the faults end. Her waits add up, and she listens again after she overrules.
-- **35538.** A light witness with no route does not offer a block on a new link within 4 s. [It is fixed](b04-witness-offers-late.md).
+The causes of [32742](b05-loser-anchored.md), [22490](b03-old-disk.md) and [35538](b04-witness-offers-late.md) are fixed.
+
+| Seeds | Cause |
+|---|---|
+| 3203853, 3206745 | A new ledger key dropped a block that was final as `lost`. In the first it was unsigned and its chain was half merged, [which is fixed](b01-replaced-ledger-key.md). The second has the same message, and was not traced. |
+| 3204434 | An owner's waits added up, as in 22490. |
+| 3205760 | The check overruled a wallet that was waiting for a block which the ledger held. It no longer does. |
+| 3201728 | In a line of 20 with a lying relay, a lost query was replaced after 55 s, and a payment was still `waiting` after 300 s (B26). |
+| 3300073, 3301608 | An old disk that no answer had shown to be old denied a payment that it had lost. That has no cure, and the check now waits for such an answer. |
+| 3400438 | The check expected an offer on a restarted link before its new hello. |
+| 4505 | A lying full node drew a wallet's route, and a look-up took over 300 s (B26). |
+
+3201728 and 4505 pass now only because later changes have dealt them afresh.
 
 Twelve seeds had failed on earlier trees.
 
