@@ -10,7 +10,7 @@ use kestrel_proof::{Base, Evidence, StateRoot};
 
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, STALL, account, after, await_applied_for_good, await_signing, blocks, cluster,
-    first_advice, light, mainland, page, payment, ready,
+    first_advice, light, mainland, payment, ready,
 };
 
 /// The cheat pays the stall 40.00 and then some single cents, and signs nothing twice. She claims them all, and restores
