@@ -65,12 +65,13 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 
 ## Bugs
 The reviews of commit 30086d5 found some eighty bugs, which were grouped as B1 to B32. Each entry says how one showed, its cause, its fix, its tests and what
-the fix cost. [The README](../README.md#known-issues) lists what is still open, including B26 to B28, which have no entry yet.
+the fix cost. [The README](../README.md#known-issues) lists what is still open, including B27 and B28, which have no entry yet.
 
 | Bug | Entry |
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
+| B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
@@ -117,6 +118,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B25, B32 | [Claims of invented sends made every later checkpoint dear](b25-claims-of-invented-sends.md) |
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
 | B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
+| B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
+| B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

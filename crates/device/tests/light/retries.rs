@@ -103,7 +103,11 @@ fn what_she_has_read_outlasts_compaction_a_full_history_and_a_restart() {
 }
 
 fn asks_for_page(message: &Message) -> bool {
-    let Message::Light(Light::Query { query, .. }) = message else { return false };
+    let query = match message {
+        Message::Light(Light::Query { query, .. }) => query,
+        Message::Light(Light::FloodedQuery(flooded)) => &flooded.query,
+        _ => return false,
+    };
     query.question.wants.iter().any(|want| matches!(want.item, Item::Tail(_, blocks) if blocks > 64))
 }
 
