@@ -41,7 +41,7 @@ The test that withholds the pages now lets the requests about the payer's own ac
 
 **Cost.** While pages arrive, the heap can exceed its usual bound by what the proof would take if it were kept. One key with real payments behind it can take three quarters of the free room, where it took one.
 A cut-off payer with a large proof makes it once more, and waits one round trip. The payee prices a proof by its number of blocks, so near the limit her answer can be wrong either way.
-There is a new message, `Room`, and a new refusal, 422 `payee-no-room`.
+There is a new message, `Room`, and a new refusal, 503 `payee-no-room`.
 
 ## What remains
 A verdict rests on every unsettled block behind the payment, and the payee must keep those to pay it on, or to judge it again after a double spend. They grow without limit while nothing is settled, and her memory does not.

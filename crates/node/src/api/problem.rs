@@ -88,7 +88,7 @@ impl From<Refusal> for Problem {
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
-            Refusal::PayeeHasNoRoom => (StatusCode::UNPROCESSABLE_ENTITY, "payee-no-room"),
+            Refusal::PayeeHasNoRoom => (StatusCode::SERVICE_UNAVAILABLE, "payee-no-room"),
             Refusal::NotClaimable => (StatusCode::UNPROCESSABLE_ENTITY, "not-claimable"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
