@@ -6,7 +6,7 @@ A phone with 100 MB of disk answered its owner's payments with 507.
 **Cause.** A budget charges a key only for its own blocks, and what loses or waits never leaves the heap.
 
 **Fix.** Each account has [caps](../docs/threat-model.md#caps) on its losers, its claims of sends that are not held, and its unanchored winners. They apply to gossip, bundles and light wallets' evidence alike.
-The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB.
+The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Offered all three million in one bundle, by a gateway of the older build, it peaks at 330 MB, takes none and catches up.
 
 | Danger | What meets it |
 |---|---|
@@ -17,6 +17,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB.
 | A cheat pays a stall 131,072 times and forks, so that her claims fill her cap elsewhere. | Her wallet claims about 16,384 provisional payments of one payer, and the rest when they are final. |
 | A cheat pays a stall once and fills his caps elsewhere, so that what she spends of it waits there for good. | Her claim brings that send past his caps, from her own reserve. |
 | A cheat hides a fork in a branch that the stall's phone refuses. | A node that has refused an account's blocks treats its provisional money as untraced. |
+| 15,000 branches of 17 blocks, within the caps, held a packer's thread for over 100 s while it looked for their signatures. | It looks among 64 rivals at each place. That merge takes 1.4 s. |
 
 **Tests.** The two `two_keys_cannot_fill…` in `kestrel/tests/full_node_attacks.rs`, `device/tests/merge/floods.rs` and `sync/tests/gossip/caps.rs`.
 

@@ -1,9 +1,9 @@
 //! An account's caps, between honest phones. Each holds what two colluding keys have given it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Ref, Run, StoredProof, Verdict};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Domain, Hash, Ref, Run, Signed, StoredProof, Verdict};
 use kestrel_sync::cap::{MOST_CLAIMS_A_PAYER, MOST_LOSERS, MOST_UNHELD_CLAIMS};
 
 use crate::SHARED;
@@ -251,4 +251,33 @@ fn no_receipt_is_signed_for_a_block_that_the_caps_refuse() {
     let before = mesh.bytes_to(1);
     wait(&mut mesh, 60);
     assert!(mesh.bytes_to(1) - before < 500_000, "{} bytes a minute", mesh.bytes_to(1) - before);
+}
+
+/// A packer looks for a signature near each fork point, among the rivals at each next place.
+#[test]
+fn thousands_of_branches_with_far_signatures_take_no_longer_to_merge_than_with_near_ones() {
+    let merge = |length: u32| {
+        let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED)]);
+        let (fork, key) = (SHARED.heads[&CHEAT], mesh.fixture.key(CHEAT));
+        mesh.phones[0].admit(|lattice| {
+            for branch in 0..15_000 {
+                let mut id = fork;
+                for left in (0..length).rev() {
+                    let block = Block::after(&id, send(fork.account, 2 + branch));
+                    id = lattice.network().id(&block);
+                    let sign =
+                        || StoredProof::Signed(Signed { signature: key.sign(Domain::Block, &id.hash), bls: None });
+                    lattice.insert(&id, &block, (left == 0).then(sign).as_ref());
+                }
+            }
+        });
+        give(&mut mesh, 1, CHEAT, fork, cents(length, MULE, 1));
+        let began = Instant::now();
+        mesh.join(0, 1, FAST);
+        mesh.until(|mesh| mesh.agrees());
+        began.elapsed()
+    };
+    let (near, far) = (merge(16), merge(17));
+    println!("{far:?} against {near:?}");
+    assert!(far < 5 * near + Duration::from_secs(5), "{far:?} against {near:?}");
 }

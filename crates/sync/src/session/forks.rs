@@ -12,6 +12,8 @@ const BLOCKS_A_FORK: usize = 1000;
 const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
 const NEAREST_SIGNATURE: usize = 16;
+/// And among how many rivals at each place. With all of them, the search would take the square of a cheat's branches.
+const MOST_RIVALS: usize = 64;
 
 /// The bundles to send ahead of one with more than `large` blocks. Whatever they leave out comes with that.
 pub(super) fn pack<S: BlockStore>(
@@ -49,7 +51,7 @@ pub(super) fn admit<S: BlockStore>(lattice: &mut Lattice<S>, bytes: &[u8]) -> Ve
 fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, point: Ref) -> Option<Vec<Ref>> {
     let next = |at: &Ref| {
         let record = lattice.record(*at);
-        let mut after = lattice.at_seq(record.account, record.seq + 1);
+        let mut after = lattice.at_seq(record.account, record.seq + 1).take(MOST_RIVALS);
         after.find(|next| next.0 < missing.mark && lattice.record(*next).prev == Some(*at))
     };
     let branch = || std::iter::successors(Some(point), next).take(NEAREST_SIGNATURE);
