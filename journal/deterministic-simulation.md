@@ -249,8 +249,7 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | a37a18c | 8,000 from 30000 | 2: 32742 and 35538. |
 
 Three of those still fail, and `tests/seeds.rs` replays each as an expected failure. They were read from their traces, and no fix was tried.
-- **32742.** The ledger rejects a send because its money had lost a fork. It then loses its disk, and an old snapshot of its database is put back. The winner, which was
-  not yet anchored, seems to be gone with them, and the ledger anchors the loser. The send stays rejected, though its money has come after all.
+- **32742** has been [fixed](b05-loser-anchored.md) since.
 - **22490.** After a full disk and an unfinished merge, a gateway's owner is still listening 300 s after the faults end. Her waits add up, and she listens again after she overrules.
 - **35538.** A light witness with no route does not offer a block on a new link within 4 s. [It is fixed](b04-witness-offers-late.md).
 
@@ -275,9 +274,8 @@ Twelve seeds had failed on earlier trees.
   since those blocks must fit in one page.
 - A ledger's snapshot is put back only while some gateway has the last checkpoint, and that gateway keeps its disk until the ledger has caught up. If the ledger can
   learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#every-start-listens), and both are counted.
-- Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
-  inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
-  four starts in five skip.
+- Not simulated: an equivocation whose sides conflict, a stolen certificate or an honest node's that expires, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
+  inside SQLite, a bit that flips under a running process, and floods of anything but requests.
 
 ## Wrong guesses
 - I expected the rule to be the safest part. It had the worst bug.

@@ -1,6 +1,7 @@
 //! Signing: payments when a client asks, and receives by itself.
 
 use std::io;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
 use kestrel_light::Lookup;
@@ -28,6 +29,10 @@ pub(crate) struct Account<F> {
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
     pub synced_head: Option<BlockId>,
+    /// When a neighbour first said what it holds of her chain.
+    pub first_answer_at: Option<Duration>,
+    /// Since when she has always had such a neighbour.
+    pub answered_since: Option<Duration>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -81,7 +86,9 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
+        let entry = self.propose(|owner, view| owner.pay(view, order))?;
+        self.check_room(order)?;
+        let id = self.sign(entry)?;
         if let AnyRole::Light(light) = &mut self.role {
             light.wallet.end_look_up(&order.to);
         }
@@ -213,6 +220,8 @@ impl<D: Disk> Device<D> {
             earlier_finality: EarlierFinality::default(),
             reported,
             synced_head,
+            first_answer_at: None,
+            answered_since: None,
             log,
             last_signed,
             has_signed,
@@ -239,6 +248,7 @@ impl<D: Disk> Device<D> {
             self.record_saved(entry);
         }
         self.seek_witnesses();
+        self.tell_room();
     }
 
     fn claim(&mut self) {

@@ -7,15 +7,16 @@
 mod opening;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
-use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Splicer, Stream, Switch, Tunnel};
+use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Side, Splicer, Stream, Switch, Tunnel};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer, gossip};
 
 use self::opening::Opener;
+pub(crate) use self::progress::Progress;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
@@ -29,6 +30,8 @@ pub(crate) struct Circuits {
     nonces: blake3::OutputReader,
     next_peer: u64,
     opener: Opener,
+    /// What it has sent on circuits, if a test is watching.
+    watched: Option<Vec<Message>>,
 }
 
 struct End {
@@ -40,6 +43,9 @@ struct End {
     /// The latest news of this node's last checkpoint that has not been sent, and when the last was.
     tip: Option<Message>,
     tip_sent_at: Option<Duration>,
+    /// At the ledger, the messages that wait until the first relay has recorded a checkpoint's number, and their bytes.
+    unrecorded: VecDeque<(u64, Stream, Vec<u8>)>,
+    unrecorded_bytes: usize,
 }
 
 impl Circuits {
@@ -51,6 +57,7 @@ impl Circuits {
             nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
             next_peer: Peer::FIRST_CIRCUIT.0,
             opener: Opener::default(),
+            watched: None,
         }
     }
 
@@ -75,6 +82,12 @@ impl<D: Disk> Device<D> {
         self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
     }
 
+    /// For tests, which see only cells on the links: the messages that it has sent on circuits since the last call. None
+    /// are kept before the first call.
+    pub fn take_sent_on_circuits(&mut self) -> Vec<Message> {
+        self.circuits.watched.replace(Vec::new()).unwrap_or_default()
+    }
+
     /// Begins a flush.
     pub(crate) fn poll_circuits(&mut self) {
         self.take_circuit_events();
@@ -86,7 +99,9 @@ impl<D: Disk> Device<D> {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
-            if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
+            // A node that probes has no link to this one, so the link is to another device with the same key.
+            let is_needless = has_direct_link && end.tunnel.prober() != Some(Side::Far);
+            if is_unanswered || is_needless || clock.expired(Timer::IdleCircuit, end.heard_at) {
                 self.close_circuit(leg);
             }
         }
@@ -100,9 +115,9 @@ impl<D: Disk> Device<D> {
         self.circuits.nonces.fill(&mut nonce);
         let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
         self.circuits.switch.send(&leg, Stream::Control, &greeting);
-        self.circuits
-            .ends
-            .insert(leg, End { tunnel, peer: None, opened_at: now, heard_at: now, tip: None, tip_sent_at: None });
+        let (peer, tip, tip_sent_at, unrecorded, unrecorded_bytes) = Default::default();
+        let end = End { tunnel, peer, opened_at: now, heard_at: now, tip, tip_sent_at, unrecorded, unrecorded_bytes };
+        self.circuits.ends.insert(leg, end);
         self.cx.clock.wake_after(Timer::CircuitHandshake);
     }
 
@@ -153,14 +168,43 @@ impl<D: Disk> Device<D> {
                 end.tip_sent_at = Some(clock.now());
                 self.seal(leg, &tip);
             }
+            self.seal_recorded(leg);
         }
         let cells = self.circuits.switch.poll(&self.cx.clock);
         self.cx.send_all(cells);
     }
 
     fn seal(&mut self, leg: Leg, message: &Message) {
+        if let Some(watched) = &mut self.circuits.watched {
+            watched.push(message.clone());
+        }
         let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
-        self.seal_bytes(leg, stream, &message.encode());
+        let bytes = message.encode();
+        if self.settlement().is_none() {
+            return self.seal_bytes(leg, stream, &bytes);
+        }
+        let number = self.lattice().last_checkpoint().0;
+        let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
+        end.unrecorded_bytes += bytes.len();
+        end.unrecorded.push_back((number, stream, bytes));
+    }
+
+    /// A ledger that has gone back in time asks only its gateways what it has signed, and the far end is none. So nothing
+    /// leaves the ledger on a circuit before the first relay can answer for every checkpoint that it may carry.
+    fn seal_recorded(&mut self, leg: Leg) {
+        let recorded = self.cx.neighbours.get(&leg.peer).map_or(0, |relay| relay.gateway.recorded);
+        while let Some(end) = self.circuits.ends.get_mut(&leg) {
+            if let Some((_, stream, bytes)) = end.unrecorded.pop_front_if(|(number, ..)| *number <= recorded) {
+                end.unrecorded_bytes -= bytes.len();
+                self.seal_bytes(leg, stream, &bytes);
+            } else if end.unrecorded_bytes > MOST_QUEUED {
+                self.close_circuit(leg);
+            } else if end.unrecorded.is_empty() {
+                return;
+            } else {
+                return self.ask_to_record(leg.peer);
+            }
+        }
     }
 
     fn seal_bytes(&mut self, leg: Leg, stream: Stream, message: &[u8]) {
@@ -203,7 +247,8 @@ impl<D: Disk> Device<D> {
         let other = self.circuits.ends.iter().find(|(_, end)| is_alike(end)).map(|(leg, _)| *leg);
         let is_needless = prober.is_none() && other.is_some();
         let decides = self.cx.identity.address() < theirs.address();
-        if decides && (is_needless || self.peers().any(|key| *key == theirs)) {
+        let has_direct_link = prober != Some(Side::Far) && self.peers().any(|key| *key == theirs);
+        if decides && (is_needless || has_direct_link) {
             return Err(Broken);
         }
         if decides {

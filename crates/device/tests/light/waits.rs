@@ -13,7 +13,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip, session, transfer};
 use kestrel_wallet::{HeadReply, Readiness, Refusal};
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 /// A certified node with no uplink.
@@ -482,9 +482,8 @@ fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
     }
 }
 
-/// The ledger tells its gateways of blocks in checkpoints, and answers a head query only once.
+/// The ledger tells its gateways of blocks only in checkpoints.
 #[test]
-#[should_panic(expected = "she has signed one sequence number twice")]
 fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_is_not_signing() {
     let mut mesh = Mesh::new("LGGlF");
     mesh.is_settling = false;
@@ -501,9 +500,42 @@ fn a_ledger_that_gets_her_block_only_after_it_has_answered_tells_her_though_it_i
     assert_ne!(mesh.pay(OWNER, NO_DEVICE, 8).seq, saved.seq, "she has signed one sequence number twice");
 }
 
+/// The same from any distance, however the block comes, and again for a second block.
+#[test]
+fn an_owner_stops_within_two_seconds_of_the_ledger_getting_a_block_that_she_has_forgotten() {
+    for road in [&[LEDGER, OWNER][..], &[LEDGER, KIOSK, OWNER], &[LEDGER, KIOSK, RELAY, OWNER]] {
+        for (in_bundle, kiosk_has_one) in [(false, false), (true, false), (false, true)] {
+            for_both_roles(|mut mesh| {
+                println!("{road:?}, in a bundle: {in_bundle}, the kiosk has one: {kiosk_has_one}");
+                mesh.is_settling = false;
+                let old = mesh.backup(OWNER);
+                if kiosk_has_one {
+                    mesh.join(KIOSK, OWNER);
+                    let first = mesh.pay(OWNER, NO_DEVICE, 1);
+                    mesh.within(3, |mesh| mesh.is_saved(OWNER, &first));
+                    mesh.cut_off(OWNER);
+                }
+                mesh.join(GATEWAY, OWNER);
+                let saved = (0..20).map(|_| mesh.pay(OWNER, NO_DEVICE, 7)).last().unwrap();
+                mesh.within(5, |mesh| mesh.is_saved(OWNER, &saved));
+                mesh.start_from(OWNER, old);
+                if in_bundle {
+                    use_small_bundles(&mut mesh, &[LEDGER, GATEWAY]);
+                }
+                mesh.chain(road);
+                mesh.within(30, |mesh| mesh[OWNER].may_sign());
+                mesh.wait(20);
+                mesh.join(LEDGER, GATEWAY);
+                mesh.within(10, |mesh| mesh.is_applied(LEDGER, &saved));
+                mesh.wait(2);
+                pays_after(&mut mesh, 60, &saved);
+            });
+        }
+    }
+}
+
 /// A bundle brings only the last signature of a chain, and a light wallet takes no more than a page under one signature.
 #[test]
-#[should_panic(expected = "she has not got her chain back")]
 fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bundle() {
     let mut mesh = Mesh::new("LGGll");
     (0..1500).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
@@ -517,6 +549,42 @@ fn a_light_wallet_gets_back_1500_unsettled_blocks_that_reached_the_kiosk_in_a_bu
     mesh.join(KIOSK, OWNER);
     mesh.wait(300);
     assert!(mesh[OWNER].may_sign(), "she has not got her chain back");
+}
+
+/// The last signature is an aggregate, or her own. She is then the only one who can take those blocks to the ledger.
+#[test]
+fn so_does_one_with_an_empty_disk_and_5000_and_she_can_pass_them_on() {
+    for (is_aggregated, settled) in [(false, 0), (true, 0), (true, 700)] {
+        let mut mesh = Mesh::new("LGGll");
+        (0..settled).for_each(|_| _ = mesh.town.send(OWNER, NO_DEVICE, 1));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.chain(&[LEDGER, KIOSK]);
+        mesh.wait(5);
+        mesh.cut_off(LEDGER);
+        let last = (0..5000).map(|_| mesh.town.send(OWNER, NO_DEVICE, 1)).last().unwrap();
+        if is_aggregated {
+            mesh.town.send(NO_DEVICE, GATEWAY, 1);
+        }
+        mesh.publish_to(GATEWAY);
+        use_small_bundles(&mut mesh, &[GATEWAY, KIOSK]);
+        mesh.join(GATEWAY, KIOSK);
+        mesh.within(30, |mesh| mesh.is_applied(KIOSK, &last));
+        mesh.cut_off(GATEWAY);
+        mesh.lose_disk(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.within(60, |mesh| mesh.is_applied(OWNER, &last));
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.within(30, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.balance(OWNER), BALANCE - 5000 - settled);
+
+        let next = mesh.pay(OWNER, GATEWAY, 1);
+        mesh.step();
+        mesh.cut_power(OWNER);
+        mesh.join(LEDGER, OWNER);
+        mesh.within(60, |mesh| mesh.is_final(LEDGER, &next));
+        mesh.assert_nobody_cheated();
+    }
 }
 
 #[test]

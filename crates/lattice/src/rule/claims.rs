@@ -112,6 +112,11 @@ impl Claims {
         self.of_missing.keys().map(|(id, _)| *id)
     }
 
+    /// The claims that wait for those ids, each with its account.
+    pub fn claims_of_missing(&self) -> impl Iterator<Item = (Acct, Ref)> {
+        self.of_missing.iter().map(|((_, account), claim)| (*account, *claim))
+    }
+
     pub fn awaits_account(&self, account: Address) -> bool {
         let first = self.of_missing.range((BlockId { account, ..BlockId::FIRST }, Acct(0))..).next();
         first.is_some_and(|((id, _), _)| id.account == account)

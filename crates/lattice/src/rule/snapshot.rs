@@ -51,6 +51,7 @@ impl<S: BlockStore> Lattice<S> {
             claims,
             to_review,
             unsettled_receives,
+            unsettled_of_held: _,
             liens,
             withheld,
             rewound,
@@ -118,6 +119,8 @@ impl<S: BlockStore> Lattice<S> {
         self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
+        let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
+        self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();
         if self.checkpoints.handover.is_some() {
             self.void = self.statuses.void();
         }
