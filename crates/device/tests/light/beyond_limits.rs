@@ -55,7 +55,7 @@ fn show(mesh: &mut Mesh, mule: u64, pages: &[Evidence]) {
 fn give_ledger(mesh: &mut Mesh, pages: &[Evidence]) {
     for page in pages {
         let verified = page.clone().trusted(&mesh.town.fixture.network);
-        mesh[LEDGER].admit(|lattice| verified.insert_into(lattice, |_| true));
+        mesh[LEDGER].admit(|lattice| verified.insert_into(lattice, |_, _| true));
     }
 }
 
