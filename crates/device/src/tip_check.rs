@@ -2,7 +2,7 @@
 //!
 //! Its whole folder may be from before a restore, with checkpoints that no living node has, and whose numbers have been
 //! signed again since. To show one would raise the alarm of an equivocation, and nothing more would become final. So each
-//! new link is *unchecked* at first: the ledger keeps what it hears there, and only asks for checkpoints.
+//! new link or circuit is *unchecked* at first: the ledger keeps what it hears there, and only asks for checkpoints.
 //!
 //! | The other end has | The ledger |
 //! |---|---|
@@ -67,9 +67,10 @@ impl TipCheck {
         self.links.iter().map(|(peer, link)| (*peer, &link.key))
     }
 
-    /// The unchecked links whose other ends act as nodes.
+    /// The unchecked links whose other ends act as nodes. The far end of a circuit is no gateway.
     pub fn gateways(&self) -> impl Iterator<Item = Address> {
-        self.links.values().filter(|link| link.answer != Answer::Silent).map(|link| link.key.address())
+        let nodes = self.links.iter().filter(|(peer, link)| !peer.is_circuit() && link.answer != Answer::Silent);
+        nodes.map(|(_, link)| link.key.address())
     }
 
     pub fn is_unchecked(&self, peer: Peer) -> bool {
@@ -114,6 +115,7 @@ impl<D: Disk> Device<D> {
         let UncheckedLink { key, mut answer, .. } = self.tip_check.links[&peer];
         let mut is_kept = true;
         match (Message::decode(bytes), self.tip_check.stage) {
+            (Some(message), _) if peer.is_circuit() && !message.is_between_full_nodes() => return,
             (Some(Message::Restart { epoch, lane }), _) => return self.hear_restart(link, key, epoch, lane),
             (Some(message), _) if self.restarts.is_stale(link, message.lane()) => return,
             (Some(Message::Light(kestrel_light::Message::Hello(hello))), _) if hello.is_light => {

@@ -260,8 +260,9 @@ impl<D: Disk> Device<D> {
         self.circuits.next_peer += 1;
         let peer = Peer(self.circuits.next_peer);
         self.link_up(peer, theirs);
+        let is_up = self.cx.neighbours.contains_key(&peer) || self.tip_check.is_unchecked(peer);
         match self.circuits.ends.get_mut(&leg) {
-            Some(end) if self.cx.neighbours.contains_key(&peer) => Ok(*end.peer.insert(peer)),
+            Some(end) if is_up => Ok(*end.peer.insert(peer)),
             _ => Err(Broken),
         }
     }

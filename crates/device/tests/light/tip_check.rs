@@ -189,3 +189,45 @@ fn a_forged_rival_does_not_stop_the_ledger() {
     mesh.join(LEDGER, LAGGING);
     mesh.within(10, |mesh| tip(mesh, LAGGING).0 == number);
 }
+
+/// Its only gateway is a light wallet, which can show no checkpoint. The full node behind that is behind the ledger, level
+/// with it, or has the checkpoints that the ledger's snapshot lacks.
+#[test]
+fn a_listening_ledger_and_a_full_node_catch_up_with_each_other_through_a_light_gateway() {
+    const WALLET: usize = 1;
+    const PHONE: usize = 3;
+    for (phone_lacks, ledger_lacks) in [(2, 0), (0, 0), (0, 2)] {
+        println!("the phone lacks {phone_lacks} checkpoints, and the ledger {ledger_lacks}");
+        let mut mesh = Mesh::new("LlGF");
+        settle(&mut mesh, PHONE, 1);
+        settle(&mut mesh, KNOWING, phone_lacks);
+        let folder = mesh.backup(LEDGER);
+        settle(&mut mesh, PHONE, ledger_lacks);
+        let last = tip(&mesh, LEDGER);
+        start_listening(&mut mesh, folder);
+        let paid = mesh.pay(PHONE, NO_DEVICE, 9);
+        mesh.chain(&[LEDGER, WALLET, PHONE]);
+        let wallet = mesh.address(WALLET);
+        mesh.throughout(60, |mesh| mesh[LEDGER].linked_gateways().all(|(gateway, _)| gateway == wallet));
+        assert_eq!([tip(&mesh, LEDGER), tip(&mesh, PHONE)], [last, last]);
+        assert!(mesh.is_applied(LEDGER, &paid) && mesh[PHONE].circuits() == 1);
+    }
+}
+
+/// The ledger would otherwise wait for that key at every start, or keep a link that no cable can end.
+#[test]
+fn the_far_end_of_an_unchecked_circuit_cannot_pass_for_a_gateway() {
+    let tip = Message::from(gossip::Message::Tip { number: 99, hash: [0; 4] });
+    for messages in [vec![tip.clone()], vec![Message::Restart { epoch: 1, lane: tip.lane() }, tip.clone()]] {
+        let mut mesh = Mesh::new("LGGG");
+        settle(&mut mesh, KNOWING, 2);
+        let folder = mesh.backup(LEDGER);
+        start_listening(&mut mesh, folder);
+        let (circuit, key) = (Peer(Peer::FIRST_CIRCUIT.0 + 99), mesh.town.keys[DROWNED].public());
+        mesh[LEDGER].link_up(circuit, key);
+        for message in messages {
+            mesh[LEDGER].receive(circuit, &message.encode(), Duration::ZERO);
+        }
+        assert_eq!(mesh[LEDGER].linked_gateways().count(), 0);
+    }
+}
