@@ -5,12 +5,14 @@
 //!
 //! What is kept is the length of each wait, and not a time on some clock. Several ledger processes may share a
 //! database, and each can only write a length that has really passed.
+//!
+//! A rival takes over the longest wait of the sends that it has beaten, or a cheat could start his hour again with each.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, Ref};
+use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
 
 use crate::Settings;
 use crate::database::{Note, NoteCache};
@@ -63,10 +65,12 @@ impl Deadline {
         over.into_iter().for_each(|note| cache.remove(note));
 
         let before = std::mem::take(&mut self.waits);
+        let inherited = inherited_waits(lattice, cache, &before, elapsed);
         for send in lattice.waiting_sends() {
             let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
+            let waited = waited.max(inherited.get(&send).copied().unwrap_or_default());
             let step = self.own_limit(lattice, send).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
             if waited > saved + step {
                 cache.set(Note::Waiting(id), waited.as_millis() as u64);
@@ -107,4 +111,38 @@ impl Deadline {
         waits.sort_by_key(|(_, waited)| Reverse(*waited));
         waits.into_iter()
     }
+}
+
+/// For each winner of a fork, the longest that a send on one of the losing branches had waited.
+fn inherited_waits<S: BlockStore>(
+    lattice: &Lattice<S>,
+    cache: &NoteCache,
+    at_last_look: &BTreeMap<BlockId, Duration>,
+    elapsed: Duration,
+) -> BTreeMap<Ref, Duration> {
+    let saved = cache.notes.iter().filter_map(|(note, millis)| match note {
+        Note::Waiting(id) => Some((id, Duration::from_millis(*millis))),
+        _ => None,
+    });
+    let waits = saved.chain(at_last_look.iter().map(|(id, waited)| (id, *waited + elapsed)));
+    let held = waits.filter_map(|(id, waited)| Some((waited, lattice.find(id)?)));
+    let mut losers = Vec::from_iter(held.filter(|(_, at)| lattice.status(*at).verdict == Verdict::Lost));
+    // The longest come first, so that no branch is followed twice.
+    losers.sort_unstable_by_key(|loser| Reverse(*loser));
+    let (mut inherited, mut seen) = (BTreeMap::new(), BTreeSet::new());
+    for (waited, loser) in losers {
+        for at in lattice.lineage(loser) {
+            if lattice.is_winner(at) {
+                let parent = lattice.fields(at);
+                if let Some(rival) = lattice.winner(parent.account, parent.seq + 1) {
+                    inherited.entry(rival).or_insert(waited);
+                }
+                break;
+            }
+            if !seen.insert(at) {
+                break;
+            }
+        }
+    }
+    inherited
 }

@@ -86,3 +86,196 @@ fn time_in_which_it_waits_for_a_gateway_does_not_count() {
     assert!(!case.is_forced_after(90, SECOND));
     assert!(case.is_forced_after(20, SECOND));
 }
+
+/// A ledger at which account 1 claims a cheat's send that loses, and spends that money.
+struct Victim {
+    economy: Economy,
+    process: Process,
+    database: Sqlite,
+}
+
+impl Victim {
+    const CHEAT: u64 = 2;
+
+    fn new() -> Self {
+        let economy = Economy::new(0);
+        let (mut process, database) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
+        process.settlement = Settlement::new(economy.fixture.ledger.clone(), SHORT, Duration::ZERO);
+        economy.show(&mut process.lattice);
+        Self { economy, process, database }
+    }
+
+    fn open(&self, account: u64) -> BlockId {
+        self.economy.blocks[account as usize].0
+    }
+
+    fn id(&self, after: BlockId, body: &Body) -> BlockId {
+        self.economy.fixture.network.id(&Block::after(&after, body.clone()))
+    }
+
+    fn add(&mut self, account: u64, after: BlockId, body: Body) -> BlockId {
+        add(&mut self.process, &self.economy.fixture, account, after, body)
+    }
+
+    fn pay(&self, payee: u64, cents: u64) -> Body {
+        send(self.economy.fixture.address(payee), cents)
+    }
+
+    fn invented_claim(&self) -> Body {
+        Body::Receive { source: BlockId { seq: 99, ..self.open(0) } }
+    }
+
+    /// So many sends after one block, each of which beats those before it.
+    fn rivals(&self, after: BlockId, payee: u64, count: u64) -> Vec<Body> {
+        let mut rivals = Vec::from_iter((1..=count).map(|cents| self.pay(payee, cents)));
+        rivals.sort_by_key(|body| std::cmp::Reverse(self.id(after, body)));
+        rivals
+    }
+
+    /// Account 1 claims this send, and spends it.
+    fn spend(&mut self, source: BlockId) -> BlockId {
+        let claim = self.add(1, self.open(1), Body::Receive { source });
+        self.add(1, claim, self.pay(5, 1))
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.process.step(&mut self.database).unwrap());
+    }
+
+    fn is_final(&self, id: &BlockId) -> bool {
+        self.process.lattice.status(self.process.lattice.find(id).unwrap()).is_final
+    }
+
+    fn restart(&mut self) {
+        self.process.settlement = Settlement::new(self.economy.fixture.ledger.clone(), SHORT, self.process.now);
+    }
+}
+
+#[test]
+fn a_lower_rival_does_not_start_the_cheat_s_hour_again() {
+    for restarts in [false, true] {
+        let mut case = Victim::new();
+        let fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+        let mut rivals = case.rivals(fork, 1, 7).into_iter();
+        let loser = case.add(Victim::CHEAT, fork, rivals.next().unwrap());
+        let bounced = case.spend(loser);
+        for (turn, rival) in rivals.enumerate() {
+            assert!(turn > 4 || !case.is_final(&bounced), "the hour is not cut short either");
+            case.add(Victim::CHEAT, fork, rival);
+            if restarts {
+                case.restart();
+            }
+            case.wait(23);
+        }
+        assert!(case.is_final(&bounced));
+        audit(&mut case.database, &case.process.lattice);
+    }
+}
+
+/// The rival's place had a receive, which has no wait of its own.
+#[test]
+fn a_rival_further_back_does_not_start_the_cheat_s_hour_again() {
+    let mut case = Victim::new();
+    let claim = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    let first = case.add(Victim::CHEAT, claim, case.pay(3, 1));
+    let fork = case.add(Victim::CHEAT, first, Body::Receive { source: BlockId { seq: 98, ..case.open(0) } });
+    let rivals = case.rivals(fork, 1, 2).into_iter();
+    let loser = rivals.map(|rival| case.add(Victim::CHEAT, fork, rival)).max().unwrap();
+    let bounced = case.spend(loser);
+    case.wait(90);
+    let lowest = case.rivals(first, 3, 1000).pop().unwrap();
+    assert!(case.add(Victim::CHEAT, first, lowest) < fork);
+    case.wait(30);
+    assert!(case.is_final(&bounced));
+}
+
+#[test]
+fn a_cheat_s_later_send_has_an_hour_of_its_own() {
+    let mut case = Victim::new();
+    let fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    let rivals = case.rivals(fork, 1, 2).into_iter();
+    let winner = rivals.map(|rival| case.add(Victim::CHEAT, fork, rival)).last().unwrap();
+    case.wait(90);
+    let later = case.add(Victim::CHEAT, winner, case.pay(1, 1));
+    case.wait(90);
+    assert!(case.is_final(&winner) && !case.is_final(&later));
+}
+
+/// The cheat's rival follows claims of many sends of account 3's. Each of those is postponed in its turn, by a new fork of
+/// account 4's, which is shown just before the hour of the last one ends.
+#[test]
+fn a_cheat_s_hour_does_not_wait_for_postponed_money() {
+    let mut case = Victim::new();
+    let mut heads = [Victim::CHEAT, 3, 4].map(|account| case.open(account));
+    heads[2] = case.add(4, heads[2], case.invented_claim());
+    let mut turns = Vec::new();
+    for _ in 0..5 {
+        let [loser, winner] = case.rivals(heads[2], 3, 2).try_into().unwrap();
+        let claim = Body::Receive { source: case.id(heads[2], &loser) };
+        let (claimed, payment) = (case.id(heads[1], &claim), case.pay(Victim::CHEAT, 1));
+        let (paid, won) = (case.id(claimed, &payment), case.id(heads[2], &winner));
+        turns.push([(4, heads[2], loser), (4, heads[2], winner), (3, heads[1], claim), (3, claimed, payment)]);
+        heads = [case.add(Victim::CHEAT, heads[0], Body::Receive { source: paid }), paid, won];
+    }
+    let rivals = case.rivals(heads[0], 1, 2).into_iter();
+    let loser = rivals.map(|rival| case.add(Victim::CHEAT, heads[0], rival)).max().unwrap();
+    let bounced = case.spend(loser);
+    for turn in turns.into_iter().take(3) {
+        turn.into_iter().for_each(|(account, after, body)| _ = case.add(account, after, body));
+        case.wait(50);
+    }
+    assert!(case.is_final(&bounced));
+    audit(&mut case.database, &case.process.lattice);
+}
+
+/// His fork follows so many waiting sends. Says whether his victim's send is final some seconds after his hour.
+fn is_final_behind_waiting_sends(sends: u32) -> bool {
+    let mut case = Victim::new();
+    let mut fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    for _ in 0..sends {
+        fork = case.add(Victim::CHEAT, fork, case.pay(3, 1));
+    }
+    let rivals = case.rivals(fork, 1, 2).into_iter();
+    let loser = rivals.map(|rival| case.add(Victim::CHEAT, fork, rival)).max().unwrap();
+    let bounced = case.spend(loser);
+    case.wait(120);
+    case.is_final(&bounced)
+}
+
+/// They are forced one a checkpoint.
+#[test]
+#[should_panic(expected = "the victim still waits")]
+fn a_cheat_s_hour_is_no_longer_for_many_waiting_sends() {
+    assert!(is_final_behind_waiting_sends(1));
+    assert!(is_final_behind_waiting_sends(200), "the victim still waits");
+}
+
+/// Each cheat's rival waits for a send of the next one's, which turns out to be a loser just before the hour ends. The
+/// rival is then postponed in its turn, and so does not wait. Says whether the victim's send is final soon after one hour.
+fn is_final_behind_a_ring(cheats: &[u64]) -> bool {
+    let mut case = Victim::new();
+    let (mut claim, mut turns) = (case.invented_claim(), Vec::new());
+    let mut loser = case.open(0);
+    for (place, &cheat) in cheats.iter().enumerate().rev() {
+        let fork = case.id(case.open(cheat), &claim);
+        let payee = if place == 0 { 1 } else { cheats[place - 1] };
+        let [losing, winning] = case.rivals(fork, payee, 2).try_into().unwrap();
+        loser = case.id(fork, &losing);
+        turns.insert(0, [(cheat, case.open(cheat), claim), (cheat, fork, losing), (cheat, fork, winning)]);
+        claim = Body::Receive { source: loser };
+    }
+    let bounced = case.spend(loser);
+    for turn in turns {
+        turn.into_iter().for_each(|(account, after, body)| _ = case.add(account, after, body));
+        case.wait(60);
+    }
+    case.wait(120_u64.saturating_sub(60 * cheats.len() as u64));
+    case.is_final(&bounced)
+}
+
+#[test]
+#[should_panic(expected = "the victim still waits")]
+fn a_ring_of_cheats_has_only_one_hour() {
+    assert!(is_final_behind_a_ring(&[2]));
+    assert!(is_final_behind_a_ring(&[2, 3, 4]), "the victim still waits");
+}

@@ -3,11 +3,16 @@
 //! A send whose money has lost a fork is `unfunded`. But the winning rival may be a waiting send, which cannot be anchored
 //! yet, and a ledger that loses its disks gets back only what its checkpoints anchor. The loser could then win after all.
 //! So such a send is *postponed* until a checkpoint anchors the rival too, and so is each send that needs its money.
+//! A send that is forced alone is the exception. It waits for no money, or accomplices could put off a cheat's hour for ever.
 
 use std::collections::BTreeMap;
 
-use super::{Lattice, Verdict};
+use super::{Forcing, Lattice, Verdict};
 use crate::{Acct, BlockStore, Ref};
+
+/// A postponed send may be a rival itself, which leaves one more fork open at the next attempt. So after this many attempts,
+/// a proposal relies on no rival that it anchors itself. A ring of cheats could otherwise cost it an attempt for each member.
+const HOPEFUL_ATTEMPTS: u32 = 8;
 
 /// The sends that one proposal postpones.
 #[derive(Default)]
@@ -16,6 +21,7 @@ pub(super) struct Postponed {
     from: BTreeMap<Acct, u32>,
     /// For each loser that has been looked at, the sequence number at which its branch leaves the winners.
     forks: BTreeMap<Ref, u32>,
+    attempts: u32,
 }
 
 /// What the receives of one account have claimed, up to some block.
@@ -39,13 +45,21 @@ impl Postponed {
 
     /// Adds the sends that could not be anchored with the rest of these blocks, which are in causal order. Returns
     /// whether it has found any.
-    pub fn extend<S: BlockStore>(&mut self, lattice: &Lattice<S>, blocks: &[Ref]) -> bool {
+    pub fn extend<S: BlockStore>(
+        &mut self,
+        lattice: &Lattice<S>,
+        blocks: &[Ref],
+        forcing: impl Fn(Ref) -> Forcing,
+    ) -> bool {
         let known = self.from.clone();
         if known.is_empty() && blocks.iter().all(|at| lattice.status(*at).verdict != Verdict::Unfunded) {
             return false;
         }
-        let heights: BTreeMap<Acct, u32> =
-            blocks.iter().map(|at| lattice.fields(*at)).map(|fields| (fields.account, fields.seq + 1)).collect();
+        self.attempts += 1;
+        let mut heights: BTreeMap<Acct, u32> = BTreeMap::new();
+        if self.attempts <= HOPEFUL_ATTEMPTS {
+            heights.extend(blocks.iter().map(|at| lattice.fields(*at)).map(|fields| (fields.account, fields.seq + 1)));
+        }
         let mut accounts: BTreeMap<Acct, Claimed> = BTreeMap::new();
         lattice.predict_sends(blocks, |at, predicted| {
             let fields = lattice.fields(at);
@@ -66,7 +80,7 @@ impl Postponed {
             let must_wait = match lattice.status(at).verdict {
                 Verdict::Applied => cents < lattice.moved(at),
                 Verdict::Unfunded => claimed.open_loser || claimed.postponed_send,
-                _ => claimed.postponed_send,
+                _ => claimed.postponed_send && forcing(at) != Forcing::Alone,
             };
             if must_wait {
                 self.from.insert(fields.account, fields.seq);

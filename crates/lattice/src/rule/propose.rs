@@ -51,7 +51,7 @@ impl<S: BlockStore> Lattice<S> {
         let (blocks, mut heads) = loop {
             let (blocks, heads) = self.choose(most, &forcing, &postponed);
             is_partial |= blocks.len() >= most;
-            if !postponed.extend(self, &blocks) {
+            if !postponed.extend(self, &blocks, &forcing) {
                 break (blocks, heads);
             }
         };

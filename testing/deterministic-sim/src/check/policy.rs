@@ -161,9 +161,16 @@ impl World {
         false
     }
 
-    /// No ledger can have seen this block wait for longer.
+    /// No ledger can have seen this send wait for longer, or a send on a branch that it has beaten.
     fn waited(&self, view: &View, id: &BlockId) -> Duration {
-        view.time - self.oracle.waiting_since[id]
+        let (blocks, waiting_since) = (&self.oracle.blocks, &self.oracle.waiting_since);
+        let is_beaten = |other: &BlockId| {
+            matches!(blocks[other].body, Body::Send { .. })
+                && self.oracle.chain(other).any(|(rival, block)| rival != id && block.prev_id() == blocks[id].prev_id())
+        };
+        let later = waiting_since.range(*super::place(id).start()..).take_while(|(it, _)| it.account == id.account);
+        let beaten = later.filter(|(other, _)| is_beaten(other));
+        view.time - beaten.fold(waiting_since[id], |first, (_, since)| first.min(*since))
     }
 
     fn is_at_or_upstream_of_overdue(&self, view: &View, id: &BlockId) -> bool {
