@@ -12,3 +12,5 @@ of its last checkpoint (`Record` and `Recorded`). The relay's answer to a listen
 
 **Cost.** Only where a light wallet links to the ledger and relays a circuit: one round trip and one sync before the first message after each checkpoint. There are two new messages, and a small file.
 If the far end never got the recorded checkpoint, a ledger on a snapshot waits for a number that nobody holds, until the operator acts.
+
+**What was tried against the fix.** It held when the gateway's record was damaged, and when a new ledger key restarted the link (two more tests in that file). A damaged record is a lost disk, though: the gateway forgets the number.

@@ -21,3 +21,10 @@ A rival that a gateway holds and does not count yet is not found either, since g
 
 **Cost.** After a start, links wait for one message from a gateway that has the last checkpoint. If none has, they wait until 6 s after the first link, so signing resumes up to 5 s later than before.
 No message has changed.
+
+## What was tried against the fix
+**A listening ledger refused every circuit** until some gateway had shown its last checkpoint, which a light wallet cannot do. With only such gateways it could not get lost checkpoints back from
+a full node behind them, and so waited for ever. A circuit is now checked as a link is. Its far end is never listed as a gateway, and cannot restart it.
+The tests are `a_listening_ledger_and_a_full_node…` and `the_far_end_of_an_unchecked_circuit…`.
+
+A new ledger key that restarts an unchecked link, with a flooded query on its way, did no harm (`a_wiped_wallet_s_flooded_query…`).

@@ -17,3 +17,5 @@ No commit depends on the lease: only the synchronous standby is promoted, and th
 **Test.** `kestrel sim failover-margin` allows 20 s after a kill. It took 21.3 s before, and takes 12.4 s. Like `failover`, it needs etcd and Patroni, and CI does not run it.
 
 **Cost.** A primary whose Patroni stalls for 12 s is replaced, where it had 20.
+
+**What was tried against the fix.** The script runs only under Patroni 4.1.6, which keeps the lease of 12 s, and still raises one that is too short to renew. Only `patroni --validate-config`, which the recipe does not use, objects to it.

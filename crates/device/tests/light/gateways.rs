@@ -130,3 +130,39 @@ fn a_light_gateway_answers_for_every_checkpoint_that_has_crossed_it_on_a_circuit
         assert!(answer_of(&mut mesh, GATEWAY).highest >= counted, "a snapshot would sign number {counted} again");
     }
 }
+
+#[test]
+fn a_light_gateway_relays_circuits_though_its_record_of_checkpoints_is_damaged() {
+    for place in [0, 5, 12, 30] {
+        let mut mesh = Mesh::new("LlF");
+        for cents in 1..=2 {
+            mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+            let paid = mesh.pay(PHONE, 3, cents);
+            mesh.within(90, |mesh| mesh.is_final(PHONE, &paid));
+            let disk = mesh.backup(GATEWAY);
+            disk.tamper(|name, bytes, _| {
+                if name == "relayed-checkpoint.log" {
+                    bytes[place] ^= 1;
+                }
+            });
+            mesh.start_from(GATEWAY, disk);
+        }
+    }
+}
+
+/// The restart ends the circuit, and the number that the gateway has recorded is the old key's.
+#[test]
+fn a_light_gateway_records_a_new_ledger_key_s_checkpoints_afresh() {
+    let mut mesh = Mesh::new("LlF");
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    for cents in 1..=6 {
+        let paid = mesh.pay(PHONE, 3, cents);
+        mesh.within(90, |mesh| mesh.is_final(PHONE, &paid));
+    }
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    let settled = |mesh: &mut Mesh, node: usize| mesh[node].lattice().last_checkpoint();
+    mesh.within(200, |mesh| settled(mesh, LEDGER).0 > 2 && settled(mesh, PHONE) == settled(mesh, LEDGER));
+    mesh.cut_power(GATEWAY);
+    assert_eq!(answer_of(&mut mesh, GATEWAY).highest, settled(&mut mesh, LEDGER).0);
+}

@@ -231,3 +231,20 @@ fn the_far_end_of_an_unchecked_circuit_cannot_pass_for_a_gateway() {
         assert_eq!(mesh[LEDGER].linked_gateways().count(), 0);
     }
 }
+
+/// No gateway has the last checkpoint, so every link is unchecked at first, and again when the new key restarts it.
+#[test]
+fn a_wiped_wallet_s_flooded_query_reaches_a_listening_ledger_whose_key_is_new_to_its_gateway() {
+    const OWNER: usize = 3;
+    for kinds in ["Llll", "LGll"] {
+        let mut mesh = Mesh::new(kinds);
+        crate::ledger_key::replace_ledger(&mut mesh);
+        mesh.is_settling = false;
+        mesh[LEDGER].set_settlement(SettlementState::Listening);
+        mesh.lose_disk(OWNER);
+        crate::floor::spoil(&mut mesh, kinds.len(), crate::floor::Routes::BlackHole, 0);
+        mesh.chain(&[LEDGER, 1, 2, OWNER]);
+        mesh.within(300, |mesh| mesh[OWNER].may_sign());
+        assert!(mesh[LEDGER].linked_gateways().all(|(_, answer)| answer.is_some()));
+    }
+}
