@@ -16,7 +16,7 @@ and the faults. A fault phase of 6 to 30 s is checked after every flush. Then al
     cargo run -p kestrel-deterministic-sim -- sweep --only Relay      # only the seeds whose plan has that text
     testing/deterministic-sim/planted/run                              # shows that the checks can fail
 
-The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a kind of event never happens.
+The tests run 1,000 seeds (`KESTREL_SEEDS` for another number). They then go on, checking every seed, until each kind of event has happened, and fail if one has not in 10,000.
 
 ## What a seed can draw
 | | How often | Where |

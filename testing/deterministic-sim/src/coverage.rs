@@ -190,9 +190,8 @@ kinds! {
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. None is a fault or an attack, and most count the use of an exception in the checks.
-const RARE: [Event; 14] = [
-    Event::CircuitReceipt,
+/// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Event; 13] = [
     Event::SlowToSettle,
     Event::ProofVoided,
     Event::ProofRotted,
@@ -219,7 +218,7 @@ impl Default for Coverage {
 }
 
 impl Coverage {
-    /// The kinds that never happened, though a thousand seeds should reach them.
+    /// The kinds that never happened, though about a thousand seeds should reach them.
     pub fn missing(&self) -> Vec<Event> {
         ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && !RARE.contains(kind)).collect()
     }
@@ -236,7 +235,8 @@ impl Coverage {
         self.0[kind as usize] += u64::from(happened);
     }
 
-    pub(crate) fn add(&mut self, other: &Self) {
+    /// Adds the counts of other seeds.
+    pub fn add(&mut self, other: &Self) {
         self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
     }
 }

@@ -1,29 +1,34 @@
 //! The promises hold for every seed, the seeds reach every kind of event, and a seed replays exactly.
+#![allow(clippy::unwrap_used)]
 
-use kestrel_deterministic_sim::{run, sweep};
+#[path = "../../adversary/src/known_bugs.rs"]
+mod known_bugs;
 
-/// `KESTREL_SEEDS` asks for another number. With fewer, the rarest events may be missed.
+use kestrel_deterministic_sim::{Coverage, run, sweep};
+
+/// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
+/// Some events occur about once in a thousand seeds. Until each has, further seeds are run and checked, so many at a time.
+const FURTHER_SEEDS: u64 = 50;
+/// An event that so many seeds do not reach fails the test. One of that rarity is missed by chance once in 20,000 times.
+const MOST_SEEDS: u64 = 10_000;
 
 #[test]
 fn the_promises_hold_whatever_the_seed_draws() {
-    let seeds = std::env::var("KESTREL_SEEDS").map_or(SEEDS, |seeds| seeds.parse().expect("a number of seeds"));
+    let least = std::env::var("KESTREL_SEEDS").map_or(SEEDS, |seeds| seeds.parse().expect("a number of seeds"));
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let sweep = sweep(0..seeds, threads, 10);
-    println!("{}", sweep.coverage);
-    assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
-    assert!(seeds < SEEDS || sweep.coverage.missing().is_empty(), "never seen: {:?}", sweep.coverage.missing());
-}
-
-/// In these, compaction drops the carried block that a witness had offered in place of its own.
-#[test]
-fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
-    assert_eq!([12323, 17718].map(|seed| run(seed, false).violation), [None, None]);
-}
-
-#[test]
-fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
-    replay(22490);
+    let (mut coverage, mut seeds) = (Coverage::default(), 0..least);
+    loop {
+        let sweep = sweep(seeds.clone(), threads, 10);
+        assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
+        coverage.add(&sweep.coverage);
+        if least < SEEDS || coverage.missing().is_empty() {
+            break;
+        }
+        assert!(seeds.end < MOST_SEEDS, "never seen in {} seeds: {:?}", seeds.end, coverage.missing());
+        seeds = seeds.end..seeds.end + FURTHER_SEEDS;
+    }
+    println!("{coverage}{} seeds", seeds.end);
 }
 
 #[test]
@@ -34,17 +39,47 @@ fn a_seed_replays_exactly() {
     assert_ne!(run(0, false).fingerprint, run(1, false).fingerprint);
 }
 
-/// The seeds of open bugs. A change in what devices say can give a seed another meaning: sweep for the same message then.
+/// The seed of a fixed bug. Any change in what devices say gives a seed another meaning, so each also has a directed test.
 fn replay(seed: u64) {
     assert_eq!(run(seed, false).violation, None);
 }
 
+/// The seed of an open bug. It may pass for the same reason, so it is listed in `regressions/expected-failures.txt`, and
+/// never marked `should_panic`. It may fail only with that bug's message.
+fn replay_open(seed: u64, message: &str) {
+    let failure = run(seed, false).violation.map(|violation| violation.to_string());
+    assert!(failure.as_ref().is_none_or(|it| it.contains(message)), "seed {seed} fails in another way: {failure:?}");
+    known_bugs::assert_unless_listed(failure.is_none(), failure.unwrap_or_default());
+}
+
+/// In these, compaction dropped the carried block that a witness had offered in place of its own.
+/// Directed: `a_witness_that_drops_the_block_after…` in `device/tests/light/offers.rs`.
+#[test]
+fn a_witnessed_block_is_offered_when_the_block_after_it_is_dropped() {
+    replay(12323);
+    replay(17718);
+}
+
+/// Directed: the two `the_wait_for_hearsay…` in `device/tests/light/waits.rs`.
+#[test]
+fn an_owner_s_waits_do_not_add_up_to_five_minutes() {
+    replay(22490);
+}
+
+/// Directed: `a_rejected_send_s_money_never_wins…` in `ledger/tests/settlement.rs`.
 #[test]
 fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_back() {
     replay(32742);
 }
 
+/// Directed: `a_payee_who_is_the_only_witness…` in `device/tests/light/offers.rs`.
 #[test]
 fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
+}
+
+/// B26: a lying full node drew the wallet's route, and each query of its look-up then took up to a minute.
+#[test]
+fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
+    replay_open(4505, "has not found");
 }
