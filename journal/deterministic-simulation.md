@@ -24,6 +24,7 @@ The tests run 1,000 seeds (`KESTREL_SEEDS` for another number). They then go on,
 | 9 to 30 wallets, most of them light. A third of these meshes are one line. | 3% of seeds, since each costs as much as a dozen small ones | `plan.rs` |
 | A moving mesh: pairs come into range and leave it, and walkers change all their neighbours. When the faults end, only as many of the first links come back as it takes to connect everybody. | half | `topology.rs` |
 | Full nodes anywhere in the mesh, so that some are joined only through light wallets. | 40% of those with light wallets | `topology.rs` |
+| Two full nodes left with one light wallet between them and no uplink, while no light wallet's receipt reaches a full node. So receipts are given on circuits. | 7% | `topology.rs` |
 | Poor people, who start with a few cents and soon spend most of what they are paid. Their proofs of funds are deep. | 30% | `clients.rs` |
 | Stale state roots: withheld from one host for a while, or replayed by an eavesdropper. Every host has a calendar, and no two agree. | half, each | `faults.rs`, `light.rs` |
 | A new ledger key, once or twice, by the steps of `kestrel replace-ledger`. The old key has not equivocated. | 10% | `rotation.rs` |

@@ -30,6 +30,7 @@ kinds! {
     LongLine: "runs that ended with a wallet fifteen or more links from the ledger",
     FullNodesApart: "runs that ended with full nodes joined only through light wallets",
     RootWithheld: "state roots withheld",
+    ReceiptWithheld: "light wallets' receipts withheld from full nodes",
     RootReplayed: "state roots replayed",
     NewLedgerKey: "new ledger keys",
     Equivocation: "those of them that followed an equivocation, and voided checkpoints",
@@ -184,6 +185,8 @@ kinds! {
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
+    DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
+    BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
@@ -191,7 +194,9 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 13] = [
+const RARE: [Event; 15] = [
+    Event::DeniedOnOldDisk,
+    Event::BeforePostponedSource,
     Event::SlowToSettle,
     Event::ProofVoided,
     Event::ProofRotted,

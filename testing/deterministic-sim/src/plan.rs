@@ -68,6 +68,8 @@ pub struct Plan {
     pub calendar_faults: u64,
     /// The ledger's key is replaced because it has signed a number twice, so the new one voids checkpoints.
     pub has_equivocation: bool,
+    /// In the fault phase no light wallet's receipt reaches a full node, and two of those are left with one between them.
+    pub withholds_receipts: bool,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -89,6 +91,11 @@ impl Plan {
             plan.calendar_faults = rare.within(1..=8);
         }
         plan.has_equivocation = plan.key_rotations > 0 && rare.percent(50);
+        let has_two_full_wallets = plan.wallets - plan.light_wallets >= 2;
+        if plan.light_wallets > 0 && has_two_full_wallets && rare.percent(25) {
+            plan.withholds_receipts = true;
+            plan.fault_phase += Duration::from_secs(15);
+        }
         (plan, random)
     }
 
@@ -170,6 +177,7 @@ impl Plan {
             tampering: 0,
             calendar_faults: 0,
             has_equivocation: false,
+            withholds_receipts: false,
             edges: Vec::new(),
         };
         if random.percent(50) {

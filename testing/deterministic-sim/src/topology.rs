@@ -3,6 +3,8 @@
 //! During the fault phase people walk about, and pairs come into range and leave it. When that ends everybody stays
 //! where they are, and only as many of the first links come back as it takes to connect the mesh.
 
+use std::time::Duration;
+
 use crate::net::Edge;
 use crate::plan::Plan;
 use crate::random::Random;
@@ -96,6 +98,30 @@ impl World {
             let neighbour = other_wallet(&self.plan, walker, &mut self.random);
             self.come_into_range([walker, neighbour]);
         }
+    }
+
+    /// Leaves a full node and a certified one with only a light wallet between them, and has the first pay. Left to chance,
+    /// a payment would seldom need a receipt on a circuit, since the ledger would anchor it first.
+    pub fn part_full_nodes(&mut self) -> Checked {
+        let (payer, relay) = (self.plan.wallets - self.plan.light_wallets - 1, self.plan.wallets - 1);
+        let Some(&witness) = self.plan.certified.iter().rfind(|host| **host != payer) else { return Ok(()) };
+        for edge in 0..self.edges.len() {
+            let [a, b] = self.edges[edge].ends;
+            if ![payer, relay, witness].iter().any(|host| [a, b].contains(host)) {
+                continue;
+            }
+            self.leave_range(edge);
+            if self.is_ledger(a) || self.is_ledger(b) {
+                let uplink = &mut self.edges[edge];
+                (uplink.cuts, uplink.cut_until) = (uplink.cuts.map(|cuts| cuts + 1), [self.plan.fault_phase; 2]);
+            }
+        }
+        self.come_into_range([payer, relay]);
+        self.come_into_range([relay, witness]);
+        for seconds in [2, 8] {
+            self.on(payer, Duration::from_secs(seconds), move |world| world.pay_when_ready(payer));
+        }
+        Ok(())
     }
 
     fn come_into_range(&mut self, ends: [usize; 2]) {

@@ -105,6 +105,9 @@ impl World {
         self.scatter(self.plan.returns, Self::return_elsewhere);
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.scatter(self.plan.calendar_faults, Self::set_calendar_back);
+        if self.plan.withholds_receipts {
+            self.after(Duration::from_secs(3), Self::part_full_nodes);
+        }
         self.after(self.plan.fault_phase, Self::heal);
         self.watch_reach()?;
         while let Some(((at, _), event)) = self.events.pop_first() {
