@@ -32,11 +32,12 @@ pub(super) struct Offers {
 }
 
 impl Offers {
-    /// A link that either end has restarted is a new one, and needs a new hello.
+    /// A link that either end has restarted is a new one, and needs a new hello and new offers.
     pub fn note_restart(&mut self, peer: Peer, epoch: u32) {
         if self.epochs.get(&peer) < Some(&epoch) {
             self.epochs.insert(peer, epoch);
             self.greeted.remove(&peer);
+            self.offered.retain(|(link, _)| *link != peer);
         }
     }
 

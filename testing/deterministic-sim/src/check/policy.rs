@@ -93,8 +93,9 @@ impl World {
                 }
                 Body::Receive { source } if outcome.moved > 0 => {
                     let is_posted = posted.contains(&source) || self.oracle.is_anchored(&source);
-                    let may_wait = || self.rests_on_loser(view, &source);
+                    let may_wait = || self.rests_on_postponed_send(view, &postings, &source);
                     ensure!(is_posted || may_wait(), "checkpoint {number} anchors {id:?} before its source");
+                    self.coverage.note_if(!is_posted, Event::BeforePostponedSource);
                 }
                 _ => {}
             }
@@ -140,15 +141,16 @@ impl World {
         Ok(())
     }
 
-    /// Whether a block's past has an unsettled send that is rejected, after a claim of a loser that could still win. Such
-    /// a block may have to wait for that fork, and its claim need not.
-    fn rests_on_loser(&self, view: &View, id: &BlockId) -> bool {
+    /// Whether a block's past has a rejected send that these postings leave out, after a claim of a loser that could still
+    /// win. Such a block may have to wait for that fork, and its claim need not.
+    fn rests_on_postponed_send(&self, view: &View, postings: &[Posting], id: &BlockId) -> bool {
         let has = |id: &BlockId, verdict| view.outcomes.get(id).is_some_and(|it| it.verdict == verdict);
         let (mut found, mut queue) = (BTreeSet::from([*id]), vec![*id]);
         while let Some(head) = queue.pop() {
             let mut is_before_rejection = false;
             for (id, block) in self.oracle.chain(&head) {
-                is_before_rejection |= matches!(block.body, Body::Send { .. }) && has(id, Verdict::Unfunded);
+                let is_rejected = matches!(block.body, Body::Send { .. }) && has(id, Verdict::Unfunded);
+                is_before_rejection |= is_rejected && postings.iter().all(|posting| posting.id != *id);
                 let Some(source) = block.source_id().filter(|it| view.outcomes.contains_key(it)) else { continue };
                 if is_before_rejection && has(&source, Verdict::Lost) {
                     return true;

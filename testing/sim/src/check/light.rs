@@ -27,13 +27,18 @@ impl<'a> Gaps<'a> {
         Self { record, ordered: record.order_times(), told, claimed_before }
     }
 
-    /// Whether this is a light wallet's 404 about something that it need not know, even once the mesh has settled.
+    /// Whether this is a light wallet's 404 about something that it need not know, even once the mesh has settled. Or its
+    /// 410, which says that the payment is its owner's and is final.
     pub fn excuse(&self, Entry { t, node, event }: &Entry) -> bool {
         let Some(log) = self.record.nodes.get(node).filter(|log| log.is_light) else { return false };
+        let is_hers_and_final = |id: &str| {
+            self.record.answers_for(node, id) && self.record.ledger.get(id).is_some_and(|it| it.is_final == 1)
+        };
         let id = match event {
             Event::Account { address, call } => return call.status == 404 && *address != log.address,
             Event::Payment { id, call: Call { status: 404, .. } }
-            | Event::History { id, call: Call { status: 404 | 410, .. } } => id.as_str(),
+            | Event::History { id, call: Call { status: 404, .. } } => id.as_str(),
+            Event::History { id, call: Call { status: 410, .. } } if is_hers_and_final(id) => id.as_str(),
             _ => return false,
         };
         let is_told = self.told.contains(&(node, id, matches!(event, Event::History { .. }), log.disk_at(*t)));

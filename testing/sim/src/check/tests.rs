@@ -543,6 +543,7 @@ fn a_light_wallet_need_know_only_its_owners_payments() {
     }
     for (promise, words, line) in [
         (Promise::Contract, "answered", "{'t':22,'node':'a','event':'payment','id':'C.2.f','sent':21,'status':404}"),
+        (Promise::Contract, "answered", "{'t':9,'node':'a','event':'history','id':'C.2.a','sent':8,'status':410}"),
         (Promise::Contract, "denied", "{'t':9,'node':'a','event':'account','address':'A','sent':8,'status':404}"),
         (
             Promise::Finality,
