@@ -30,6 +30,7 @@ kinds! {
     LongLine: "runs that ended with a wallet fifteen or more links from the ledger",
     FullNodesApart: "runs that ended with full nodes joined only through light wallets",
     RootWithheld: "state roots withheld",
+    ReceiptWithheld: "light wallets' receipts withheld from full nodes",
     RootReplayed: "state roots replayed",
     NewLedgerKey: "new ledger keys",
     Equivocation: "those of them that followed an equivocation, and voided checkpoints",
@@ -184,15 +185,18 @@ kinds! {
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
+    DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
+    BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. None is a fault or an attack, and most count the use of an exception in the checks.
-const RARE: [Event; 14] = [
-    Event::CircuitReceipt,
+/// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Event; 15] = [
+    Event::DeniedOnOldDisk,
+    Event::BeforePostponedSource,
     Event::SlowToSettle,
     Event::ProofVoided,
     Event::ProofRotted,
@@ -219,7 +223,7 @@ impl Default for Coverage {
 }
 
 impl Coverage {
-    /// The kinds that never happened, though a thousand seeds should reach them.
+    /// The kinds that never happened, though about a thousand seeds should reach them.
     pub fn missing(&self) -> Vec<Event> {
         ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && !RARE.contains(kind)).collect()
     }
@@ -236,7 +240,8 @@ impl Coverage {
         self.0[kind as usize] += u64::from(happened);
     }
 
-    pub(crate) fn add(&mut self, other: &Self) {
+    /// Adds the counts of other seeds.
+    pub fn add(&mut self, other: &Self) {
         self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
     }
 }
