@@ -31,3 +31,9 @@ The fourth copy at first waited until the file had reached its next page, so a b
 fourth copies first. We rejected a second file, which would cost every payment a second sync. `a_wallet_log_loses_nothing_to_its_last_page` failed before, and a test beside it damages any 4 KiB, at three starts in a row.
 
 It costs 4 KiB for each sync of the wallet log, which is one for each payment or batch of claims: 2 MB a day at a stall that is paid 500 times. Readers always skipped bytes that are no record, so the format is the same.
+
+## What was tried against the wallet log
+A payee chooses the 32 bytes of its address, and those can be a sound record. If a power cut tore the entry around it, reading found that record, and the wallet never started again.
+Such an entry is no longer written (`an_entry_that_holds_a_record_of_its_own…`).
+
+After 10,000 payments with a sync each, the log had 52 MB, and took 0.26 s to read from memory on a busy machine. Reading now passes over zeros 64 at a time, and takes 0.10 s. Both grow in proportion, since the log is never compacted.

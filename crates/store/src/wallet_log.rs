@@ -26,6 +26,8 @@ const UNVERSIONED_MARK: [u8; 2] = [0xd1, 0xa7];
 const COPIES: usize = 3;
 /// The most that one bad sector makes unreadable.
 const PAGE: usize = 4096;
+/// Most of the file is zeros, which reading passes over so many at a time.
+const PADDING: [u8; 64] = [0; 64];
 
 /// A file of records. Each is framed by a mark, its length and its CRC, and has the version, two counts and an entry.
 pub struct WalletLog<F> {
@@ -51,7 +53,7 @@ impl<F: File> WalletLog<F> {
         let (mut at, mut records) = (0, BTreeMap::new());
         while at < file.bytes().len() {
             let Some((record, after)) = unframe(&file.bytes()[at..], MARK) else {
-                at += 1;
+                at += if file.bytes()[at..].starts_with(&PADDING) { PADDING.len() } else { 1 };
                 continue;
             };
             let record: Numbered<T> = postcard::from_bytes(record).map_err(io::Error::other)?;
@@ -100,6 +102,10 @@ impl<F: File> WalletLog<F> {
     pub fn write(&mut self, entry: &impl Serialize) -> io::Result<()> {
         let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, entry };
         let frame = frame(&record)?;
+        // A payee chooses the bytes of its address. After damage, reading would take a record among those for one of ours.
+        if (1..frame.len()).any(|at| unframe(&frame[at..], MARK).is_some()) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
         let start = self.file.bytes().len();
         self.file.append(&frame.repeat(COPIES))?;
         self.on_one_page.push(start..start + frame.len());

@@ -160,6 +160,29 @@ fn a_wallet_log_loses_nothing_to_any_two_damaged_bytes() {
     }
 }
 
+/// A payee chooses the 32 bytes of its address, and reading looks for a record at every byte after damage.
+#[test]
+fn an_entry_that_holds_a_record_of_its_own_cannot_spoil_a_torn_wallet_log() {
+    let (owner, mut scratch) = (Fixture::new(1).address(1), MemoryDisk::default());
+    WalletLog::open::<u8>(&mut scratch, &owner).unwrap().0.write(&7u8).unwrap();
+    let mut forged = [1u8; 32];
+    scratch.tamper(|_, bytes, _| forged[..bytes.len() / 3].copy_from_slice(&bytes[..bytes.len() / 3]));
+
+    for address in [[1; 32], forged] {
+        let mut disk = MemoryDisk::default();
+        let (mut log, _) = WalletLog::open::<[u8; 32]>(&mut disk, &owner).unwrap();
+        log.write(&[2u8; 32]).unwrap();
+        log.sync().unwrap();
+        let synced = size(&disk);
+        assert!(log.write(&address).is_ok() || address == forged);
+        for len in synced..=size(&disk) {
+            let mut torn = disk.copy();
+            torn.tamper(|_, bytes, _| bytes.truncate(len));
+            assert_eq!(WalletLog::open::<[u8; 32]>(&mut torn, &owner).unwrap().1[0], [2; 32]);
+        }
+    }
+}
+
 #[test]
 fn a_real_folder_serves_one_process_and_one_network() {
     let (fixture, scratch) = (Fixture::new(1), tempfile::tempdir().unwrap());
