@@ -55,3 +55,8 @@ So no rule over today's blocks and checkpoints can cure this. It is not impossib
 | Every node keeps each account's last signature for good, and checkpoints, bundles, leaves and the archive carry it. | It changes all four formats, and adds 64 bytes to every head on the uplink. Archives have already dropped those signatures, so existing accounts would stay exposed or be stranded. |
 | Each block has a short authentication code that only its owner's key can make and check. | It changes the hash of a block, the coder and the archive, and adds at least 4 bytes to a settled block of about 20. A restored wallet must still accept old blocks without one, and so the thief's too, until each account has moved on. |
 | The wallet asks its owner before it signs after a payment that its log lacks. | Every restored phone would stop claiming until she had confirmed payments that she may not remember. It is a warning, and no proof. |
+
+## A restored full node waited for the repeats in vain
+Settled blocks reach a restored full node without their signatures. It therefore took its owner's last block for a possible forgery until the repeats counted, although a checkpoint that stands anchored it, and in a cut-off village she could not sign.
+Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
+A restored node that has counted a void checkpoint still waits for the repeats.

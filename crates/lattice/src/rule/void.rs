@@ -33,12 +33,15 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Whether a block has no signature, came before a handover, and has yet to be either kept or dropped.
+    /// Whether a block has no signature and no checkpoint that stands, came before a handover, and has yet to be either kept or dropped.
     pub fn may_become_void(&self, at: Ref) -> bool {
         let Some(carrier) = self.checkpoints.handover else { return false };
         let is_undecided = !self.has_counted_repeats() || self.merge.as_ref().is_some_and(|merge| merge.is_drop_due);
         let is_earlier = at.0 < self.store.blocks_before(carrier);
-        is_undecided && is_earlier && self.fields(at).seq > 0 && self.stored_proof(at).is_none()
+        // Once the new key's first checkpoint counts, those before it are the ones that it leads back to.
+        let do_anchors_stand = !self.is_switching() && !self.network.is_before_handover(self.last_checkpoint().0);
+        let is_proved = self.stored_proof(at).is_some() || do_anchors_stand && self.is_anchored(at);
+        is_undecided && is_earlier && self.fields(at).seq > 0 && !is_proved
     }
 
     pub(super) fn drop_unproved(&mut self) {
