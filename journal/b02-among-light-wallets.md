@@ -20,3 +20,10 @@ After an overrule she relies on light wallets, which hold less than a certified 
 **What remains.** With no walker and no full node, a phone whose settled blocks nobody in the hamlet holds still cannot pay (`a_wiped_wallet_in_a_hamlet_that_nobody_visits_pays_again`). Take two runs.
 In the first, an order is the retry of a payment that was settled before the wipe. In the second, it is new, and that settled block paid somebody else. Her leaf shows the same balance in both, and nobody
 in reach has the block. To sign would pay twice in the first run, which [B4](b04-retry-paid-twice.md) rules out. A full node has not even a balance without the history.
+
+## A village of light wallets after a new ledger key
+**Found** by `a_village_trades_and_shows_balances_after_a_walker_has_brought_a_new_ledger_key`. A light wallet that follows a new key waits for a certified node. The time-out that used to end that wait was gone, and nobody could overrule it.
+So the walker who brought the key stopped a village with no kiosk for good, even after she had brought everybody's new leaves.
+
+**Fix.** The owner can overrule that wait, as she can the one for the ledger. Any phone that has caught up then does, such as the walker's on her next visit. Her leaf under the new key is enough to show her balance.
+It is not automatic, since the new key may have made the wallet drop blocks of hers that its wallet log lacks. No format changed.

@@ -38,3 +38,12 @@ and meets the ledger days later. If its contact ends first, that lasts until the
 
 The phone holds the same bytes and hears the same messages. In the second run it must show its owner her balance and her payments, since the checkpoints may be weeks away. So it does in the first.
 A wait is not kept across a restart, so a second restart with nobody better in reach ends it. That is a choice: nothing else would free a phone whose contact with a gateway was too short.
+
+## What was tried against the fix
+The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.
+
+| What happened | Fix | Cost |
+|---|---|---|
+| A relay dropped the queries for proofs. The wallet took having asked for an answer, and showed as provisional a lost payment that it had shown as final, and that a certified node called final. | Such a payment is withheld until it is proved. | None: it was withheld just before. |
+| After a new ledger key the owner's new leaf came, and the phone restarted before the proof of a reopened rejection did. The wallet forgot that the payment had been final. | The log names the reopened payments. | A record, `Reopened`, in format 7. |
+| A neighbour that only claimed later checkpoints kept a full node's balance at 503 for good, once a walker had brought a newer root. | The claim is hearsay, and counts until no checkpoint has come for 30 minutes. | An old disk whose honest, uncertified neighbour needs longer than that to bring the next checkpoint shows earlier payments as provisional meanwhile. |

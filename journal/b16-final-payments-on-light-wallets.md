@@ -34,6 +34,12 @@ and allows each answer 2 s. `light_wallet_denies_payment_that_it_has_forgotten` 
 - A look-up takes two round trips if the payer has signed little since. Otherwise it also takes 35 KB for each 512 blocks of her chain, down to her receive. With 9,000 blocks and a gateway one link away, that was 0.95 s of virtual time.
   The searches that a payer can cause count against his megabyte a day of proofs that are fetched in vain.
 - While a gap is read, the wallet log's blocks in it stay in memory.
-- A look-up's queries go one after another, and only when no watched block is due. In seed 4505 a false route made each query take 30 to 60 s, and a look-up had not ended 300 s after the faults.
+- A look-up's queries go one after another. At first they went only when no watched block was due (see below). In seed 4505 a false route made each query take 30 to 60 s, and a look-up had not ended 300 s after the faults.
 
 **Not covered.** A dead branch that an earlier build had already dropped stays undelivered until the wallet next reads a gap there.
+
+## What was tried against the fix
+The tests are in `device/tests/light/answers.rs`. Look-ups ended within 400 s over the floor alone, whether routes were absent, random, black holes or closed to proofs. A client that asked for 2,000 made-up ids a second held up no payment.
+
+**Found.** On a route of 5 s, an owner who paid every 5 s always had a watched block due, and a look-up never ended. Look-ups that have had no query for 5 s now use the room left in the next one.
+The cost is that this query goes in the slower queue for proofs.

@@ -6,8 +6,12 @@
 //!
 //! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use kestrel_lattice::{BlockId, Ref};
 use kestrel_store::Disk;
+use kestrel_sync::Timer;
 
 use crate::Device;
 use crate::full::Full;
@@ -34,6 +38,12 @@ pub(crate) struct EarlierFinality {
     at_ready: Option<AtReady>,
     /// Whether a light wallet has had its first verdicts.
     has_verdicts: bool,
+    /// The payments that a node had called final by then, though no proof had come. A relay may have dropped that.
+    unproved: BTreeSet<BlockId>,
+    /// A full node's last checkpoint, and since when it has waited there for later ones that others claim to have.
+    stalled: Option<(u64, Duration)>,
+    /// Whether it has given up on such claims. They are hearsay, and get one bounded wait for each start.
+    ignores_claims: bool,
 }
 
 /// How things stood when the owner became ready to sign.
@@ -60,18 +70,20 @@ impl<D: Disk> Device<D> {
 
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
-        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send);
+        let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
+        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send) && !is_unproved;
         self.has_compared_chain() && (is_level || self.is_new_payment(send))
     }
 
-    /// Whether a light wallet may have shown a payment as final under a void checkpoint: it had that payment when it became
-    /// ready, and no node that has counted the repeats has since called it anything but final.
+    /// Whether a light wallet may have shown a payment as final under a void checkpoint: it has reopened that payment, or had
+    /// it when it became ready, and no node that has counted the repeats has since called it anything but final.
     fn may_have_been_reopened(&self, send: &BlockId) -> bool {
         let (Some(account), Some(wallet)) = (&self.account, self.light_wallet()) else { return false };
         let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
         let number = self.role.view().number_of(send);
         let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
-        is_judging_again && is_earlier && !wallet.is_called_provisional(send, self.last_repeat())
+        let was_final = self.last_repeat() > 0 && wallet.is_reopened(send);
+        (was_final || is_judging_again && is_earlier) && !wallet.is_called_provisional(send, self.last_repeat())
     }
 
     /// Call it once the role has the blocks of the wallet log.
@@ -93,7 +105,8 @@ impl<D: Disk> Device<D> {
             let first_new = self.full().map_or_else(|| self.role.view().next_number(), |full| full.lattice.len());
             at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new });
         }
-        let last_repeat = self.last_repeat();
+        self.poll_claimed_checkpoints();
+        let (last_repeat, was_withholding) = (self.last_repeat(), self.lacks_earlier_finality());
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
         earlier.at_ready = at_ready;
         if !owner.has_signed()
@@ -104,7 +117,22 @@ impl<D: Disk> Device<D> {
         if let (AnyRole::Light(light), Some(at_ready), false) = (&self.role, at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || light.wallet.has_settled_again(last_repeat);
             earlier.has_verdicts = has_repeats && light.wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+            if earlier.has_verdicts && was_withholding {
+                earlier.unproved = light.wallet.unproved_finals();
+            }
         }
+    }
+
+    fn poll_claimed_checkpoints(&mut self) {
+        let Some(counted) = self.full().map(|full| full.lattice.last_checkpoint().0) else { return };
+        let (is_waiting, clock) = (self.has_compared_chain() && self.lacks_earlier_finality(), &self.cx.clock);
+        let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
+        if !is_waiting || earlier.ignores_claims {
+            return;
+        }
+        earlier.stalled.take_if(|(number, _)| *number != counted);
+        let (_, since) = *earlier.stalled.get_or_insert((counted, clock.now()));
+        earlier.ignores_claims = clock.expired(Timer::ClaimedCheckpoints, since);
     }
 
     /// If the ledger's key has voided checkpoints, the number of the last one that it repeats, and otherwise zero. A light
@@ -126,9 +154,11 @@ impl<D: Disk> Device<D> {
         // Any other device may have had its newest root from a walker, and what that settles may be weeks away.
         let awaits_any_root = earlier.is_old_disk && !earlier.has_overruled;
         match &self.role {
-            AnyRole::Light(_) => {
+            AnyRole::Light(light) => {
+                // A walker may bring the leaf, and no node may ever report.
+                let lacks_leaf = earlier.is_judging_again && light.wallet.own_leaf_number() < self.last_repeat();
                 let has_news = earlier.certified_root > 0 || awaits_any_root && signed > earlier.root_at_start;
-                (has_news || earlier.is_judging_again) && !earlier.has_verdicts
+                (has_news || lacks_leaf) && !earlier.has_verdicts
             }
             // No checkpoint counts after an equivocation, and nothing is sure then in any case.
             AnyRole::Full(full) if full.lattice.equivocation().is_some() => false,
@@ -143,6 +173,9 @@ impl<D: Disk> Device<D> {
     fn highest_offered(&self, full: &Full<D>, earlier: &EarlierFinality) -> u64 {
         if self.is_admitting() {
             return u64::MAX;
+        }
+        if earlier.ignores_claims {
+            return 0;
         }
         let tips = self.cx.neighbours.keys().filter_map(|peer| full.gossip.tip(*peer));
         let on_route = if self.cx.router.next_hop().is_some() { earlier.claimed_root } else { 0 };

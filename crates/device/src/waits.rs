@@ -21,15 +21,32 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }
 
-    /// Whether its owner waits for the ledger, or for a later block of hers that nobody has given back.
+    /// Whether its owner waits for the ledger, for a certified node, or for a later block of hers that nobody has given back.
     pub fn can_overrule(&self) -> bool {
-        self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
+        self.awaits_certified_node() || self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
+    }
+
+    /// Whether a light wallet has not lost its owner's chain, and must yet hear of it from a certified node. That is so after
+    /// a new ledger key, and after the loss of its own log. No such node may ever come to her village.
+    fn awaits_certified_node(&self) -> bool {
+        let (Some(owner), Some(_)) = (self.owner(), self.light_wallet()) else { return false };
+        let is_set_back = owner.has_logged_block() || self.role.network().handover().is_some();
+        is_set_back && !self.role.is_caught_up() && !owner.has_lost_chain() && !owner.has_overruled()
     }
 
     /// Durably ends the first of those waits, and says whether there was one. If she has signed a block that no device in
     /// reach holds, her next block then forks her account. So only she may decide this, after seeing her last known payment.
     pub fn overrule_wait(&mut self) -> io::Result<bool> {
-        let Some(account) = &mut self.account else { return Ok(false) };
+        let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
+            return Ok(false);
+        };
+        if awaits_certified_node {
+            account.write(self.role.network(), LogEntry::Overruled(true))?;
+            self.cx.note_sync(account.sync());
+            tracing::warn!("the owner has overruled the wait for a certified node");
+            self.sleep.has_news = true;
+            return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
+        }
         let (had_lost_chain, later) = (account.owner.has_lost_chain(), account.owner.later_block());
         if had_lost_chain && !self.role.is_caught_up() {
             account.write(self.role.network(), LogEntry::Overruled(true))?;

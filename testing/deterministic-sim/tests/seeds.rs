@@ -48,10 +48,3 @@ fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_bac
 fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }
-
-/// B26: a lying full node draws the wallet's route, and each query of its look-up then takes up to a minute.
-#[test]
-#[should_panic(expected = "has not found")]
-fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
-    replay(4505);
-}

@@ -22,7 +22,7 @@ pub fn replace_ledger(mesh: &mut Mesh) {
 }
 
 /// The same, but the new key's next so many checkpoints are to be repeats of the void ones.
-fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
+pub fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
     let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
     let (after, prev) = mesh.town.lattice.last_checkpoint();
     let successor = Successor { key: key.public(), after, repeats_to: after + 1 + repeats };

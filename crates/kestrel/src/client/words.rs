@@ -35,6 +35,9 @@ pub(super) fn claimed(payment: &Value) -> String {
 pub(super) fn overruled(answer: &Value) -> String {
     match answer["overruled"].as_str() {
         Some("ledger") => "no longer waiting for the ledger; `kestrel status` shows when the wallet may sign".into(),
+        Some("neighbours") => {
+            "no longer waiting for a certified node; `kestrel status` shows when the wallet may sign".into()
+        }
         Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
         None => "the wallet is not waiting for anything that can be overruled".into(),
     }
@@ -96,6 +99,9 @@ pub(super) fn status(status: &Value) -> String {
         Some(settlement) => format!("ledger, {settlement}"),
         None if status["waits_for"] == "ledger" => {
             "restoring; it signs nothing until the ledger has answered, or its owner runs `kestrel overrule`".into()
+        }
+        None if status["can_overrule"] == true && status["waits_for"] == "neighbours" => {
+            "restoring; it signs nothing until a certified node has answered, or its owner runs `kestrel overrule`".into()
         }
         None if status["can_overrule"] == true => {
             "lacks a block that its owner has signed; it signs nothing until it has that, or she runs `kestrel overrule`".into()

@@ -1,6 +1,8 @@
 //! Whether a wallet that has just started has caught up on its owner's payments. Its disk may be an old one, on which some
 //! are open that it has since shown as final.
 
+use std::collections::BTreeSet;
+
 use kestrel_lattice::BlockId;
 use kestrel_sync::Clock;
 
@@ -21,6 +23,17 @@ impl LightWallet {
         let mut earlier = open.filter(|(send, entry)| entry.number < first_new || self.is_called_final(send));
         let mut unknown = self.watches.incoming.iter().filter(|send| self.payments.get(send).is_none());
         !earlier.any(|(send, _)| is_awaited(send)) && !unknown.any(is_awaited)
+    }
+
+    /// The payments that the node which last reported on them called final, and whose proofs have not come.
+    pub fn unproved_finals(&self) -> BTreeSet<BlockId> {
+        let unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
+        unproved.map(|(send, _)| *send).filter(|send| self.is_called_final(send)).collect()
+    }
+
+    /// Whether a payment was final until a new ledger key reopened it, in this run or an earlier one, and is not final again yet.
+    pub fn is_reopened(&self, send: &BlockId) -> bool {
+        self.payments.reopened.contains(send)
     }
 
     /// Whether it has got back what void checkpoints had settled, which takes a state root with at least this number. It has

@@ -17,7 +17,6 @@ use kestrel_wallet::View;
 use super::LightWallet;
 use super::gap::take_run;
 use super::queries::Asked;
-use crate::query::MOST_WANTS;
 use crate::relay::kilobytes;
 use crate::{Confirmation, Destination, Item, Want};
 
@@ -42,6 +41,8 @@ pub(super) struct Lookups {
     sought: BTreeMap<BlockId, Sought>,
     /// The last block of the next page of the owner's chain, while that is being searched.
     next_page: Option<(BlockId, Retry)>,
+    /// When a report last answered a query for any of them.
+    answered_at: Duration,
 }
 
 struct Sought {
@@ -122,8 +123,14 @@ impl Lookups {
         sought.stage
     }
 
-    /// What the next query asks for. A page of her chain takes a whole report.
-    pub fn wants(&self, clock: &Clock, page_blocks: u16) -> Asked {
+    /// Whether they have had no query for so long that they may join one about watched blocks. On a slow route some of
+    /// those are always due.
+    pub fn is_passed_over(&self, clock: &Clock) -> bool {
+        clock.now() >= self.answered_at + Timer::LookupTurn.period()
+    }
+
+    /// What the next query asks for, if it has room for so many wants. A page of her chain takes a whole report.
+    pub fn wants(&self, clock: &Clock, page_blocks: u16, room: usize) -> Asked {
         let mut asked = Asked::default();
         for (&send, sought) in &self.sought {
             let item = match sought.stage {
@@ -131,13 +138,14 @@ impl Lookups {
                 Stage::Leaves(_) | Stage::Searched(..) => Item::Payment(send),
                 _ => continue,
             };
-            if asked.looked_up.len() < MOST_WANTS && clock.reached(sought.retry.due_at) {
+            if asked.looked_up.len() < room && clock.reached(sought.retry.due_at) {
                 asked.looked_up.push(send);
                 asked.wants.push(Want { item, known: None });
             }
         }
         if let Some((last, retry)) = self.next_page
             && asked.wants.is_empty()
+            && room > 0
             && clock.reached(retry.due_at)
         {
             asked.wants.push(Want { item: Item::Tail(last, page_blocks), known: None });
@@ -176,7 +184,10 @@ impl LightWallet {
         // A node that is behind this wallet may lack a payment that she has seen settled.
         let is_level = destination == Destination::Ledger || confirmation.root >= self.root.map_or(0, |it| it.number);
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
-        for (index, send) in asked.looked_up.iter().enumerate() {
+        // The wants of watched blocks come first, and may have filled the report.
+        let first = asked.wants.len() - asked.looked_up.len();
+        for (index, send) in (first..).zip(&asked.looked_up) {
+            self.lookups.answered_at = clock.now();
             let Some(sought) = self.lookups.sought.get_mut(send) else { continue };
             if index == 0 || !may_be_full {
                 sought.retry.put_off(clock);
@@ -201,7 +212,7 @@ impl LightWallet {
             && asked.wants.iter().any(|want| matches!(want.item, Item::Tail(id, _) if id == last))
         {
             retry.put_off(clock);
-            self.lookups.next_page = Some((last, retry));
+            (self.lookups.next_page, self.lookups.answered_at) = (Some((last, retry)), clock.now());
             let bytes = evidence.bytes();
             if let Some(page) = take_run(self.held().network(), evidence, &last) {
                 self.search_page(clock, &page, bytes);

@@ -56,6 +56,8 @@ pub(super) struct Payments {
     unproved_claims: BTreeSet<BlockId>,
     /// The closed ones of which she has only her anchored receive, and whose sends are still to be asked for in this run.
     pub unseen: BTreeSet<BlockId>,
+    /// Those that were final until a new ledger key reopened them, and are not final again yet.
+    pub reopened: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
@@ -98,6 +100,7 @@ impl Payments {
             worthless: BTreeSet::new(),
             unproved_claims: BTreeSet::new(),
             unseen: BTreeSet::new(),
+            reopened: BTreeSet::new(),
             next_number: 0,
             stale: BTreeSet::new(),
             unlisted: BTreeSet::new(),
@@ -298,6 +301,9 @@ impl Payments {
         let void = self.entries.iter().filter(|(_, entry)| entry.closed_at.is_none_or(|at| at > number));
         for (send, entry) in Vec::from_iter(void.map(|(send, entry)| (*send, *entry))) {
             self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });
+            if entry.judgement.is_final {
+                self.reopened.insert(send);
+            }
         }
         self.memory.start_again(open);
         self.anchored.clear();
@@ -446,6 +452,9 @@ impl Payments {
             && entry.terms.is_some()
             && entry.judgement.verdict != Verdict::Applied;
         let brings_nothing = self.brings_nothing(&send, &entry);
+        if entry.judgement.is_final || entry.closed_at.is_some() {
+            self.reopened.remove(&send);
+        }
         put(&mut self.open, send, entry.closed_at.is_none());
         put(&mut self.worthless, send, brings_nothing);
         let is_unproved_claim = is_incoming

@@ -22,7 +22,7 @@ struct Request {
 
 #[derive(Serialize, ToSchema)]
 pub struct Overruled {
-    /// The wait that has ended, `ledger` or `own_blocks`. Null if there was none to overrule.
+    /// The wait that has ended, `ledger`, `neighbours` or `own_blocks`. Null if there was none to overrule.
     overruled: Option<&'static str>,
 }
 
