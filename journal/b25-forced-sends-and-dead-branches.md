@@ -12,3 +12,5 @@ A start now takes as long after those checkpoints as before.
 **Tests.** `waiting_sends_that_are_forced_one_at_a_time`, `a_dead_branch_that_is_longer_than_the_winning_one` and `a_long_losing_branch_behind_waiting_sends` in `lattice/tests/start_cost.rs`.
 
 **Cost.** None was found. A running node still plays the waiting sends forward once for each checkpoint that reaches it alone and forces one of them, which took about 6 ms for 100,000.
+
+**What was tried against the fix.** The random tests that compare a replay with the live lattice and with the plain rule were run once with 60,000 cases, and with 15,000 for snapshots and eviction. They found no difference.

@@ -27,8 +27,21 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB.
 - A payment between two accounts that each have 16,384 unanchored blocks is risky and unclaimed until it is final. That is six weeks cut off, at 400 blocks a day. Four cheating keys can make all of one payee's own payments so, with dust.
 - The test of a hidden signature now uses the agency's account, since no other may have a dead branch that long.
 
+**What was tried against the fix** is in `device/tests/merge/flood_attacks.rs`.
+
+| Attack | Result |
+|---|---|
+| Two keys each pay a million invented addresses. | That was within the caps, and took over 500 MB. New payees now have a cap too. |
+| Two cheats each pay one stall on a branch of 40,000 blocks, and fill their caps elsewhere. | The second source never came, since each refusal emptied her one reserve. She now has one for each payer, so what colluding keys can bring that way grows with the square of their number. |
+| A neighbour gives a phone a merchant's 131,073 claims without their sources. | She stayed capped for a day, and untraced until a restart. A refusal now lapses when her history is anchored. |
+| Two keys give a village 26 MB of claims. | No bundle could be carried, so no payment got out. The packer now leaves such accounts out of a bundle that is too large. |
+| The ledger anchors what a walker brought in vain. | It held: two bundles fail, and the third brings it. |
+| The ledger's key is replaced in a merge that has a capped account, with and without a power cut. | It held (`stolen_ledger_key.rs`). |
+| A refused account signs one more block between a walker's trips. | It held: the village's payments came no later. |
+| A fork is hidden in a stretch that a relay refuses. | Open. The relay distrusts the payer, but the nodes behind it do not. |
+
 **What remains.**
 - Valid payments that the ledger anchors have no bound: `two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors`. A ledger cannot tell two keys that pay each other from two busy merchants, so any rate that it imposed
   would also hold up an honest backlog, and would only slow the growth. The cure is to revoke the enrolment.
 - The caps are for each account, so more keys take more. Reserves start afresh with the process, so each restart lets a mule add 66,560 blocks.
-- A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve, or between full nodes that only light wallets join. What she spends of it then waits until the agency forces it.
+- A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve, or between full nodes that only light wallets join. What she spends of it then waits until the agency forces it: `a_walker_brings_the_refused_source_of_a_payment`.

@@ -9,12 +9,13 @@ use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
     Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
-    Successor, Verdict,
+    StoredProof, Successor, Verdict,
 };
 use kestrel_light::{Item, Want};
 use kestrel_proof::{Evidence, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
+use kestrel_sync::cap::MOST_UNHELD_CLAIMS;
 use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Config, MissingSet, Peer, session};
 use rig::{BALANCE, LEDGER, Mesh};
@@ -303,6 +304,62 @@ fn a_merge_that_a_handover_interrupts_ends_with_its_signed_chains_and_without_it
             let lattice = mesh[PHONE].lattice();
             assert!(sends.iter().all(|send| lattice.find(send).is_some_and(|at| lattice.is_provable(at))));
             assert_eq!(lattice.find(&forgery.id), None);
+        }
+    }
+}
+
+/// One chain is past its caps, so only the start of it goes in, on the word of a checkpoint that the handover voids.
+#[test]
+fn a_merge_that_a_handover_interrupts_leaves_nothing_of_a_capped_account() {
+    const FLOODER: usize = 3;
+    for (slice, loses_power) in [3, 12, 1000].into_iter().flat_map(|slice| [(slice, false), (slice, true)]) {
+        let mut mesh = Mesh::new("LGF");
+        let old = replace_ledger(&mut mesh, &[]);
+        let carrier = mesh[LEDGER].network().handover().unwrap().clone();
+        let sends = Vec::from_iter((0..10).map(|_| mesh.town.send(GATEWAY, THIEF, 1)));
+        let (town, network) = (&mesh.town.lattice, mesh.town.fixture.network.clone());
+        let mut packer = Lattice::new(network.clone(), MemoryStore::default());
+        for at in town.refs(0..town.len()) {
+            packer.insert(&town.id(at), &town.block(at), town.stored_proof(at).as_ref());
+        }
+        let (mut blocks, mut flood) = (Vec::from_iter(sends.iter().map(|id| packer.find(id).unwrap())), Vec::new());
+        for left in (0..MOST_UNHELD_CLAIMS + 10).rev() {
+            let source = BlockId { seq: u32::MAX - left, ..sends[0] };
+            let block = Block::after(flood.last().unwrap_or(&mesh.town.heads[FLOODER]), Body::Receive { source });
+            let id = network.id(&block);
+            let proof = (left == 0).then(|| StoredProof::Signed(mesh.town.keys[FLOODER].sign_block(&id)));
+            blocks.push(packer.insert(&id, &block, proof.as_ref()));
+            flood.push(id);
+        }
+        let first = town.checkpoints_numbered(1).next().unwrap();
+        packer.insert_checkpoint(&first);
+        packer.insert_checkpoint(&Checkpoint::sign(&network, &old, 2, first.hash(&network), vec![flood[4]]));
+        packer.update();
+        let missing = MissingSet { mark: packer.len(), blocks, checkpoint: 1, ..MissingSet::default() };
+        let bundle = Draft::extract(&packer, &missing).encode();
+
+        mesh[PHONE].sync().unwrap();
+        let mut disk = mesh.disk(PHONE).clone();
+        let mut admission = mesh[PHONE].admit(|lattice| {
+            let mut admission = verify(&bundle, lattice).begin(lattice).unwrap();
+            assert_eq!(admission.capped().count(), 1);
+            lattice.store_mut().begin_parts(&mut disk, &admission.rest(&bundle)).unwrap();
+            assert_eq!(admission.advance(lattice, slice), Ok(None));
+            admission
+        });
+        tell(&mut mesh, PHONE, vec![checkpoints(&carrier)]);
+        if !loses_power {
+            mesh[PHONE].admit(|lattice| {
+                assert_eq!(admission.complete(lattice), Err(Error::ReplacedKey));
+                lattice.store_mut().end_parts();
+            });
+        }
+        for _ in 0..2 {
+            mesh[PHONE].sync().unwrap();
+            mesh.cut_power(PHONE);
+            let lattice = mesh[PHONE].lattice();
+            assert!(sends.iter().all(|send| lattice.find(send).is_some_and(|at| lattice.is_provable(at))));
+            assert!(flood.iter().all(|id| lattice.find(id).is_none()), "after {slice} blocks");
         }
     }
 }

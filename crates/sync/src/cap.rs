@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, Ref, Run, VerifiedRun};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, Hash, Lattice, Ref, Run, VerifiedRun};
 
 use crate::{Meter, MissingSet, Timer};
 
@@ -15,6 +15,8 @@ use crate::{Meter, MissingSet, Timer};
 pub const MOST_LOSERS: u32 = 1 << 18;
 /// The most claims by an account of sends that are not held. Each takes about 400 bytes.
 pub const MOST_UNHELD_CLAIMS: u32 = 1 << 17;
+/// The most addresses that were unknown until an account paid them. Each takes about 200 bytes for good.
+pub const MOST_NEW_PAYEES: u32 = 1 << 17;
 /// The most winners of an account that are not anchored. One rival can turn them all into losers.
 pub const MOST_UNANCHORED: u32 = 1 << 20;
 /// The most sends of one payer that a wallet claims by itself while they are not anchored.
@@ -55,6 +57,11 @@ impl Capped {
         true
     }
 
+    /// Forgets the accounts whose refusal has lapsed.
+    pub fn forget_lapsed(&mut self, lattice: &Lattice<impl BlockStore>) {
+        self.0.retain(|address, _| lattice.account(address).is_some_and(|account| lattice.is_refused(account)));
+    }
+
     pub fn contains(&self, now: Duration, account: &Address) -> bool {
         self.0.get(account).is_some_and(|until| now < *until)
     }
@@ -74,6 +81,7 @@ pub(crate) struct Tally {
     anchored: u32,
     losers: u32,
     unheld_claims: u32,
+    new_payees: BTreeSet<Address>,
     displaces_winners: bool,
 }
 
@@ -82,7 +90,15 @@ impl Tally {
         let account = lattice.enrolled(address);
         let from = account.map_or(1, |account| lattice.height(account));
         let anchored = account.map_or(0, |account| lattice.anchored(account));
-        Self { account, from, line: Vec::new(), anchored, losers: 0, unheld_claims: 0, displaces_winners: false }
+        let (line, losers, unheld_claims, new_payees, displaces_winners) = Default::default();
+        Self { account, from, line, anchored, losers, unheld_claims, new_payees, displaces_winners }
+    }
+
+    /// Notes the payee of a block that is being counted.
+    pub fn add_payee(&mut self, lattice: &Lattice<impl BlockStore>, payee: Address) {
+        if lattice.account(&payee).is_none() {
+            self.new_payees.insert(payee);
+        }
     }
 
     /// Counts a block that is not held and is no `open`, after the one before it.
@@ -120,6 +136,7 @@ impl Tally {
         let unanchored = (self.from + self.line.len() as u32).saturating_sub(self.anchored);
         (self.losers > 0 || self.displaces_winners) && held.losers + self.losers > MOST_LOSERS
             || self.unheld_claims > 0 && held.unheld_claims + self.unheld_claims > MOST_UNHELD_CLAIMS
+            || !self.new_payees.is_empty() && held.new_payees + self.new_payees.len() as u32 > MOST_NEW_PAYEES
             || !self.line.is_empty() && unanchored > MOST_UNANCHORED
     }
 
@@ -136,6 +153,7 @@ impl Tally {
 struct Held {
     losers: u32,
     unheld_claims: u32,
+    new_payees: u32,
     unanchored: u32,
 }
 
@@ -144,6 +162,7 @@ impl Held {
         account.map_or_else(Self::default, |account| Self {
             losers: lattice.losers_of(account),
             unheld_claims: lattice.unheld_claims(account),
+            new_payees: lattice.new_payees(account),
             unanchored: lattice.height(account) - lattice.anchored(account),
         })
     }
@@ -154,6 +173,7 @@ pub(crate) fn could_exceed(lattice: &Lattice<impl BlockStore>, account: Option<A
     let held = Held::of(lattice, account);
     held.losers.saturating_add(blocks) > MOST_LOSERS
         || held.unheld_claims.saturating_add(blocks) > MOST_UNHELD_CLAIMS
+        || held.new_payees.saturating_add(blocks) > MOST_NEW_PAYEES
         || held.unanchored.saturating_add(blocks) > MOST_UNANCHORED
 }
 
@@ -165,8 +185,9 @@ pub(crate) fn is_agency(lattice: &Lattice<impl BlockStore>, key: &Address) -> bo
 /// Lets the sends that another account has claimed past their payer's caps. Otherwise a cheat could pay a stall, fill
 /// his caps everywhere else, and leave her later payments waiting there for good.
 ///
-/// A mule can claim too, so each claimant has a reserve. It starts afresh with the process.
-pub struct Reserves(Meter);
+/// A mule can claim too, so each claimant has a reserve. She has one for each payer, or one cheat could use up what she
+/// needs against another. It starts afresh with the process.
+pub struct Reserves(Meter<(Address, Address)>);
 
 impl Default for Reserves {
     fn default() -> Self {
@@ -189,15 +210,16 @@ impl Reserves {
         }
         let Some(claimant) = claimant else { return false };
         let blocks: u64 = runs.iter().map(|run| u64::from(run.new_blocks(lattice))).sum();
-        let left = self.0.left(now, &claimant);
+        let payer = runs[0].last().account;
+        let left = self.0.left(now, &(claimant, payer));
         // A refusal is charged too, or the same branch would be fetched again for each of its claims.
-        self.0.spend(now, claimant, blocks.min(left));
+        self.0.spend(now, (claimant, payer), blocks.min(left));
         blocks <= left
     }
 
-    /// Whether a claimant's sends are worth asking for.
-    pub(crate) fn has_room(&self, now: Duration, claimant: &Address) -> bool {
-        self.0.left(now, claimant) >= Run::PAGE.into()
+    /// Whether the sends that a claimant waits for are worth asking for.
+    pub(crate) fn has_room(&self, now: Duration, claimant: Address, payer: Address) -> bool {
+        self.0.left(now, &(claimant, payer)) >= Run::PAGE.into()
     }
 
     /// Whoever has most in reserve, of `others` and the accounts that wait for one of this run's blocks.
@@ -208,12 +230,13 @@ impl Reserves {
         run: &VerifiedRun,
         others: impl IntoIterator<Item = Address>,
     ) -> Option<Address> {
-        if !lattice.is_awaited(run.last().account) {
+        let payer = run.last().account;
+        if !lattice.is_awaited(payer) {
             return None;
         }
         let waiting = run.run().blocks(lattice.network()).flat_map(|(id, _)| lattice.awaiting(id));
         let claimants = waiting.map(|account| lattice.address(account)).chain(others);
-        claimants.filter(|it| *it != run.last().account).max_by_key(|it| self.0.left(now, it))
+        claimants.filter(|it| *it != payer).max_by_key(|it| self.0.left(now, &(*it, payer)))
     }
 
     /// For runs in order, by their last blocks: the claimant of a block in each, or in a later run that follows it.
@@ -247,6 +270,9 @@ pub fn is_within_caps(lattice: &Lattice<impl BlockStore>, runs: &[&VerifiedRun])
         if id.seq > 0 && lattice.find(&id).is_none() {
             let claims_unheld = block.source_id().is_some_and(|source| lattice.find(&source).is_none());
             tally.add(lattice, &id, &block.prev, claims_unheld);
+            if let Body::Send { to, .. } = block.body {
+                tally.add_payee(lattice, to);
+            }
         }
     }
     !tally.exceeds(lattice)

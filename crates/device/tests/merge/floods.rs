@@ -10,12 +10,12 @@ use crate::SHARED;
 use crate::rig::{FAST, Mesh, PEOPLE};
 
 const AGENCY: u64 = 0;
-const CHEAT: u64 = PEOPLE - 1;
-const MULE: u64 = PEOPLE - 2;
-const VICTIM: u64 = PEOPLE - 3;
+pub const CHEAT: u64 = PEOPLE - 1;
+pub const MULE: u64 = PEOPLE - 2;
+pub const VICTIM: u64 = PEOPLE - 3;
 
 /// Gives a phone blocks of `who` after `prev`, with a signature on each page and on the last. Returns their ids.
-fn give(
+pub fn give(
     mesh: &mut Mesh,
     phone: usize,
     who: u64,
@@ -35,17 +35,17 @@ fn give(
     ids
 }
 
-fn invented(count: u32, salt: u8) -> impl Iterator<Item = Body> {
+pub fn invented(count: u32, salt: u8) -> impl Iterator<Item = Body> {
     let account = SHARED.heads[&MULE].account;
     (0..count).map(move |it| Body::Receive { source: BlockId { account, seq: u32::MAX - it, hash: Hash([salt; 32]) } })
 }
 
-fn cents(count: u32, to: u64, cents: u64) -> impl Iterator<Item = Body> {
+pub fn cents(count: u32, to: u64, cents: u64) -> impl Iterator<Item = Body> {
     std::iter::repeat_n(send(SHARED.heads[&to].account, cents), count as usize)
 }
 
 /// A phone gets a checkpoint of the shared history, with `head` in its account.
-fn anchor(mesh: &mut Mesh, phone: usize, head: BlockId) {
+pub fn anchor(mesh: &mut Mesh, phone: usize, head: BlockId) {
     let heads = SHARED.heads.values().map(|it| if it.account == head.account { head } else { *it });
     let mut heads = Vec::from_iter(heads);
     heads.sort();
@@ -53,15 +53,15 @@ fn anchor(mesh: &mut Mesh, phone: usize, head: BlockId) {
     mesh.phones[phone].admit(|lattice| lattice.insert_checkpoint(&checkpoint));
 }
 
-fn account(mesh: &Mesh, phone: usize, who: u64) -> Acct {
+pub fn account(mesh: &Mesh, phone: usize, who: u64) -> Acct {
     mesh.phones[phone].lattice().account(&SHARED.heads[&who].account).unwrap()
 }
 
-fn holds(mesh: &Mesh, phone: usize, id: &BlockId) -> bool {
+pub fn holds(mesh: &Mesh, phone: usize, id: &BlockId) -> bool {
     mesh.phones[phone].lattice().find(id).is_some()
 }
 
-fn wait(mesh: &mut Mesh, seconds: u64) {
+pub fn wait(mesh: &mut Mesh, seconds: u64) {
     let end = mesh.now + Duration::from_secs(seconds);
     mesh.until(|mesh| mesh.now >= end);
 }

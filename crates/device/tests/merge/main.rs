@@ -4,6 +4,7 @@
 mod archive;
 mod carried;
 mod carried_attacks;
+mod flood_attacks;
 mod floods;
 mod rig;
 mod stale_bundles;
@@ -179,9 +180,11 @@ fn a_phone_whose_start_died_of_a_bundle_starts_without_the_rest_and_keeps_what_i
     assert!(mesh.phones[0].is_admitting());
     let held = mesh.phones[0].lattice().len();
 
-    // A start gets this far, and dies.
-    let mut log = Log::open(&mut mesh.disks[0], &mesh.fixture.network).unwrap();
-    log.begin_resuming(&mut mesh.disks[0]);
+    // Three starts get this far, and die.
+    for _ in 0..3 {
+        let mut log = Log::open(&mut mesh.disks[0], &mesh.fixture.network).unwrap();
+        log.begin_resuming(&mut mesh.disks[0]);
+    }
 
     for _ in 0..2 {
         mesh.restart(0);

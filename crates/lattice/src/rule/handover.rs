@@ -95,7 +95,7 @@ impl<S: BlockStore> Lattice<S> {
         let (old, blocks, revisions) = (std::mem::take(&mut self.checkpoints), self.len(), self.revisions());
         replace_with::replace_with_or_abort(self, |old| Self {
             void: old.void,
-            refused: old.refused,
+            refusals: old.refusals,
             merge: old.merge,
             ..Self::unread(old.network, old.store)
         });

@@ -20,6 +20,7 @@ mod postings;
 mod postpone;
 mod propose;
 mod read;
+mod refusals;
 mod snapshot;
 mod status;
 mod void;
@@ -61,6 +62,10 @@ pub struct Lattice<S> {
     by_prefix: BTreeSet<(u64, Acct)>,
     /// The addresses that sends only name. A cheat can choose these freely, so no search by prefix sees them.
     payees: BTreeMap<Address, Acct>,
+    /// For each account, how many addresses were first named by one of its sends. Those before a snapshot are not counted.
+    new_payees: Counts,
+    /// No send has named an address from this number on. A new one gets its number just before the block that names it.
+    first_unnamed: u32,
     statuses: Statuses,
     /// Every held block that is not in its account's `chain`: losers and orphans.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
@@ -84,8 +89,7 @@ pub struct Lattice<S> {
     unanchored: BTreeSet<Acct>,
     /// Accounts that have forked, or that have two winning receives of one id.
     cheats: BTreeSet<Acct>,
-    /// Accounts of which the caller has refused authentic blocks in this run.
-    refused: BTreeSet<Acct>,
+    refusals: refusals::Refusals,
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
@@ -141,6 +145,8 @@ impl<S: BlockStore> Lattice<S> {
             accounts: (0..addresses).map(|_| Account::default()).collect(),
             by_prefix: BTreeSet::new(),
             payees: BTreeMap::new(),
+            new_payees: Counts::default(),
+            first_unnamed: 0,
             store,
             statuses: Statuses::default(),
             others: BTreeMap::new(),
@@ -155,7 +161,7 @@ impl<S: BlockStore> Lattice<S> {
             rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
             cheats: BTreeSet::new(),
-            refused: BTreeSet::new(),
+            refusals: Default::default(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
             merge: None,
@@ -269,13 +275,6 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Notes that authentic blocks of an account are being kept out. They may be rivals of those that are held, so its
-    /// provisional sends are not to be trusted. No verdict changes.
-    pub fn note_refusal(&mut self, address: &Address) {
-        let account = self.intern(address);
-        self.statuses.revisions += u64::from(self.refused.insert(account));
-    }
-
     /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.store
@@ -321,6 +320,7 @@ impl<S: BlockStore> Lattice<S> {
             self.payees.remove(&address);
             self.by_prefix.insert((address.prefix(), record.account));
         }
+        self.count_new_payee(record);
         if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
             self.cheats.insert(record.account);
@@ -329,6 +329,17 @@ impl<S: BlockStore> Lattice<S> {
         self.index_source(at);
         self.adopt_orphans(at);
         at
+    }
+
+    fn count_new_payee(&mut self, record: &Record) {
+        if let LocalBody::Send { to, .. } = record.body
+            && to.0 >= self.first_unnamed
+        {
+            self.first_unnamed = to.0 + 1;
+            if !self.of(to).has_blocks {
+                self.new_payees.add(record.account);
+            }
+        }
     }
 
     fn of(&self, account: Acct) -> &Account {

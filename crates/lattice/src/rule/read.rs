@@ -250,6 +250,11 @@ impl<S: BlockStore> Lattice<S> {
         self.claims.unheld.get(account)
     }
 
+    /// How many addresses were unknown here until this account paid them.
+    pub fn new_payees(&self, account: Acct) -> u32 {
+        self.new_payees.get(account)
+    }
+
     /// The accounts that have [`Lattice::unheld_claims`].
     pub fn accounts_with_unheld_claims(&self) -> impl Iterator<Item = Acct> {
         self.claims.unheld.accounts()
@@ -263,11 +268,6 @@ impl<S: BlockStore> Lattice<S> {
     /// The accounts that have claimed an id which is neither held nor dead.
     pub fn awaiting(&self, id: BlockId) -> impl Iterator<Item = Acct> {
         self.claims.awaiting(id)
-    }
-
-    /// The accounts that [`Lattice::note_refusal`] has been told of.
-    pub fn refused(&self) -> &BTreeSet<Acct> {
-        &self.refused
     }
 
     /// The accounts for which [`Lattice::is_cheat`] holds.

@@ -130,18 +130,17 @@ impl<F: File> Log<F> {
         Ok(())
     }
 
-    /// A start calls this before it reads the blocks. If the last start died before [`Log::end_resuming`], the rest of the
+    /// A start calls this before it reads the blocks. If the last three died before [`Log::end_resuming`], the rest of the
     /// bundle may be more than the device has memory for. It is then given up, and all that is in the log stays.
     /// Says whether it was.
     pub fn begin_resuming(&mut self, disk: &mut impl Disk) -> bool {
         if self.rest.as_ref().is_none_or(|rest| rest.len() < HEAVY) {
             return false;
         }
-        if pending::is_resuming(disk) {
-            return self.give_up_rest();
+        if pending::begin_resuming(disk) {
+            return false;
         }
-        pending::begin_resuming(disk);
-        false
+        self.give_up_rest()
     }
 
     /// Gives up the rest of a bundle that a crash cut short, and says whether there was one.

@@ -8,8 +8,8 @@ use std::io;
 use crate::{Disk, File};
 
 const NAME: &str = "admitting";
-/// It is there while a start is finishing the bundle.
-const RESUMING: &str = "resuming";
+/// Each start that tries to finish the bundle adds one of these. They are empty, so a full disk has room for them.
+const RESUMING: [&str; 3] = ["resuming", "resuming-2", "resuming-3"];
 
 /// Names the last whole commit of a log: where it ends, and its CRC.
 pub type Base = (usize, u32);
@@ -37,16 +37,20 @@ pub fn remove(disk: &mut impl Disk) {
 }
 
 /// Notes that a start is about to finish the bundle. That need not outlast a power cut, which is not the bundle's doing.
-pub fn begin_resuming(disk: &mut impl Disk) {
-    _ = disk.open(RESUMING);
+/// Returns false if too many in a row have died. One is not too many, since a kill looks the same as a lack of memory.
+pub fn begin_resuming(disk: &mut impl Disk) -> bool {
+    let names = disk.names().unwrap_or_default();
+    let Some(next) = RESUMING.iter().find(|marker| !names.iter().any(|name| name == *marker)) else { return false };
+    _ = disk.open(next);
+    true
 }
 
 pub fn is_resuming(disk: &impl Disk) -> bool {
-    disk.names().is_ok_and(|names| names.iter().any(|name| name == RESUMING))
+    disk.names().is_ok_and(|names| names.iter().any(|name| RESUMING.contains(&name.as_str())))
 }
 
 pub fn end_resuming(disk: &mut impl Disk) {
-    disk.remove(RESUMING);
+    RESUMING.iter().for_each(|marker| disk.remove(marker));
 }
 
 fn crc((end, sum): Base, rest: &[u8]) -> [u8; 4] {

@@ -191,6 +191,8 @@ impl Admission {
             lattice.begin_merge(before);
         }
         lattice.update();
+        // What this bundle anchors of those accounts must not make their refusal lapse.
+        self.capped.iter().for_each(|account| lattice.note_refusal(account));
         match (slice, &self.signed_ends) {
             (0, _) => Ok(None),
             (_, None) => Ok(Some(self.admitted)),

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_coder::Entry;
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice};
 
 use super::graph::{Cursor, Hashed, Target};
@@ -77,6 +78,7 @@ impl Hashed {
             });
             !is_brought && lattice.find(&self.id(source)).is_none()
         };
+        let opened: BTreeSet<Address> = self.graph.opens.iter().map(|open| open.key.address()).collect();
         let mut tallies: BTreeMap<Address, Tally> = suspects.iter().map(|it| (*it, Tally::new(lattice, it))).collect();
         let of_suspects = (0..self.segments.len()).filter(|segment| suspects.contains(&self.owner(*segment)));
         let mut cursors: BTreeMap<usize, Cursor> = of_suspects.map(|it| (it, self.segments[it].clone())).collect();
@@ -89,6 +91,12 @@ impl Hashed {
                 } else if lattice.find(&id).is_none() {
                     let prev = self.id(cursor.prev(self.graph.bases[segment]));
                     tally.add(lattice, &id, &prev.hash, cursor.source(&self.graph).is_some_and(is_unheld));
+                    if let Entry::Send { to, .. } = self.graph.bodies.entries[cursor.next as usize] {
+                        let payee = self.graph.accounts[to as usize].address;
+                        if !opened.contains(&payee) {
+                            tally.add_payee(lattice, payee);
+                        }
+                    }
                     if tally.exceeds(lattice) {
                         tallies.remove(&id.account);
                     }

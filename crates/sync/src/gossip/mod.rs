@@ -228,6 +228,7 @@ impl Gossip {
         lattice: &Lattice<S>,
         upstream: Option<Peer>,
     ) -> Vec<(Peer, Message)> {
+        self.fetcher.capped.forget_lapsed(lattice);
         let is_paused = |peer| self.paused.contains(&peer);
         self.checkpoints.poll(clock, lattice, &mut self.fetcher, is_paused, &mut self.out);
         self.announcer.poll(clock, lattice, upstream, &mut self.out);

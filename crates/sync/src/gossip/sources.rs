@@ -89,7 +89,7 @@ impl Sources {
                 if let Some(source) = missing_source(lattice, at) {
                     self.misses.spend(clock.now(), key, 1);
                     let is_capped = fetcher.capped.contains(clock.now(), &source.account);
-                    if is_capped && !fetcher.reserves.has_room(clock.now(), &lattice.address(account)) {
+                    if is_capped && !fetcher.reserves.has_room(clock.now(), lattice.address(account), source.account) {
                         continue;
                     }
                     fetcher.fetch(peer, source);

@@ -24,6 +24,7 @@ impl<D: PieceStore> Sessions<D> {
         self.poll_repairs(cx);
         self.begin_unpacking(cx);
         self.control_admission(cx);
+        cx.budgets.capped.forget_lapsed(cx.lattice);
         let digest = digest(cx.lattice);
         self.poll_carry(cx, digest);
         // The ledger starts sessions one at a time, so whoever has waited longest goes first.

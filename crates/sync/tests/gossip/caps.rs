@@ -1,8 +1,9 @@
 //! An account's caps, against blocks that another key brings.
 
-use kestrel_lattice::{Address, BlockId, Body, Hash};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Address, BlockId, BlockStore, Body, Hash};
 use kestrel_sync::Run;
-use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_LOSERS, MOST_UNANCHORED, MOST_UNHELD_CLAIMS};
+use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNANCHORED, MOST_UNHELD_CLAIMS};
 use kestrel_sync::gossip::{Message, Name};
 
 use crate::Node;
@@ -103,6 +104,16 @@ fn valid_payments_stop_at_the_cap_while_nothing_anchors_them() {
     let head = pages(&mut pair.giver, open, MOST_UNANCHORED + 5000, |_| cent.clone());
     assert!(!fetches(&mut pair, head, 120));
     assert!(pair.taker.lattice.len() - 8 <= MOST_UNANCHORED);
+}
+
+#[test]
+fn payments_to_invented_addresses_stop_at_the_cap() {
+    let mut pair = Pair::new();
+    let (open, before) = (pair.giver.open(CHEAT), pair.taker.lattice.store().addresses());
+    let payment = |number: u32| send(Address(blake3::hash(&number.to_le_bytes()).into()), 1);
+    let head = pages(&mut pair.giver, open, MOST_NEW_PAYEES + 1, payment);
+    assert!(!fetches(&mut pair, head, 40));
+    assert_eq!(pair.taker.lattice.store().addresses() - before, MOST_NEW_PAYEES);
 }
 
 /// The taker stands for the ledger. B27 in the README's known issues.

@@ -167,7 +167,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_all_clean(&self) -> bool {
-        self.lattice.cheats().len() == 0 && self.lattice.refused().is_empty() && self.lattice.waiting().len() == 0
+        self.lattice.cheats().len() == 0 && self.lattice.refused().next().is_none() && self.lattice.waiting().len() == 0
     }
 
     fn revision(&self) -> u64 {

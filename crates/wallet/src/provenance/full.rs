@@ -46,7 +46,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
             Lookup::Known(Funds::settled(moved))
         } else if lattice.is_cheat(payer) {
             Lookup::Known(Funds::none(Origin::Cheat))
-        } else if !is_final && (lattice.refused().contains(&payer) || !can_pass_on(lattice, payer)) {
+        } else if !is_final && (lattice.is_refused(payer) || !can_pass_on(lattice, payer)) {
             Lookup::Known(Funds::none(Origin::Untraced))
         } else if Some(payer) == self.agency {
             Lookup::Known(Funds::granted(moved))
@@ -96,7 +96,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
             let is_busy = |account: &Acct| lattice.height(*account) > lattice.anchored(*account);
             let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
             lattice.waiting().len() == 0
-                && !lattice.cheats().chain(lattice.refused().iter().copied()).any(|cheat| is_busy(&cheat))
+                && !lattice.cheats().chain(lattice.refused()).any(|cheat| is_busy(&cheat))
                 && busy.all(|account| can_pass_on(lattice, account))
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)

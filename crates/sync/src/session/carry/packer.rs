@@ -12,6 +12,7 @@ use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref};
 
 use super::advert::Request;
 use crate::bundle::Extraction;
+use crate::cap::LONGEST_CLAIMED_BRANCH;
 use crate::session::job::{Job, Outcome, Permit};
 use crate::session::pack::COPIES_AN_ADMISSION;
 use crate::session::{Context, Output, Sessions};
@@ -43,6 +44,8 @@ pub(in crate::session) struct Order {
     request: Request,
     /// The reader's last checkpoint.
     checkpoint: u64,
+    /// The bundle has come out too large to carry, so it is being packed again without the accounts that flood.
+    omits_floods: bool,
     _permit: Permit,
 }
 
@@ -96,7 +99,7 @@ impl Answers {
         blocks.sort_unstable();
         let (mark, checkpoint, has_long_names) = (label.mark.blocks, *checkpoint, request.failures > 0);
         let mut missing = MissingSet { mark, blocks, checkpoint, has_long_names, ..MissingSet::default() };
-        missing.withhold(lattice, &[]);
+        missing.withhold(lattice, &if order.omits_floods { floods(lattice) } else { Vec::new() });
         missing
     }
 }
@@ -126,10 +129,7 @@ impl<D: PieceStore> Sessions<D> {
 
         let mark = Mark { incarnation: self.carry.incarnation, blocks: cx.lattice.len() };
         let label = Label { packer: me, reader, request: request.number, mark };
-        let (accounts, is_level) = (cx.lattice.store().addresses(), checkpoint >= cx.lattice.last_checkpoint().0);
-        let heights = (0..accounts).map(|account| if is_level { cx.lattice.anchored(Acct(account)) } else { 0 });
-        let order = Order { label, request, checkpoint, _permit: permit };
-        yield_to(cx, Step::Scanning(order, heights.collect(), if is_level { checkpoint } else { 0 }));
+        begin_scanning(cx, Order { label, request, checkpoint, omits_floods: false, _permit: permit });
     }
 
     /// Takes an order one step on.
@@ -175,11 +175,28 @@ impl<D: PieceStore> Sessions<D> {
                 })));
             }
             Step::Coded(_, Some(bundle), blocks) => self.transfers.add(cx.clock, &bundle, blocks),
+            Step::Coded(mut order, None, _) if !order.omits_floods && !floods(cx.lattice).is_empty() => {
+                (order.omits_floods, order.label.mark.blocks) = (true, cx.lattice.len());
+                begin_scanning(cx, order);
+            }
             Step::Coded(Order { label, .. }, None, blocks) => {
                 tracing::warn!(reader = %label.reader, blocks, "a full node lacks more than light wallets can carry")
             }
         }
     }
+}
+
+/// The accounts that have so many blocks which are not anchored that a few of them can fill a carried bundle.
+fn floods(lattice: &Lattice<impl BlockStore>) -> Vec<Address> {
+    let is_flood = |it: &Acct| lattice.unanchored(*it).len() as u32 + lattice.losers_of(*it) > LONGEST_CLAIMED_BRANCH;
+    (0..lattice.store().addresses()).map(Acct).filter(is_flood).map(|account| lattice.address(account)).collect()
+}
+
+fn begin_scanning<S: BlockStore>(cx: &mut Context<S>, order: Order) {
+    let (accounts, is_level) = (cx.lattice.store().addresses(), order.checkpoint >= cx.lattice.last_checkpoint().0);
+    let heights = (0..accounts).map(|account| if is_level { cx.lattice.anchored(Acct(account)) } else { 0 });
+    let passed = if is_level { order.checkpoint } else { 0 };
+    yield_to(cx, Step::Scanning(order, heights.collect(), passed));
 }
 
 fn yield_to<S: BlockStore>(cx: &mut Context<S>, step: Step) {
