@@ -7,6 +7,7 @@ The deterministic simulation had never drawn an equivocation. When it did, it fo
 | A payment that had been final was shown as provisional or waiting. | The wallet reopens all that the void checkpoints had settled. It answered again once a certified node had confirmed its owner's chain, which can be long before the repeats reach it. | It says nothing of an earlier payment until that is final again, or a node with a state root of the repeats has reported that it is not. | `a_payment_that_was_final_is_not_shown…` |
 | The owner's unsettled block vanished from her wallet until its next start, and an unsaved payment was not delivered. | Signed blocks stayed held when their leaf became void. So the wallet log took hers for delivered, and the next compaction dropped them. | Blocks with no base are dropped at once. Witnessed ones are set aside, and hers are offered again when she has a new leaf. | `an_unsaved_payment_that_rested…` |
 | A wiped gateway forked, though a neighbour had proved her later block (seed 8858). | The new key had restarted the link, so the answer was discarded. The neighbour then lost its disk. | An answer from an earlier epoch does not count as one, but its proofs are taken. | `an_answer_that_was_sent_before…` |
+| A provisional payment went back to `waiting` and left her balance, and stayed so beside a gateway that had it applied. | She had set its run aside with no base, and yet told the gateway that she held its chain. So the proof left out the blocks before that run. | She names as known only a block that she holds with its chain. | `a_payee_fetches_a_new_proof…` |
 
 Each test fails without its fix.
 

@@ -376,3 +376,40 @@ fn a_wallet_that_may_sign_again_after_a_new_ledger_key_can_pay_a_stranger_offlin
     let send = mesh.pay(PAYER, PAYEE, 700);
     mesh.within(30, |mesh| mesh.is_saved(PAYER, &send) && mesh.is_applied(PAYEE, &send));
 }
+
+/// The payer has gone, and her payment's proof rests on a leaf that a new key voids. No checkpoint settles it. Says whether the
+/// payee, who ends with its proof again, is shown it as anything but applied meanwhile.
+fn waits_again(has_new_key: bool, has_reached_gateway: bool) -> bool {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
+    let earlier = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.wait(5);
+    mesh.is_settling = false;
+    if !has_reached_gateway {
+        mesh.cut(GATEWAY, PAYER);
+    }
+    let send = mesh.pay(PAYER, PAYEE, 700);
+    mesh.within(10, |mesh| mesh.is_applied(PAYEE, &send) && mesh.is_applied(GATEWAY, &send) == has_reached_gateway);
+    mesh.cut_off(PAYER);
+    if has_new_key {
+        replace_ledger(&mut mesh);
+        mesh.join(LEDGER, GATEWAY);
+    }
+    mesh.join(GATEWAY, PAYEE);
+    let mut has_waited = false;
+    mesh.throughout(30, |mesh| {
+        has_waited |= mesh[PAYEE].may_show_provisional(&send) && !mesh.is_applied(PAYEE, &send);
+        true
+    });
+    assert!(mesh[PAYEE].may_show_provisional(&send) && mesh.is_applied(PAYEE, &send), "she has no new proof");
+    has_waited
+}
+
+#[test]
+fn a_payee_fetches_a_new_proof_of_a_payment_that_rested_on_a_void_leaf() {
+    for has_reached_gateway in [true, false] {
+        assert!(!waits_again(false, has_reached_gateway), "the control");
+        assert!(!waits_again(true, has_reached_gateway));
+    }
+}

@@ -178,6 +178,8 @@ impl LightWallet {
                 return Vec::new();
             }
             let earlier = held.head(&id.account).filter(|head| head.seq > 0 && head.seq < id.seq);
+            // A run with no base proves nothing, and the blocks before it may be missing too.
+            let known = known.filter(|id| held.holds(id));
             let mut wants = vec![Want { item: Item::Payment(*id), known: known.or(earlier) }];
             // The leaves have come and have not settled it, since the owner cannot tell whether she has claimed it.
             // That takes the blocks from the send to its payer's leaf, which may exceed the cap on a payment's proof.
