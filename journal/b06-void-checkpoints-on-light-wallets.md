@@ -8,6 +8,7 @@ The deterministic simulation had never drawn an equivocation. When it did, it fo
 | The owner's unsettled block vanished from her wallet until its next start, and an unsaved payment was not delivered. | Signed blocks stayed held when their leaf became void. So the wallet log took hers for delivered, and the next compaction dropped them. | Blocks with no base are dropped at once. Witnessed ones are set aside, and hers are offered again when she has a new leaf. | `an_unsaved_payment_that_rested…` |
 | A wiped gateway forked, though a neighbour had proved her later block (seed 8858). | The new key had restarted the link, so the answer was discarded. The neighbour then lost its disk. | An answer from an earlier epoch does not count as one, but its proofs are taken. | `an_answer_that_was_sent_before…` |
 | A provisional payment went back to `waiting` and left her balance, and stayed so beside a gateway that had it applied. | She had set its run aside with no base, and yet told the gateway that she held its chain. So the proof left out the blocks before that run. | She names as known only a block that she holds with its chain. | `a_payee_fetches_a_new_proof…` |
+| An owner on an old disk forked, though a neighbour had given her later blocks back (seed 24033). | The new key dropped those blocks with their void leaf, and she forgot that they existed. | She goes on knowing of the last, if it had a signature, and waits for it or overrules. | `an_owner_remembers_a_block…` |
 
 Each test fails without its fix.
 

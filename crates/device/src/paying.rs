@@ -210,6 +210,7 @@ impl<D: Disk> Device<D> {
             // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
             if matches!(self.role, AnyRole::Light(_)) {
                 owner.inherit_history(earlier);
+                owner.inherit_unlogged_head(earlier);
             }
         }
         let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();

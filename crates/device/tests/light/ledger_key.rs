@@ -413,3 +413,38 @@ fn a_payee_fetches_a_new_proof_of_a_payment_that_rested_on_a_void_leaf() {
         assert!(!waits_again(true, has_reached_gateway));
     }
 }
+
+/// A neighbour has given it back to an old disk, so her wallet log lacks it. It rests on a leaf that the new key voids.
+#[test]
+fn an_owner_remembers_a_block_that_she_had_got_back_and_that_a_new_ledger_key_drops() {
+    for has_new_key in [false, true] {
+        let mut mesh = Mesh::new("LGlll");
+        mesh.configure(PAYER, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        for cents in [1, 2] {
+            let earlier = mesh.pay(PAYER, GATEWAY, cents);
+            mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+        }
+        mesh.wait(5);
+        mesh.cut_off(PAYER);
+        let old = mesh.backup(PAYER);
+        mesh.join(PAYER, RELAY);
+        let saved = mesh.pay(PAYER, GATEWAY, 2);
+        mesh.within(5, |mesh| mesh.is_saved(PAYER, &saved));
+        mesh.start_from(PAYER, old);
+        mesh.join(PAYER, RELAY);
+        mesh.within(30, |mesh| mesh[PAYER].may_sign() && mesh[PAYER].view().unwrap().holds(&saved));
+        mesh.cut_off(PAYER);
+
+        if has_new_key {
+            replace_ledger(&mut mesh);
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(10);
+        }
+        mesh.join(GATEWAY, PAYER);
+        mesh.throughout(150, |mesh| !mesh[PAYER].may_sign() || mesh[PAYER].view().unwrap().holds(&saved));
+        mesh.join(RELAY, GATEWAY);
+        mesh.within(130, |mesh| mesh[PAYER].may_sign());
+        assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
+    }
+}

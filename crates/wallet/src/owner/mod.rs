@@ -36,6 +36,8 @@ pub struct Owner {
     logged_state: Option<ChainState>,
     /// As in the last [`LogEntry::Overruled`].
     has_overruled: bool,
+    /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
+    unlogged_head: Option<BlockId>,
     history: History,
 }
 
@@ -65,6 +67,7 @@ impl Owner {
             recovered: BTreeMap::new(),
             logged_state: None,
             has_overruled: false,
+            unlogged_head: None,
             history: History::default(),
         };
         for entry in entries {
@@ -80,6 +83,14 @@ impl Owner {
     /// Keeps what the same owner knew that she lacked of her chain, before she was started afresh in the same run.
     pub fn inherit_chain_state(&mut self, earlier: &Self, is_caught_up: bool, now: Duration) {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
+    }
+
+    /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
+    /// void leaf. One that only a leaf vouched for may be a forgery, and is forgotten.
+    pub fn inherit_unlogged_head(&mut self, earlier: &Self) {
+        if let Some(head) = earlier.unlogged_head.filter(|_| !earlier.has_signed()) {
+            self.comparison.prove(head);
+        }
     }
 
     /// Her address.

@@ -78,7 +78,9 @@ impl Owner {
             && let Some(head) = self.head(view)
         {
             let is_logged = head.seq == 0 || Some(head) == self.last_logged;
-            self.comparison.note_returned(if is_logged { None } else { Some(head) });
+            let returned = if is_logged { None } else { Some(head) };
+            self.comparison.note_returned(returned);
+            self.unlogged_head = returned.filter(|head| view.unanchored(head).is_some());
         }
         self.claims.review(clock, view, claimable);
     }
