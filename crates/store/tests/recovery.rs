@@ -144,11 +144,11 @@ fn a_wallet_log_loses_nothing_to_any_two_damaged_bytes() {
     let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
     [1u64, 300].iter().for_each(|note| log.write(note).unwrap());
     log.sync().unwrap();
-    // Of the padding, only the ends.
+    // Of the padding, the ends and a sample.
     let mut places = Vec::new();
     disk.tamper(|_, bytes, _| {
         let is_near_a_record = |at: &usize| bytes.iter().skip(at.saturating_sub(16)).take(33).any(|byte| *byte != 0);
-        places.extend((0..bytes.len()).filter(is_near_a_record));
+        places.extend((0..bytes.len()).filter(|at| is_near_a_record(at) || at % 31 == 0));
     });
     for (first, second) in places.iter().flat_map(|first| places.iter().map(move |second| (*first, *second))) {
         if first <= second {

@@ -185,8 +185,8 @@ fn road_with(wallets: usize, meddler: fn(usize, usize, Message) -> Vec<Message>)
 }
 
 fn time_to_sign(mesh: &mut Mesh, payer: usize, payee: usize) -> Duration {
-    let began = mesh.now;
-    mesh.pay(payer, payee, 7);
+    let (began, order) = (mesh.now, mesh.order(payee, 7));
+    mesh.submit_within(61, payer, &order).unwrap();
     mesh.now - began
 }
 

@@ -287,7 +287,9 @@ fn a_false_route_holds_her_up_once_for_two_minutes() {
         mesh.wait(5);
         mesh.join(RELAY, OWNER);
         mesh.throughout(300, |mesh| mesh[OWNER].may_sign());
-        mesh.pay(OWNER, NO_DEVICE, 8);
+        // A light wallet asks along that route whether a stranger is enrolled.
+        let order = mesh.order(NO_DEVICE, 8);
+        mesh.submit_within(61, OWNER, &order).unwrap();
     });
 }
 
