@@ -16,4 +16,5 @@ Each test fails without its fix.
 meanwhile, and shows new payments. It also drops other accounts' unsettled blocks that it only carried, if their leaves are void. No format changed.
 
 **What remains.** A *provisional* payment whose proof rested on a void leaf can be `waiting` again until the wallet has fetched a new proof. The simulation counts that.
+So can one that was final as `lost`, if the node that she asks has never had it (seed 15705). Both are replayed in `seeds.rs` as expected failures.
 The rival checkpoint that it draws anchors nothing, so two sides that conflict are covered only by the directed tests.

@@ -73,7 +73,7 @@ blocks that had never been saved. The other 36 were saved, and each of their wit
 
 ## Still weaker than it could be
 - After an equivocation, a node that has raised the alarm or is switching keys is not compared with the plain rule. Its final verdicts are still checked.
-- A payment is not looked up on an old disk until some answer has named a block that it lacks. Until then the wallet can answer 404 (seed 3300073), as it tells a stale balance.
+- Until some answer has named a block that an old disk lacks, its wallet can answer 404 for a payment (seed 3300073), as it tells a stale balance. That is counted.
 - The time that a holder may be in reach before a fork fails the run is 3 s, and 3 s more for each link. That is a bound on the wait, and not a case with no cure.
 - New draws in the plan gave every seed another meaning. The three seeds in which a lying relay kept a long line behind (B26) no longer replay that.
 - The attacks of `seventh_audit.rs` that are listed as expected failures have no controls, so they would fail as expected for any cause.
@@ -116,3 +116,36 @@ A further reader checked the changes that followed [the second fix of B15](b15-a
 
 Two tests would have passed on any error, and now ask for the very answer. So do the seven in `light_attacks` that had passed on a 404, and `endless_proofs…`.
 By reading, a witness offers its block again after compaction only if it is cut off at that moment. If it loses its route later, the offer waits for its next turn, up to an hour.
+
+## The changes since 362af27, and 5b1a678
+Read by somebody who wrote none of them. No seed was swapped.
+
+| Change | Verdict |
+|---|---|
+| 82a3f11, no receipt on a circuit required | Weaker. Restored: further seeds are run and checked until every event has occurred, up to 10,000. There was one such receipt in 2,850 seeds, so a new fault now draws them. |
+| 39cadb1, seed 4505 dropped | An open bug had no test. It is back, and is listed, since a seed can be dealt afresh. It passes at present, so nothing shows that bug. |
+| b6892db, offers on a restarted link | Weaker: an offer from before the restart still counted, which it had not when the link was closed. It no longer does. |
+| a4579d9, no look-up on an old disk | Wider than its reason. Every payment is looked up again. Only a denial is allowed, and not of what this start has forgotten. It is counted. |
+| 09e793e, postponed sends | The allowance held even if the checkpoint anchored the rejected send. Narrowed and counted: 8. The rule's own test was exact, and both gained a stronger invariant. |
+| 9886fc8, 0923456, void checkpoints | Each allowance needs an equivocation, which had never been drawn. A void leaf's balance is now allowed only until the wallet knows the key. A test for `ProofVoided`, and a sweep of those seeds, found [three more bugs](b06-void-checkpoints-on-light-wallets.md). |
+| 410 in `kestrel sim` | It was excused for any payment that is not the owner's. It must now be about a final payment of hers. |
+| The light rig's `submit` | Weaker: any payment could take 71 s, where it had had 5. It now has 6, since a wallet waits 5 s for a route that has just gone. Only the tests of a silent route ask for more. |
+| The payee tests | The limits went from 1.6 s and 6 s to 60 s and 105 s. That is the recorded cost of B19's fix. The new tests pin those times, and refuse more. `a_link_that_comes_up…` now pays the neighbour, for the same reason. |
+| `recovery.rs` | It had stopped damaging the middle of the padding, and now samples it. The hole is the same record. |
+| Tests that withhold queries; `such_a_relay…`; `seventh_audit.rs` | As strict. Withholding floods too keeps each test's subject. The last two kept their limits, and must now pass. |
+| `claims_of_invented_sends…`, `equivocation.rs`, `state_roots.rs` | Only the setting up changed. |
+| 0a16aee, the long dead branch | The agency signs it, since any other account is now capped. It is as long, and the test now asserts that all of it was taken. |
+| The two `two_keys_cannot_fill…`, and `start_cost.rs` | The same workloads and limits, and no longer excused. |
+| The tests that lost `should_panic` | Their bodies and helpers are unchanged, but for the rig, `such_a_relay…` and `a_wallet_finds_a_settled…`. That one asks as a client does, and requires the very verdict. |
+| 5b1a678, `light_attacks`, `power-cuts-bulk`, and the rest | As strict, or stricter. |
+
+Still wider than need be, and not counted:
+- Once checkpoints are void, a light wallet's crash may lose any anchored block.
+- A link on which one cell was altered counts as out of reach for all messages, until the faults end.
+- `kestrel sim` excuses a light wallet's 404 for a payment that a lost disk had settled, though she now looks it up.
+
+| Planted bug | Caught by seed | By the check as it was |
+|---|---|---|
+| `circuit-receipt-at-once` (6e905de) | 1580 | not in that seed |
+| `damage-ends-the-wait` (46e3b0b) | 798 | not in that seed |
+| `rival-not-anchored`, `receive-before-source`, `bounded-store`, which were replaced or refitted | 5, 1 and 8 | |

@@ -228,7 +228,8 @@ impl Coverage {
         ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && !RARE.contains(kind)).collect()
     }
 
-    pub(crate) fn count(&self, kind: Event) -> u64 {
+    /// How often one kind happened.
+    pub fn count(&self, kind: Event) -> u64 {
         self.0[kind as usize]
     }
 

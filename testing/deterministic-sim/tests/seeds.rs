@@ -4,7 +4,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{Coverage, run, sweep};
+use kestrel_deterministic_sim::{Coverage, Event, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
@@ -82,4 +82,18 @@ fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
 #[test]
 fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
     replay_open(4505, "has not found");
+}
+
+/// B6: a light wallet drops the proof with its void leaf, and the node that it then asks has never had the loser.
+#[test]
+fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key() {
+    replay_open(15705, "was lost (final, moving 0) and is now waiting");
+}
+
+/// B6: the checks allow this, and count it.
+#[test]
+fn a_provisional_payment_does_not_wait_again_after_a_new_ledger_key() {
+    let run = run(1935, false);
+    assert_eq!(run.violation, None);
+    known_bugs::assert_unless_listed(run.coverage.count(Event::ProofVoided) == 0, "a payment has waited again");
 }
