@@ -22,6 +22,9 @@ There are two new kinds of datagram, which an older node ignores, so an older di
 
 **What remains.** 64 enrolled keys on as many hosts can hold the reserved places.
 
+The first cookie was the same for an address for the whole run, so whoever overheard a response and shared that address could replay it for ever. A cookie now has the time in it, lasts 30 s, and comes back
+in the response, and a key must answer a later one each time (`an_overheard_response_is_no_use_at_the_same_address_either`). A stranger whom an honest node dials can still relay that node's challenges, as any router on its path could, for one pass each.
+
 ## Take the token
 While a node was down, a program on its port was sent the token by commands and open pages, and spent with it after the restart. Each start
 now makes a new token. So that a stall's page is not locked by every restart, a page keeps a renewal key that it never sends, and works the new

@@ -343,6 +343,26 @@ fn an_overheard_response_is_no_use_at_another_address() {
     assert!(!call(listener, now, STRANGER, host(201)).1);
 }
 
+/// The stranger has the caller's address, as one behind the same router may. It replays the response so many seconds later.
+fn is_replay_of_use(seconds: u64) -> bool {
+    let (mut rig, _) = crowded(CLEAN, 0, STRANGER);
+    let (now, listener) = (rig.clock(1), &mut rig.sides[1]);
+    let (sent, is_begun) = call(listener, now, Badge(7, FIRST), host(200));
+    assert!(is_begun && !call(listener, now, STRANGER, host(200)).1);
+    let later = now + std::time::Duration::from_secs(seconds);
+    for response in sent.iter().filter(|datagram| datagram[0] == 4) {
+        listener.hub.receive(later, host(200), response);
+    }
+    let is_of_use = call(listener, later, STRANGER, host(200)).1;
+    assert!(call(listener, later, Badge(7, FIRST), host(200)).1, "the caller itself gets no second pass");
+    is_of_use
+}
+
+#[test]
+fn an_overheard_response_is_no_use_at_the_same_address_either() {
+    assert!(!is_replay_of_use(0) && !is_replay_of_use(3600), "a replay has begun a handshake");
+}
+
 /// Two and a half round trips take 3.5 s, and an idle link first takes up to 2 s to ping. See `journal/link-start.md`.
 #[test]
 #[should_panic(expected = "over 5 s")]
