@@ -5,7 +5,7 @@
 **Causes.** A light wallet counted as restored only on a certified node's answer, and could read its owner's anchored blocks only from a full node. A full node served its owner only after a session with another.
 
 **Fix.**
-- The wallet log records the overrule until the store has caught up. With it, and 120 s after a neighbour's first answer, the owner goes by what light wallets have brought (`device/src/waits.rs`).
+- The wallet log records the overrule until the store has caught up. With it, and after 120 s among neighbours, the owner goes by what light wallets have brought (`device/src/waits.rs`).
   A light wallet needs a leaf or a block of hers. A full node needs a checkpoint that counts, which a carried bundle brings, and still tells nobody that it has caught up.
 - A certified node used to gather what the whole hamlet knew of her. In its place, her phone lists itself as lost, that errand crosses up to 16 links, and every holder offers her blocks and her leaf.
   A block that has been proved stops her as before.
@@ -20,3 +20,16 @@ After an overrule she relies on light wallets, which hold less than a certified 
 **What remains.** With no walker and no full node, a phone whose settled blocks nobody in the hamlet holds still cannot pay (`a_wiped_wallet_in_a_hamlet_that_nobody_visits_pays_again`). Take two runs.
 In the first, an order is the retry of a payment that was settled before the wipe. In the second, it is new, and that settled block paid somebody else. Her leaf shows the same balance in both, and nobody
 in reach has the block. To sign would pay twice in the first run, which [B4](b04-retry-paid-twice.md) rules out. A full node has not even a balance without the history.
+
+**What was tried against it.** The tests are in `crates/device/tests/weeks/lost_chains.rs`. In each of these the owner signed over a saved payment that a phone three links away held.
+- She had spent the two minutes elsewhere, so her errand had only 12 s to cross the village. Another wiped phone that came and went was enough to make it late, since that used up the budget for lists.
+  So was a false distance after a restart. The two minutes now count only while she has a neighbour and some of her chain. That costs up to two minutes more, or three or four visits of 40 s if she has no other neighbour.
+- One key asked for the pages of a made-up chain and supplied them two links away. That used up an honest link's budget for carried blocks, and so stopped every payment over it too. Pages now have their own budget.
+  One key can still use that up, and so keep a wiped phone's settled blocks from crossing that link. Its owner then waits.
+- A link had carried its fill for the day. Each owner who has lost her chain now has a small budget of her own on each link.
+
+Extreme values in errands, pages and questions about room did no harm. Nor did about 230 random runs of overrules, power cuts, second losses, old disks and changes to a full node:
+none signed without an overrule, forked, or paid a retry twice.
+
+One key that floods made-up errands can still keep hers from a distant holder (`a_flood_of_made_up_errands_does_not_keep_hers_from_a_phone_nine_links_away`). It slows the lists to one link in 30 s,
+and each relay that it is linked to halves her share of a list. A longer wait does not cure the second. Errands that their owners sign, with a budget for each, would; they were not built.

@@ -39,3 +39,6 @@ and repeated it while the wallet was asking. It refused 21 and signed 16. None o
 A liar who lets one certified answer through, or a restart, brings the 60 s back. A slow look-up costs each neighbour up to six small queries and requests, and tells them whom the owner is about to pay.
 
 **What remains.** A wallet that can ask nobody, or has asked in vain for a minute, still signs, and says that the payee is unchecked. That has [no cure offline](no-cure-offline.md).
+
+**With false distances.** In 60 random runs, a key announced and withdrew distances beside a payer who ordered payments to nobody. With a certified node in reach none was signed.
+The longest wait was 1 s with the ledger in reach, 96 s with only a certified node, and 60 s with nobody.

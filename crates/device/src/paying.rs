@@ -29,10 +29,10 @@ pub(crate) struct Account<F> {
     pub reported: Option<Readiness>,
     /// Her head when the role's log was last synced for its sake.
     pub synced_head: Option<BlockId>,
-    /// When a neighbour first said what it holds of her chain.
-    pub first_answer_at: Option<Duration>,
-    /// Since when she has always had such a neighbour.
+    /// Since when she has had some of her chain, and a neighbour that has said what it holds of it.
     pub answered_since: Option<Duration>,
+    /// The length of the earlier such times that have ended after she overruled the wait for the ledger.
+    pub answered_for: Duration,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -220,8 +220,8 @@ impl<D: Disk> Device<D> {
             earlier_finality: EarlierFinality::default(),
             reported,
             synced_head,
-            first_answer_at: None,
             answered_since: None,
+            answered_for: Duration::ZERO,
             log,
             last_signed,
             has_signed,

@@ -106,6 +106,9 @@ pub(crate) trait Role<D: Disk> {
     /// Asks a neighbour for the chain up to a block of hers, which that neighbour claims to have.
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
 
+    /// Whether it holds anything that says how far her chain has got.
+    fn has_some_of_chain(&self) -> bool;
+
     /// She has overruled the wait for the ledger, and no full node has answered. Lets her go by what the neighbours have
     /// brought, if that has her chain.
     fn restore_from_neighbours(&mut self, lacks_later_block: bool);

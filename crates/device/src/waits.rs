@@ -88,18 +88,21 @@ impl<D: Disk> Device<D> {
     fn restore_from_neighbours(&mut self) {
         let Some(account) = self.account.as_mut().filter(|account| !account.owner.has_signed()) else { return };
         let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
-        if is_answered {
-            account.first_answer_at.get_or_insert(self.cx.clock.now());
-            account.answered_since.get_or_insert(self.cx.clock.now());
-        } else {
-            account.answered_since = None;
+        let (clock, has_overruled) = (&self.cx.clock, account.owner.has_overruled());
+        // Her errand must have time to cross the village that knows her. Time alone, or among strangers, does nothing for that.
+        if is_answered && self.role.has_some_of_chain() {
+            account.answered_since.get_or_insert(clock.now());
+        } else if let Some(since) = account.answered_since.take()
+            && has_overruled
+        {
+            account.answered_for += clock.now() - since;
         }
-        if !account.owner.has_overruled() || !is_answered || self.role.view().is_caught_up() {
+        if !has_overruled || !is_answered || self.role.view().is_caught_up() {
             return;
         }
-        // She may have spent that time alone. Her errand must also have time to cross the village that she has come to.
-        let has_waited = account.first_answer_at.is_some_and(|at| self.cx.clock.expired(Timer::Hearsay, at))
-            && account.answered_since.is_some_and(|at| self.cx.clock.expired(Timer::HeadRepliesAfterLoss, at));
+        let left = Timer::Hearsay.period().saturating_sub(account.answered_for);
+        let left = left.max(Timer::HeadRepliesAfterLoss.period());
+        let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left));
         if has_waited || account.owner.has_logged_block() {
             self.role.restore_from_neighbours(account.owner.later_block().is_some());
             if self.role.view().is_caught_up() {

@@ -15,24 +15,24 @@ use crate::rig::{BALANCE, Mesh};
 use crate::valley::{GATEWAY, Valley, WALKER};
 
 /// The attacker's link, which is a wallet's oldest. What is sent on it goes nowhere.
-const LINK: Peer = Peer(0);
+pub const LINK: Peer = Peer(0);
 
 /// Links an account that has no device to a wallet.
-fn link_attacker(mesh: &mut Mesh, attacker: usize, wallet: usize) {
+pub fn link_attacker(mesh: &mut Mesh, attacker: usize, wallet: usize) {
     let key = mesh.town.keys[attacker].public();
     mesh[wallet].link_up(LINK, key);
-    let cheats = mesh[wallet].light_wallet().unwrap().hello().cheats;
+    let cheats = mesh[wallet].light_wallet().map_or(Hash::default(), |wallet| wallet.hello().cheats);
     say(mesh, wallet, Message::Light(Light::Hello(Hello { is_light: true, cheats })));
 }
 
-fn say(mesh: &mut Mesh, wallet: usize, message: Message) {
+pub fn say(mesh: &mut Mesh, wallet: usize, message: Message) {
     let now = mesh.uptime(wallet);
     mesh[wallet].receive(LINK, &message.encode(), now);
     mesh.step();
 }
 
 /// An id that nobody has signed.
-fn made_up(mesh: &Mesh, account: usize, seq: u32, number: u32) -> BlockId {
+pub fn made_up(mesh: &Mesh, account: usize, seq: u32, number: u32) -> BlockId {
     BlockId { account: mesh.address(account), seq, hash: Hash(blake3::hash(&number.to_le_bytes()).into()) }
 }
 

@@ -23,7 +23,7 @@ fn hamlet(kinds: &str) -> Valley {
 
 /// Pays as soon as the payer may sign, and waits until the payment is saved and applied.
 #[track_caller]
-fn trade(valley: &mut Valley, payer: usize, payee: usize, cents: u64) -> BlockId {
+pub fn trade(valley: &mut Valley, payer: usize, payee: usize, cents: u64) -> BlockId {
     valley.mesh.within(140, |mesh| mesh[payer].may_sign());
     let send = valley.mesh.pay(payer, payee, cents);
     valley.mesh.within(140, |mesh| mesh.is_saved(payer, &send) && mesh.is_applied(payee, &send));
