@@ -62,8 +62,26 @@ In the second run the median wallet received 5.0 MB of floods and 1.8 MB of rout
 Three changes followed: the back-off, a minute's wait after any route, and no flood for a look-up that has been given up. **`road` has not been run with them.** On virtual time, when every route of
 120 trading wallets falls silent for four minutes, each receives 0.52 MB of floods, against 2.4 MB with no back-off. With 200 wallets it was 0.45 MB.
 
+### Why look-ups were slow
+A model of the road on virtual time had 1,000 phones in 20 villages, links of 20 KB/s and 30 ms with no loss, and 150 orders to strangers in 12 s. It is not in the suite.
+
+| The orders begin | Longest look-up | In the first 6 s, on all links |
+|---|---|---|
+| 60 s after the links come up, as the gateways go | 3.7 s | 7 MB of queries and reports, of which 0.02 MB ask through every neighbour |
+| 10 s after, as the gateways go | 11.6 s, and 10.3 s with no floor | 45 MB and 0.1 MB. With no orders at all it is 45 MB too. |
+| 10 s after, and the gateways stay | Over a quarter take more than 10 s. | 8 MB and 0.3 MB |
+
+After a start, and whenever routes come to end at another kind of node, every wallet sends a query and often a head query. A look-up waits behind those on the bridges, so it is
+not their cause. Losing the last gateway also costs 190,000 announcements in 9 s while the distances count up, which is little radio but many wake-ups for a machine that runs every phone.
+Nothing was changed: a faster lane for look-ups could be filled by anybody.
+
+## A second attack
+- A flooded head query was not closed, so a restored wallet signed over a block that reached the ledger just after its answer. The node now answers once more, and she then asks afresh.
+  That costs one more flooded answer for most such queries, since her own first payment causes it too. A second late block can still be missed until her new query is out.
+- With 200 others' head queries in the air, which one key can replay, the back-off outlasted an old disk's 120 s, and she signed over her last block. That time no longer counts, so she may wait 10 minutes longer.
+
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added under 2 s. More were tried only on the prototype, where 64 held a check for 16 s.
 - A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.
-- A flooded head query gets one answer, and is not closed if a later block of the asker's then reaches the ledger. Only a routed one tells her of that.
+- Replayed floods take their askers' turns on a link. Those of 600 people, played back on one link, held a check up until it ended unchecked (`replayed_floods_do_not_crowd_out_a_check`).
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

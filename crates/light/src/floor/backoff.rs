@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use kestrel_sync::{Clock, Timer};
 
+use super::Purpose;
+
 /// So many other askers do not widen the window.
 const FEW: usize = 8;
 
@@ -19,13 +21,17 @@ pub(super) struct Backoff {
 
 impl Backoff {
     /// A flood is due, and `crowd` other askers have lately flooded. Says whether it may go, and starts afresh if so.
-    pub fn is_over(&mut self, clock: &Clock, crowd: usize, draw: &[u8; 32]) -> bool {
+    pub fn is_over(&mut self, clock: &Clock, purpose: Purpose, crowd: usize, draw: &[u8; 32]) -> bool {
         let now = clock.now();
         let since = match self.due {
             Some((since, last)) if now < last + Timer::SilentRoute.period() => since,
             _ => now,
         };
-        let window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * crowd.saturating_sub(FEW) as u32;
+        let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * crowd.saturating_sub(FEW) as u32;
+        // The owner cannot sign meanwhile.
+        if purpose == Purpose::Head {
+            window = window.min(Timer::LongestHeadBackoff.period());
+        }
         let wait = window * u32::from(u16::from_le_bytes([draw[0], draw[1]])) / (1 << 16);
         if clock.reached(since + wait) {
             self.due = None;

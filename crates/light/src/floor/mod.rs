@@ -152,7 +152,7 @@ impl Floor {
         let others = self.slots.iter().filter(|(key, _)| key.purpose == purpose && key.asker != self.me);
         let crowd = others.filter(|(_, slot)| slot.is_recent(clock)).count();
         let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
-        self.backoffs[purpose as usize].is_over(clock, crowd, draw.as_bytes())
+        self.backoffs[purpose as usize].is_over(clock, purpose, crowd, draw.as_bytes())
     }
 
     /// Floods a query, in place of its last for the same purpose.
@@ -293,6 +293,11 @@ impl Floor {
             }
         }
         taken
+    }
+
+    /// Whether this slot has a query.
+    pub fn holds(&self, key: SlotKey) -> bool {
+        self.slots.contains_key(&key)
     }
 
     /// The asker's last block and the query's digest, if this slot has a head query.
