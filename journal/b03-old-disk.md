@@ -65,5 +65,5 @@ Still open, as a test that is expected to fail:
   She waits, and does not fork.
 
 ## What was tried against the closed query
-A flooded query gets one answer, so nobody tells its asker of a block that comes later. Where every routed query is dropped, a light wallet on an old disk could still sign a minute after the ledger had got her block.
-On an honest route she could not. That is open, and `a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query…` is expected to fail. A cure needs a signed second answer that the floor passes back.
+A flooded query got one answer, so nobody told its asker of a block that comes later. Where every routed query is dropped, a light wallet on an old disk could still sign a minute after the ledger had got her block.
+On an honest route she could not. The node now [answers once more](b26-floor-under-routes.md), and `a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query…` passes.
