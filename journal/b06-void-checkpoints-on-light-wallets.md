@@ -7,11 +7,14 @@ The deterministic simulation had never drawn an equivocation. When it did, it fo
 | A payment that had been final was shown as provisional or waiting. | The wallet reopens all that the void checkpoints had settled. It answered again once a certified node had confirmed its owner's chain, which can be long before the repeats reach it. | It says nothing of an earlier payment until that is final again, or a node with a state root of the repeats has reported that it is not. | `a_payment_that_was_final_is_not_shown…` |
 | The owner's unsettled block vanished from her wallet until its next start, and an unsaved payment was not delivered. | Signed blocks stayed held when their leaf became void. So the wallet log took hers for delivered, and the next compaction dropped them. | Blocks with no base are dropped at once. Witnessed ones are set aside, and hers are offered again when she has a new leaf. | `an_unsaved_payment_that_rested…` |
 | A wiped gateway forked, though a neighbour had proved her later block (seed 8858). | The new key had restarted the link, so the answer was discarded. The neighbour then lost its disk. | An answer from an earlier epoch does not count as one, but its proofs are taken. | `an_answer_that_was_sent_before…` |
+| A provisional payment that had been applied was shown as `waiting`. | Its proof rested on a void leaf, and the wallet answered again before it had a new one. | The wallet remembers such payments, across restarts too, and answers 503 for each until it is decided again. | `a_provisional_payment_is_not_shown_as_waiting…` |
 
 Each test fails without its fix.
 
 **Cost.** After such a key, a light wallet answers 503 for its balance and its earlier payments until it has a state root from the last repeat on. It may sign
-meanwhile, and shows new payments. It also drops other accounts' unsettled blocks that it only carried, if their leaves are void. No format changed.
+meanwhile, and shows new payments. It also drops other accounts' unsettled blocks that it only carried, if their leaves are void.
 
-**What remains.** A *provisional* payment whose proof rested on a void leaf can be `waiting` again until the wallet has fetched a new proof. The simulation counts that.
-The rival checkpoint that it draws anchors nothing, so two sides that conflict are covered only by the directed tests.
+A payment with a void proof gets 503 until its sources reach the wallet or a full node again, which for a forged one is never. So the history leaves out such a payment to her, and does not wait for it.
+It does wait for a send of her own, which the ledger's deadline decides at the latest. Payments that are new since the key are not affected. A light wallet's log has one more kind of record, `VoidedProof`.
+
+**What remains.** The rival checkpoint that the simulation draws anchors nothing, so two sides that conflict are covered only by the directed tests.

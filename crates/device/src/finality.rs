@@ -61,7 +61,8 @@ impl<D: Disk> Device<D> {
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
         let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send);
-        self.has_compared_chain() && (is_level || self.is_new_payment(send))
+        let has_voided_proof = self.light_wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
+        self.has_compared_chain() && !has_voided_proof && (is_level || self.is_new_payment(send))
     }
 
     /// Whether a light wallet may have shown a payment as final under a void checkpoint: it had that payment when it became

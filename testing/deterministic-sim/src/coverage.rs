@@ -182,7 +182,6 @@ kinds! {
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
     SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
-    ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
@@ -191,10 +190,9 @@ kinds! {
 }
 
 /// These take a few thousand seeds. None is a fault or an attack, and most count the use of an exception in the checks.
-const RARE: [Event; 14] = [
+const RARE: [Event; 13] = [
     Event::CircuitReceipt,
     Event::SlowToSettle,
-    Event::ProofVoided,
     Event::ProofRotted,
     Event::RefusedLog,
     Event::Overruled,

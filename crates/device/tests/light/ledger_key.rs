@@ -174,6 +174,61 @@ fn a_payment_that_was_final_is_not_shown_as_provisional_while_the_repeats_are_on
     }
 }
 
+/// The payment rests on a third wallet's leaf of a void root. That wallet has left, and no full node has its block.
+#[test]
+fn a_provisional_payment_is_not_shown_as_waiting_while_its_proof_is_void() {
+    const SOURCE: usize = 5;
+    for (repeats, compacts) in [(0, false), (0, true), (1, false), (1, true)] {
+        println!("{repeats} repeats, compacts: {compacts}");
+        let mut mesh = Mesh::new("LGllll");
+        mesh.chain(&[LEDGER, GATEWAY, SOURCE]);
+        let earlier = mesh.pay(SOURCE, GATEWAY, 1);
+        mesh.within(5, |mesh| mesh.is_final(SOURCE, &earlier));
+        mesh.cut_off(SOURCE);
+        mesh.wait(10);
+        mesh.join(SOURCE, PAYER);
+        let money = mesh.pay(SOURCE, PAYER, 20);
+        mesh.within(30, |mesh| mesh.is_claimed(PAYER, &money));
+        mesh.cut_off(SOURCE);
+        mesh.join(PAYER, PAYEE);
+        let send = mesh.pay(PAYER, PAYEE, BALANCE + 20);
+        mesh.within(30, |mesh| mesh.is_applied(PAYEE, &send) && mesh[PAYEE].may_show_provisional(&send));
+        mesh.cut_off(PAYER);
+        if compacts {
+            mesh.configure(PAYEE, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        }
+        let takes_nothing_back =
+            |mesh: &Mesh| mesh.is_applied(PAYEE, &send) || !mesh[PAYEE].may_show_provisional(&send);
+
+        replace_ledger_with_repeats(&mut mesh, repeats);
+        mesh.chain(&[LEDGER, GATEWAY, RELAY]);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &earlier) && mesh[RELAY].network().handover().is_some());
+        mesh.cut_off(RELAY);
+        mesh.join(RELAY, PAYEE);
+        mesh.within(5, |mesh| mesh[PAYEE].network().handover().is_some());
+        mesh.join(GATEWAY, PAYEE);
+        mesh.throughout(60, |mesh| takes_nothing_back(mesh));
+        assert!(mesh[PAYEE].keep_all());
+        mesh.cut_power(PAYEE);
+        mesh.chain(&[GATEWAY, PAYEE, RELAY]);
+        mesh.join(GATEWAY, RELAY);
+        mesh.throughout(60, |mesh| takes_nothing_back(mesh));
+        let number = mesh[PAYEE].view().unwrap().number_of(&send).unwrap();
+        assert!(mesh[PAYEE].light_wallet().unwrap().is_voided_income(number));
+
+        // She trades meanwhile, even when she is cut off.
+        mesh.cut_off(GATEWAY);
+        let new = mesh.pay(RELAY, PAYEE, 3);
+        mesh.within(30, |mesh| mesh.is_applied(PAYEE, &new) && mesh[PAYEE].may_show_provisional(&new));
+
+        mesh.chain(&[LEDGER, GATEWAY, SOURCE, PAYER, PAYEE]);
+        mesh.within(130, |mesh| {
+            assert!(takes_nothing_back(mesh));
+            mesh.is_final(PAYEE, &send)
+        });
+    }
+}
+
 /// Gives the payer the new ledger key on a link of its own, which that restarts. Returns the link.
 fn tell_new_key(mesh: &mut Mesh) -> Peer {
     let handover = mesh[LEDGER].network().handover().unwrap().clone();

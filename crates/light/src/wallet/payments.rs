@@ -56,6 +56,8 @@ pub(super) struct Payments {
     unproved_claims: BTreeSet<BlockId>,
     /// The closed ones of which she has only her anchored receive, and whose sends are still to be asked for in this run.
     pub unseen: BTreeSet<BlockId>,
+    /// Those that were provisional and decided until a new ledger key voided their proofs, and that are `waiting` since.
+    pub voided_proofs: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
@@ -98,6 +100,7 @@ impl Payments {
             worthless: BTreeSet::new(),
             unproved_claims: BTreeSet::new(),
             unseen: BTreeSet::new(),
+            voided_proofs: BTreeSet::new(),
             next_number: 0,
             stale: BTreeSet::new(),
             unlisted: BTreeSet::new(),
@@ -297,6 +300,9 @@ impl Payments {
     pub fn reopen_after(&mut self, number: u64, open: BlockId) {
         let void = self.entries.iter().filter(|(_, entry)| entry.closed_at.is_none_or(|at| at > number));
         for (send, entry) in Vec::from_iter(void.map(|(send, entry)| (*send, *entry))) {
+            if !entry.judgement.is_final && entry.judgement != Judgement::WAITING {
+                self.voided_proofs.insert(send);
+            }
             self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });
         }
         self.memory.start_again(open);
@@ -439,6 +445,9 @@ impl Payments {
         }
         self.by_number.insert(entry.number, send);
         self.next_number = self.next_number.max(entry.number + 1);
+        if entry.judgement != Judgement::WAITING {
+            self.voided_proofs.remove(&send);
+        }
 
         let is_incoming = send.account != self.owner;
         let is_loss = is_incoming

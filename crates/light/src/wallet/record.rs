@@ -54,6 +54,8 @@ pub enum Record {
     Errands(ErrandKind, Address, Vec<Errand>),
     /// Anchored blocks up to this one, which it carries for their owner, and whether a neighbour has supplied them.
     LostPage(BlockId, Run, bool),
+    /// A new ledger key has voided the proof of this provisional payment. Only a compacted log needs to say so.
+    VoidedProof(BlockId),
 }
 
 impl Record {
@@ -133,6 +135,7 @@ impl LightWallet {
         log.extend(self.cheats.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
+        log.extend(self.payments.voided_proofs.iter().copied().map(Record::VoidedProof));
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
@@ -166,6 +169,7 @@ impl LightWallet {
             Record::ErrandEnded(id) => _ = self.remove_errand(&id),
             Record::Errands(kind, neighbour, errands) => _ = self.errand_lists.set(kind, neighbour, errands),
             Record::LostPage(last, page, is_relayed) => self.lost_pages.add(last, page, is_relayed),
+            Record::VoidedProof(send) => _ = self.payments.voided_proofs.insert(send),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),

@@ -61,6 +61,7 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
                 && direction.is_none_or(|direction| direction == entry.direction as usize)
                 && with.is_none_or(|with| with == view.page.other_party(*number))
+                && !view.is_left_out(*number)
         };
         let mut wanted = view.history().before(end).filter(wanted);
         let payments = wanted.by_ref().take(limit).map(|(number, _)| view.payment(number));

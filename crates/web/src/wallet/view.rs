@@ -188,6 +188,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Whether a list leaves this payment out: it is to the owner, and a new ledger key has voided its proof. That proof may
+    /// never come back, so the list must not wait for it. A send of her own is always decided in the end.
+    pub fn is_left_out(&self, number: u32) -> bool {
+        self.device.light_wallet().is_some_and(|wallet| wallet.is_voided_income(number))
+    }
+
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
     pub fn payment(&self, number: u32) -> Result<Payment, Problem> {
         let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
