@@ -11,7 +11,7 @@ Routes were the only way to ask, and the only evidence that anybody could be ask
 Routes are patched no more. [A floor](../docs/light-wallets.md#the-floor-under-routes) under them reads no route: distances, which a liar can lower and never hide, and flooded queries.
 
 **Invariant.** While an honest path of at most 64 links joins a light wallet to the ledger, the wallet knows that one may exist, and its query is answered. How long that takes depends on how many
-enrolled keys are flooding, and on no route. No time-out ends a check, or the look-up of a payee, until a flooded query has had 45 s.
+enrolled keys are flooding, and on no route. No time-out ends a check, or the look-up of a payee, until a flooded query has had 25 s.
 
 | Option | Why not |
 |---|---|
@@ -32,19 +32,23 @@ What went wrong on the way:
 - After a loss, a distance counts to infinity for 7 s or more. A wallet that has lately had any route waits a minute before it floods, so an honest loss floods nothing.
 - Silence alone is not enough, since congestion silences every route at once. See the second run below. Askers now back off by how many others they hear.
 
+**A check's minute.** At first a check was flooded after 60 s of silence, and then had 45 s, so a false distance broke the promise that a check ends within 60 s. The times are now 30 s, up to 5 s of jitter, and 25 s
+(`a_check_ends_within_60_s_behind_a_false_distance`). The cost is that a road whose answers take over 30 s floods its checks, and that a flooded answer which takes over 25 s comes too late. `road` has not been run with these times.
+The back-off and the wallet's own budget can still make a check longer (`a_check_ends_within_60_s_while_many_others_flood`). To end it unflooded would let a flood get spent money past it.
+
 ## Tests
 - `seventh_audit.rs`, unchanged: its six expected failures now pass. So do `such_a_relay_is_passed_over…` and `second_phone_of_one_key…`.
   The other tests in `circuits.rs` now drop flooded queries, so that they still test probes.
 - `device/tests/light/floor.rs` has finality, checks, payees and restoring with no routes, with random ones, and with every routed query dropped. `floor_attacks.rs` attacks the floor itself.
 - The deterministic simulation's liars lie about distances, and drop, replay, alter and make up flooded queries or their answers. The fuzz target is `floor`.
 - `reports.rs` forges the floor's answers too, and `retries.rs` withholds flooded requests for pages too. So does `earlier_finality.rs`. Otherwise the true answer would get by their meddlers.
-  Two tests in `advice.rs` keep their limits of 60 s for a relay that claims only a route, and a new one has the 110 s for one that claims a distance too.
+  Two tests in `advice.rs` keep their limits of 60 s for a relay that claims only a route, and a new one has the same minute for one that claims a distance too.
 
 ## Cost
 - Protocol version 3, with three more messages. No file changed its format.
 - One key can make each link carry 0.8 MB at once and then 2.2 MB a day (measured: 0.93 MB in the first half hour, and 2.17 MB a day). With 3.6 links a wallet that is up to 8 MB a day, against the prototype's 90.
   A flapping distance adds 9 KB an hour on a link, in under 2,000 messages.
-- A false distance holds up each wallet's first check in a cut-off village for 60 s, or up to 110 s with a false route too. Later ones take 5 s, as before. It also holds up signing for two minutes after a start, as a false route does.
+- A false distance holds up each wallet's first check in a cut-off village for 40 s, or up to 60 s with a false route too. Later ones take 5 s, as before. It also holds up signing for two minutes after a start, as a false route does.
 - With every routed query dropped, in a valley of twelve wallets a check takes 15 to 65 s, finality up to three minutes and restoring six. The budget then allows a stall some 30 checks at once, and one in three minutes after that (by calculation).
 - With no circuit, a full node's payment is final after 131 s or more. A key that poses as a starved node can add about 1 MB a day to each link, in advertisements, manifests and states (by calculation).
 

@@ -295,14 +295,14 @@ fn a_payment_waits_for_the_route_of_a_new_link() {
     refuses_to_pay_nobody((mesh, payer));
 }
 
-/// If it has announced a distance too, the look-up is flooded after that minute, and gets up to 50 s more.
+/// If it has announced a distance too, the look-up is flooded within that minute.
 #[test]
-fn one_that_also_drops_the_flooded_look_up_costs_up_to_110_seconds_once() {
+fn one_that_also_drops_the_flooded_look_up_costs_a_minute_once() {
     let (mut mesh, payer) = road(20);
     drop_queries_from(&mut mesh, payer - 1);
-    waits_to_pay_nobody(&mut mesh, payer, 104);
+    waits_to_pay_nobody(&mut mesh, payer, 59);
     let nobody = order_to_nobody(&mut mesh);
-    mesh.within(6, |mesh| mesh[payer].pay(&nobody).is_ok());
+    mesh.within(2, |mesh| mesh[payer].pay(&nobody).is_ok());
     assert_eq!([STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs()), [5, 5]);
 }
 

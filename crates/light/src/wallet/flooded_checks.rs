@@ -104,9 +104,11 @@ impl FloodedChecks {
         self.nodes.iter_mut().skip(by as usize)
     }
 
-    /// Whether this kind of node has answered nothing on a route for so long that it is not merely slow.
+    /// Whether this kind of node has answered nothing on a route for so long that it is not merely slow. That leaves a
+    /// flooded check just its time within [`Timer::LongestCheck`].
     fn is_silent(&self, clock: &Clock, kind: Destination) -> bool {
-        let left = Timer::LongestCheck.period().saturating_sub(self.nodes[kind as usize].silence);
+        let patience = Timer::LongestCheck.period() - Timer::FloodJitter.period() - Timer::FloodedCheck.period();
+        let left = patience.saturating_sub(self.nodes[kind as usize].silence);
         clock.reached(self.followed_at + left)
     }
 
