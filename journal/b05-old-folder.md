@@ -14,7 +14,7 @@ One that is behind is served only 6 s after the first link, by when every gatewa
 2. The ledger has merely crashed, and the silent gateways have drowned.
 
 The folder and that gateway have the same bytes in both. In the second the ledger must let the gateway catch up, or no wallet behind it could get a lost chain back. So it does in the first too.
-A rival that a gateway holds and does not count yet is not found either, since gateways serve only those that count.
+A rival that a gateway holds and does not count yet is not found either, since gateways serve only those that count. That one could be cured, and its test is expected to fail too.
 
 **Tests.** `a_whole_folder_from_before_a_restore_raises_no_alarm` on real processes, and `device/tests/light/tip_check.rs`, where the case with no cure is expected to fail.
 `the_agency_names_a_new_key…` raised its alarm by starting a ledger beside the other side's gateway, which now stops the ledger. It first overrules the ledger's wait, and asserts all that it did.

@@ -142,6 +142,34 @@ fn an_old_folder_shows_nothing_while_every_gateway_that_knows_better_is_cut_off(
     assert_eq!(mesh[KNOWING].equivocation(), None, "the two gateways have raised the alarm");
 }
 
+/// The only gateway in reach has the restored ledger's checkpoints, and counts them if it has their blocks too. Says
+/// whether the old folder stops with no alarm.
+fn is_stopped_by_a_gateway_that_holds_the_rival(counts_it: bool) -> bool {
+    let (mut mesh, folder) = restored(2, 2);
+    if counts_it {
+        mesh.join(LAGGING, KNOWING);
+        mesh.within(30, |mesh| tip(mesh, LAGGING) == tip(mesh, KNOWING));
+        mesh.cut_off(LAGGING);
+    }
+    for number in tip(&mesh, LAGGING).0 + 1..=tip(&mesh, KNOWING).0 {
+        let rival = mesh[KNOWING].lattice().checkpoints_numbered(number).next().unwrap().clone();
+        mesh[LAGGING].admit(|lattice| lattice.insert_checkpoint(&rival));
+    }
+    let reason = OldLedger::start(&mesh, &folder).meet(&mut mesh, &[LAGGING], 30);
+    reason.is_some() && mesh[LAGGING].equivocation().is_none()
+}
+
+#[test]
+#[should_panic(expected = "the old folder was not stopped in time")]
+fn an_old_folder_stops_at_a_rival_that_a_gateway_does_not_count_yet() {
+    assert!(is_stopped_by_a_gateway_that_holds_the_rival(false), "the old folder was not stopped in time");
+}
+
+#[test]
+fn control_it_stops_at_one_that_the_gateway_counts() {
+    assert!(is_stopped_by_a_gateway_that_holds_the_rival(true));
+}
+
 #[test]
 fn a_gateway_that_has_the_last_checkpoint_or_a_later_one_opens_every_link_at_once() {
     for later in [0, 3] {

@@ -128,6 +128,16 @@ fn phones_with_different_dead_branches_exchange_all_else_fall_quiet_and_take_wha
     assert_falls_quiet(&mut mesh);
 }
 
+/// The control is `a_flood_within_the_caps_reaches_everybody…`.
+#[test]
+#[should_panic(expected = "their digests differ")]
+fn phones_with_different_dead_branches_end_with_one_digest() {
+    let (mut mesh, _) = valleys_with_different_branches();
+    mesh.join(0, 1, FAST);
+    wait(&mut mesh, 300);
+    assert!(mesh.agrees(), "their digests differ");
+}
+
 #[test]
 fn a_start_in_mid_merge_leaves_out_what_the_merge_would_have() {
     let (mut mesh, _) = valleys_with_different_branches();
@@ -168,13 +178,12 @@ fn claims_of_sends_that_are_left_out_count_against_their_own_account() {
 }
 
 /// The cheat pays the victim far along a branch, and she spends that money. Two hops away his caps are full, and another
-/// branch is anchored.
-#[test]
-fn a_cheat_who_has_filled_his_caps_cannot_leave_his_payee_waiting() {
+/// branch is anchored. Says whether what she has spent is rejected everywhere within two minutes.
+fn is_decided_with_a_source_after(blocks: u32) -> bool {
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED), Some(&SHARED)]);
     let (fork, victim) = (SHARED.heads[&CHEAT], SHARED.heads[&VICTIM]);
-    let bodies = cents(5000, MULE, 1).chain(cents(1, VICTIM, 100)).chain(cents(10, MULE, 1));
-    let source = give(&mut mesh, 0, CHEAT, fork, bodies)[5000];
+    let bodies = cents(blocks, MULE, 1).chain(cents(1, VICTIM, 100)).chain(cents(10, MULE, 1));
+    let source = give(&mut mesh, 0, CHEAT, fork, bodies)[blocks as usize];
     let spending = [Body::Receive { source }].into_iter().chain(cents(1, 20, (1 << 52) + 100));
     let spent = give(&mut mesh, 0, VICTIM, victim, spending)[1];
     for phone in [1, 2] {
@@ -188,8 +197,19 @@ fn a_cheat_who_has_filled_his_caps_cannot_leave_his_payee_waiting() {
         let lattice = mesh.phones[phone].lattice();
         lattice.find(&spent).map(|at| lattice.status(at).verdict)
     };
-    let took = mesh.until(|mesh| (0..3).all(|phone| verdict(mesh, phone) == Some(Verdict::Unfunded)));
-    assert!(took < 120.0, "{took} s");
+    let is_decided = |mesh: &Mesh| (0..3).all(|phone| verdict(mesh, phone) == Some(Verdict::Unfunded));
+    mesh.until(|mesh| is_decided(mesh) || mesh.now.as_secs() >= 120) < 120.0
+}
+
+#[test]
+fn a_cheat_who_has_filled_his_caps_cannot_leave_his_payee_waiting() {
+    assert!(is_decided_with_a_source_after(5000));
+}
+
+#[test]
+#[should_panic(expected = "her payment is still waiting")]
+fn nor_can_he_with_a_source_on_a_branch_longer_than_her_reserve() {
+    assert!(is_decided_with_a_source_after(70_000), "her payment is still waiting");
 }
 
 #[test]
