@@ -128,6 +128,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
 | B32 | [A test of a start's cost failed on a busy machine](b32-start-cost-timing.md) |
+| B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |

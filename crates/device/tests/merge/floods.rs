@@ -1,7 +1,10 @@
 //! An account's caps, between honest phones. Each holds what two colluding keys have given it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Domain, Hash, Ref, Run, Signed, StoredProof, Verdict};
 use kestrel_sync::cap::{MOST_CLAIMS_A_PAYER, MOST_LOSERS, MOST_UNHELD_CLAIMS};
@@ -300,4 +303,40 @@ fn thousands_of_branches_with_far_signatures_take_no_longer_to_merge_than_with_n
     let (near, far) = (merge(16), merge(17));
     println!("{far:?} against {near:?}");
     assert!(far < 5 * near + Duration::from_secs(5), "{far:?} against {near:?}");
+}
+
+/// A long chain has no proof until the last slice of its bundle is in. A relay that passes on the answer to its owner's head
+/// query meanwhile looks for the last block of hers that it could give back.
+#[test]
+fn a_head_query_takes_a_relay_no_longer_while_its_asker_s_chain_is_partly_merged() {
+    let ask_with_part_of = |who: u64| {
+        let mut mesh = Mesh::new(&[Some(&*SHARED); 3]);
+        mesh.make_ledger(2);
+        mesh.phones[2].set_settlement(SettlementState::Signing);
+        mesh.join(1, 2, FAST);
+        wait(&mut mesh, 30);
+        mesh.phones[1].admit(|lattice| {
+            let mut id = SHARED.heads[&who];
+            for body in cents(50_000, MULE, 1) {
+                let block = Block::after(&id, body);
+                id = lattice.network().id(&block);
+                lattice.insert(&id, &block, None);
+            }
+        });
+        let reports = Rc::new(Cell::new(0));
+        let relayed = reports.clone();
+        mesh.meddler = Box::new(move |from, message| {
+            let is_report = matches!(message, Message::Light(kestrel_light::Message::Report(..)));
+            relayed.set(relayed.get() + u32::from(from == 1 && is_report));
+            vec![message]
+        });
+        mesh.restart(0);
+        mesh.join(0, 1, FAST);
+        let began = Instant::now();
+        mesh.until(|_| reports.get() > 0);
+        began.elapsed()
+    };
+    let (other, own) = (ask_with_part_of(CHEAT), ask_with_part_of(1));
+    println!("{own:?} against {other:?}");
+    assert!(own < 5 * other + Duration::from_secs(5), "{own:?} against {other:?}");
 }

@@ -361,12 +361,26 @@ impl<S: BlockStore> Lattice<S> {
     pub fn is_provable(&self, at: Ref) -> bool {
         let mut queue = vec![at];
         while let Some(at) = queue.pop() {
-            if self.record(at).seq == 0 || self.is_anchored(at) || self.stored_proof(at).is_some() {
+            if self.is_proved(at) {
                 return true;
             }
             queue.extend(self.children(at));
         }
         false
+    }
+
+    /// The last of an account's winners for which [`Lattice::is_provable`] holds. No block is looked at twice, since a
+    /// bundle that is partly in can leave a long chain with no proof.
+    pub fn last_provable_winner(&self, account: Acct) -> Option<Ref> {
+        let mut searched = None;
+        self.lineage(self.winners(account).last()?).find(|at| {
+            let searched = searched.replace(*at);
+            self.is_proved(*at) || self.children(*at).any(|child| Some(child) != searched && self.is_provable(child))
+        })
+    }
+
+    fn is_proved(&self, at: Ref) -> bool {
+        self.record(at).seq == 0 || self.is_anchored(at) || self.stored_proof(at).is_some()
     }
 
     /// The block before this one in its account, if it is held. `record` is that of `at`.
