@@ -130,4 +130,5 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
+| | [The promises, checked a third time](promise-check-3.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
