@@ -23,10 +23,12 @@ pub fn replace_ledger(mesh: &mut Mesh) {
 
 /// The same, but the new key's next so many checkpoints are to be repeats of the void ones.
 pub fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
-    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let network = mesh.town.lattice.network().clone();
+    let serial = network.successors().len() as u8 + 1;
+    let key = SecretKey::from_seed([4 + serial; 32]);
     let (after, prev) = mesh.town.lattice.last_checkpoint();
     let successor = Successor { key: key.public(), after, repeats_to: after + 1 + repeats };
-    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], 1, successor)));
+    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], serial.into(), successor)));
     let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
     let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
     mesh.town.lattice.insert_checkpoint(&carrier);
@@ -171,6 +173,32 @@ fn a_payment_that_was_final_is_not_shown_as_provisional_while_the_repeats_are_on
             assert!(takes_nothing_back(mesh));
             [PAYER, PAYEE].iter().all(|it| mesh.is_final(*it, &send) && mesh[*it].has_compared())
         });
+    }
+}
+
+/// The second key's first checkpoint is later than every root that she has seen, but the first key has voided those.
+#[test]
+fn a_wallet_that_misses_a_ledger_key_judges_again_what_that_key_has_voided() {
+    for keys in [1, 2] {
+        let mut mesh = Mesh::new("LGlll");
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        let send = mesh.pay(PAYER, GATEWAY, 7);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &send));
+        mesh.cut_off(PAYER);
+        mesh.cut_off(GATEWAY);
+        let root = mesh[PAYER].state_root().unwrap().number;
+        while mesh.town.lattice.network().successors().len() < keys
+            || keys > 1 && mesh.town.lattice.last_checkpoint().0 <= root
+        {
+            replace_ledger_with_repeats(&mut mesh, 0);
+            mesh.town.lattice.update();
+        }
+        mesh.join(LEDGER, RELAY);
+        mesh.within(30, |mesh| mesh[RELAY].network().handover().is_some());
+        mesh.cut_off(RELAY);
+        mesh.join(RELAY, PAYER);
+        mesh.within(5, |mesh| mesh[PAYER].network().handover().is_some());
+        assert!(!mesh.is_final(PAYER, &send), "after {keys} keys it is final by a void checkpoint");
     }
 }
 
