@@ -95,3 +95,9 @@ fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key()
 fn a_provisional_payment_does_not_wait_again_after_a_new_ledger_key() {
     replay(1935);
 }
+
+/// B30: its owner had overruled the wait in an earlier run. Whether the check or the wallet is wrong is not settled.
+#[test]
+fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
+    replay_open(715630, "before a certified node answered");
+}
