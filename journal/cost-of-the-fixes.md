@@ -1,6 +1,6 @@
 # What the fixes cost in all
 
-Each bug's entry has the cost of its own fix. This is commit 998f3b3, which has most of the fixes, against 30086d5. They were run in turn, three times each, on an idle
+Each bug's entry has the cost of its own fix. This is commit 8d59f73, which has most of the fixes, against 30086d5. They were run in turn, three times each, on an idle
 machine with 32 cores. The two commands ran side by side, and every run's answers were checked.
 
 ```sh
@@ -10,17 +10,17 @@ target/release/kestrel sim --phones 200 --full-nodes 10 --gateways 3 --seconds 3
 
 | | Before | After |
 |---|---|---|
-| `halves` at 5% size: time to agree | 20.4-20.9 s | 21.2-21.5 s |
-| The same: bytes on the link | 334-335 KB | 336-338 KB |
-| 200 phones: time to saved, at the median | 0.12-0.13 s | 0.29-0.32 s |
-| The same, at p99 | 0.46-0.50 s | **1.66-1.83 s** |
-| Time to final, at the median | 7.5-7.6 s | 7.7-8.1 s |
-| The same, at p99 | 13.8-16.5 s | 15.0-17.2 s |
-| The median light wallet's radio | 53-56 KB | 61-63 KB |
-| The largest light wallet's heap | 2.6 MB | 2.9 MB |
+| `halves` at 5% size: time to agree | 20.4-21.0 s | 20.7-21.7 s |
+| The same: bytes on the link | 332-335 KB | 335-339 KB |
+| 200 phones: time to saved, at the median | 0.12-0.13 s | 0.40-0.42 s |
+| The same, at p99 | 0.51-0.52 s | **5.9-6.8 s** |
+| Time to final, at the median | 7.6-8.9 s | 8.5 s |
+| The same, at p99 | 14.7-19.8 s | 17.3-18.4 s |
+| The median light wallet's radio | 58-61 KB | 69-74 KB |
+| The largest light wallet's heap | 2.6-2.7 MB | 2.9-3.0 MB |
 
-The p99 to saved now misses its aim of 1 s. We put that down to [the question about a new payee](b19-unchecked-payees.md), which waits up to 1.5 s, since most payments in so short a run go
-to a stranger. We did not confirm that by switching it off.
+All 677 orders of each run were saved. The p99 to saved misses its aim of 1 s by far. We put that down to [the question about a new payee](b19-unchecked-payees.md), since most payments in so short a run go
+to a stranger. It was 1.7-1.8 s at 998f3b3, when that question gave up after 1.5 s. We did not confirm that by switching it off, and do not know why an answer takes so long.
 
 ## Formats
-The protocol is at version 2, and does not link to version 1. The data folder is at format 6. A folder of format 5 is read, and the older build refuses it from then on.
+The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.
