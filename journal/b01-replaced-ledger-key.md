@@ -37,6 +37,14 @@ Now no block is dropped while a bundle is partly in, nor by the replay of a log 
 A later replay finds the same void blocks, since it has always read the store to its end. The tests are `a_payment_that_a_merge_has_brought…` and `a_merge_that_a_handover_interrupts…`, which also cuts the power.
 The cost is that a forged block stays until the merge ends. No format changed.
 
+**A merge left blocks that nothing proved.** A bundle's checkpoints go in after its blocks. A handover between two slices refused them, so the settled blocks that were in already had no proof until the repeats
+counted, and were then dropped unless they had come again (seed 32). Now a device inserts all the rest of such a bundle before it follows a handover, whether gossip, an answer or its network file brings that
+(`Sessions::admit_rest`). The log then reads as if the handover had come just after the merge, so a replay needs nothing new. We rejected making the handover wait for the slices, since a power cut would forget it,
+and dropping those blocks, since they may have been shown. `keep_only_signed` stays for logs that earlier builds wrote, and for a node that voids its checkpoints again after a handover.
+The tests are `a_handover_in_the_middle_of_a_merge…` and `a_forged_bundle_that_a_handover_brings_to_its_end…`.
+The cost is that the node does nothing else while the rest goes in, once for each new key; that was not measured. A thief's bundle that is partly in goes in whole, and is dropped when the repeats count.
+A phone whose disk is full in the middle of a merge ignores a handover in an answer, as it does one in gossip, until it is told again. No format changed.
+
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
 its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.
 

@@ -675,3 +675,112 @@ fn a_victim_who_has_heard_of_the_handover_signs_nothing_after_the_forged_block()
     mesh.within(30, |mesh| mesh.is_final(PHONE, &paid));
     assert_eq!(mesh.verdict(LEDGER, &forged), None);
 }
+
+/// A phone that has lost its disk is some slices into a bundle of settled payments, which only its checkpoints prove.
+/// Returns those payments.
+fn begin_settled_merge(mesh: &mut Mesh, slices: usize) -> Vec<BlockId> {
+    let config = Config { large_blocks: 8, inline_bytes: 1, slice_blocks: 4, ..Config::DEFAULT };
+    let sends = Vec::from_iter((0..60).map(|_| mesh.town.send(VICTIM, THIEF, 1)));
+    mesh.town.anchor();
+    mesh.publish_to(GATEWAY);
+    mesh.lose_disk(PHONE);
+    [GATEWAY, PHONE].into_iter().for_each(|node| mesh.configure(node, config));
+    mesh.meddle(|_, _, message| match message {
+        Message::Feed(_) | Message::Gossip(_) => Vec::new(),
+        message => vec![message],
+    });
+    mesh.join(GATEWAY, PHONE);
+    mesh.within(60, |mesh| mesh[PHONE].is_admitting() && mesh[PHONE].lattice().find(&sends[4 * slices]).is_some());
+    mesh.cut_off(PHONE);
+    mesh.stop_meddling();
+    sends
+}
+
+#[test]
+fn a_handover_in_the_middle_of_a_merge_leaves_no_block_without_its_checkpoint() {
+    for way_in in ["gossip", "head reply", "network file"] {
+        for (slices, loses_power) in [0, 5, 12].into_iter().flat_map(|slices| [(slices, false), (slices, true)]) {
+            println!("by {way_in}, after {slices} slices; the power fails at once: {loses_power}");
+            let mut mesh = Mesh::new("LGF");
+            let sends = begin_settled_merge(&mut mesh, slices);
+            let old = replace_ledger(&mut mesh, &[]);
+            let network = mesh[LEDGER].network().clone();
+            let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[THIEF].public(), mesh.uptime(PHONE));
+            let checkpoints = vec![network.handover().unwrap().clone()];
+            let reply = kestrel_wallet::HeadReply {
+                is_caught_up: false,
+                head: None,
+                evidence: Evidence::default(),
+                checkpoints,
+            };
+            if way_in == "network file" {
+                mesh[PHONE].sync().unwrap();
+                mesh.start_in(PHONE, mesh.backup(PHONE), &network);
+            } else {
+                let reply = kestrel_wallet::Message::HeadReply(reply).into();
+                let message = if way_in == "gossip" { handover(&mesh) } else { reply };
+                mesh[PHONE].link_up(peer, key);
+                mesh[PHONE].receive(peer, &message.encode(), now);
+                mesh[PHONE].link_down(peer);
+            }
+            if !loses_power {
+                mesh.within(5, |mesh| !mesh[PHONE].is_admitting());
+            }
+            for _ in 0..2 {
+                let lattice = mesh[PHONE].lattice();
+                assert!(lattice.network().handover().is_some());
+                let is_proved = |send| lattice.find(send).is_some_and(|at| lattice.is_provable(at));
+                assert!(sends.iter().all(is_proved), "a payment that was shown has no proof");
+                mesh[PHONE].sync().unwrap();
+                mesh.cut_power(PHONE);
+            }
+
+            let forgery = forge(&mesh, &old, 3, VICTIM);
+            tell(&mut mesh, PHONE, forgery.as_gossip());
+            assert_eq!(mesh.verdict(PHONE, &forgery.id), None);
+            mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+            mesh.within(60, |mesh| agree(mesh, PHONE));
+        }
+    }
+}
+
+/// The thief's bundle is partly in when the handover comes, so all of it goes in. It goes out again with the repeats.
+#[test]
+fn a_forged_bundle_that_a_handover_brings_to_its_end_is_dropped() {
+    for loses_power in [false, true] {
+        let mut mesh = Mesh::new("LGF");
+        let config = Config { large_blocks: 8, inline_bytes: 1, slice_blocks: 4, ..Config::DEFAULT };
+        [GATEWAY, PHONE].into_iter().for_each(|node| mesh.configure(node, config));
+        let old = replace_ledger(&mut mesh, &[]);
+        let (network, body) = (mesh.town.fixture.network.clone(), send(mesh.address(THIEF), 1));
+        let mut chain = vec![mesh.town.heads[VICTIM]];
+        mesh[GATEWAY].admit(|lattice| {
+            for last in 0..60 {
+                let block = Block::after(&chain[last], body.clone());
+                chain.push(network.id(&block));
+                lattice.insert(&chain[last + 1], &block, None);
+            }
+            let (number, prev) = lattice.last_checkpoint();
+            lattice.insert_checkpoint(&Checkpoint::sign(&network, &old, number + 1, prev, vec![chain[60]]));
+        });
+        mesh.meddle(|_, _, message| match message {
+            Message::Feed(_) | Message::Gossip(_) => Vec::new(),
+            message => vec![message],
+        });
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(60, |mesh| mesh[PHONE].is_admitting());
+        mesh.cut_off(PHONE);
+        mesh.stop_meddling();
+        let handover = handover(&mesh);
+        tell(&mut mesh, PHONE, vec![handover]);
+        for _ in 0..2 {
+            assert!(chain[1..].iter().all(|id| mesh[PHONE].lattice().find(id).is_none()));
+            if loses_power {
+                mesh[PHONE].sync().unwrap();
+                mesh.cut_power(PHONE);
+            }
+        }
+        mesh.join(LEDGER, PHONE);
+        mesh.within(60, |mesh| agree(mesh, PHONE));
+    }
+}

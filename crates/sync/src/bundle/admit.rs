@@ -42,6 +42,8 @@ pub struct Admission {
     /// If a handover has come since and the checkpoints are no longer believed: for each segment, where the entries end
     /// that a signature proves. Only those still go in.
     signed_ends: Option<Vec<u32>>,
+    /// How it ended, once it has.
+    end: Option<Result<Admitted, Error>>,
 }
 
 impl Verified {
@@ -100,8 +102,21 @@ impl Admission {
     ) -> Self {
         hashed.shed();
         let refs = vec![Ref(NONE); hashed.hashes.len()];
-        let (capped, done, admitted, is_partly_in, signed_ends) = Default::default();
-        Self { hashed, starts, proofs, anchored_ends, capped, refs, done, admitted, resets, is_partly_in, signed_ends }
+        let (capped, done, admitted, is_partly_in, signed_ends, end) = Default::default();
+        Self {
+            hashed,
+            starts,
+            proofs,
+            anchored_ends,
+            capped,
+            refs,
+            done,
+            admitted,
+            resets,
+            is_partly_in,
+            signed_ends,
+            end,
+        }
     }
 
     /// The accounts that have no room under their caps. Only what checkpoints name of them goes in.
@@ -149,7 +164,11 @@ impl Admission {
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
     /// It fails only if a handover has come since it began. The chains that were begun then still get their signatures.
     pub fn advance(&mut self, lattice: &mut Lattice<impl BlockStore>, slice: usize) -> Result<Option<Admitted>, Error> {
+        if let Some(end) = self.end {
+            return end.map(Some);
+        }
         let result = self.insert_slice(lattice, slice);
+        self.end = result.transpose();
         if self.is_partly_in && result != Ok(None) {
             lattice.end_merge();
         }

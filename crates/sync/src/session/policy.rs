@@ -66,9 +66,9 @@ impl<D: PieceStore> Sessions<D> {
     /// Starts on a large bundle that has all arrived, if the permit is free, or goes on with one that was out of room.
     fn begin_unpacking<S: BlockStore>(&mut self, cx: &mut Context<S>) {
         if cx.health.has_room
-            && let Some((incoming, admission)) = self.awaiting_room.take()
+            && let Some(incoming) = self.awaiting_room.take()
         {
-            cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(unpack::Step::Admitting(incoming, admission)))));
+            cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(unpack::Step::Admitting(incoming)))));
         }
         let Some(permit) = self.permits.acquire().filter(|_| cx.health.has_room) else { return };
         let has_budget = |packer: &_| {

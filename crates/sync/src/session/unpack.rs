@@ -33,7 +33,8 @@ pub(super) enum Origin {
 pub(super) enum Step {
     Decoded(Incoming, Result<Decoded, Error>),
     Checked(Incoming, Result<Checked, Error>),
-    Admitting(Incoming, Admission),
+    /// The next slice is due.
+    Admitting(Incoming),
     /// That peer's repair was false.
     Unrepaired(super::repair::Case, Peer),
 }
@@ -43,7 +44,7 @@ pub(super) enum Next {
     /// Nothing: a job has it.
     Wait,
     /// The same, and part of it is in the lattice.
-    WaitPartlyAdmitted,
+    WaitPartlyAdmitted(Box<Admission>),
     Done(Incoming, Result<Admitted, Error>),
 }
 
@@ -122,8 +123,8 @@ fn after_slice<S: BlockStore>(
     admitted: Result<Option<Admitted>, Error>,
 ) -> Next {
     let Some(result) = admitted.transpose() else {
-        cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(Step::Admitting(incoming, admission)))));
-        return Next::WaitPartlyAdmitted;
+        cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(Step::Admitting(incoming)))));
+        return Next::WaitPartlyAdmitted(Box::new(admission));
     };
     cx.budgets.charge(cx.clock.now(), cx.lattice, incoming.key, incoming.held_before);
     Next::Done(incoming, result)
