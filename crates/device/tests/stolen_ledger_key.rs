@@ -703,6 +703,10 @@ fn a_handover_in_the_middle_of_a_merge_leaves_no_block_without_its_checkpoint() 
             println!("by {way_in}, after {slices} slices; the power fails at once: {loses_power}");
             let mut mesh = Mesh::new("LGF");
             let sends = begin_settled_merge(&mut mesh, slices);
+            let shown = Vec::from_iter(sends.into_iter().filter(|send| mesh.is_applied(PHONE, send)));
+            assert!(!shown.is_empty());
+            // So the bundle's checkpoints lead to none that the handover names.
+            settle_more(&mut mesh, 3);
             let old = replace_ledger(&mut mesh, &[]);
             let network = mesh[LEDGER].network().clone();
             let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[THIEF].public(), mesh.uptime(PHONE));
@@ -723,14 +727,16 @@ fn a_handover_in_the_middle_of_a_merge_leaves_no_block_without_its_checkpoint() 
                 mesh[PHONE].receive(peer, &message.encode(), now);
                 mesh[PHONE].link_down(peer);
             }
-            if !loses_power {
-                mesh.within(5, |mesh| !mesh[PHONE].is_admitting());
+            if loses_power {
+                mesh[PHONE].sync().unwrap();
+                mesh.cut_power(PHONE);
             }
+            mesh.within(5, |mesh| !mesh[PHONE].is_admitting());
             for _ in 0..2 {
                 let lattice = mesh[PHONE].lattice();
                 assert!(lattice.network().handover().is_some());
                 let is_proved = |send| lattice.find(send).is_some_and(|at| lattice.is_provable(at));
-                assert!(sends.iter().all(is_proved), "a payment that was shown has no proof");
+                assert!(shown.iter().all(is_proved), "a payment that was shown has no proof");
                 mesh[PHONE].sync().unwrap();
                 mesh.cut_power(PHONE);
             }
