@@ -752,9 +752,8 @@ fn follows_a_block_that_the_ledger_gets_late(kinds: &str, routes: Option<crate::
     !mesh[OWNER].may_sign() || mesh[OWNER].view().unwrap().holds(&saved)
 }
 
-/// A flooded query gets one answer, and cannot be closed.
+/// A flooded query cannot be closed, so it is answered once more.
 #[test]
-#[should_panic(expected = "she may sign one sequence number twice")]
 fn a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query_tells_her() {
     let roles = ["LGGll", "LGGlF"];
     assert_eq!(roles.map(|kinds| follows_a_block_that_the_ledger_gets_late(kinds, None)), [true; 2]);
