@@ -183,7 +183,6 @@ kinds! {
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
     SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
-    ProofVoided: "allowed: provisional payments that waited again, as a new ledger key had voided their proofs",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
     BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
@@ -194,11 +193,10 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 15] = [
+const RARE: [Event; 14] = [
     Event::DeniedOnOldDisk,
     Event::BeforePostponedSource,
     Event::SlowToSettle,
-    Event::ProofVoided,
     Event::ProofRotted,
     Event::RefusedLog,
     Event::Overruled,

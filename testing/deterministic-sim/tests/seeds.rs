@@ -90,10 +90,8 @@ fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key()
     replay_open(15705, "was lost (final, moving 0) and is now waiting");
 }
 
-/// B6: the checks allow this, and count it.
+/// Directed: `a_provisional_payment_is_not_shown_as_waiting…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_provisional_payment_does_not_wait_again_after_a_new_ledger_key() {
-    let run = run(1935, false);
-    assert_eq!(run.violation, None);
-    known_bugs::assert_unless_listed(run.coverage.count(Event::ProofVoided) == 0, "a payment has waited again");
+    replay(1935);
 }
