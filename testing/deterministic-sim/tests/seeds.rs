@@ -95,3 +95,9 @@ fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key()
 fn a_provisional_payment_does_not_wait_again_after_a_new_ledger_key() {
     replay(1935);
 }
+
+/// B3: a full node signs a claim over its own forgotten block, although a neighbour has just named that block and sent it.
+#[test]
+fn a_full_node_does_not_sign_over_a_block_that_an_answer_has_named() {
+    replay_open(7102661, "though an answer had told it of that block");
+}
