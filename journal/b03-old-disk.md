@@ -67,3 +67,7 @@ Still open, as a test that is expected to fail:
 ## What was tried against the closed query
 A flooded query got one answer, so nobody told its asker of a block that comes later. Where every routed query is dropped, a light wallet on an old disk could still sign a minute after the ledger had got her block.
 On an honest route she could not. The node now [answers once more](b26-floor-under-routes.md), and `a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query…` passes.
+
+## A second fork
+In seed 7102661 a gateway on an old disk signed blocks 2 to 6 while nobody who knew better was in reach. Its forgotten block 2 then came back and won, and it signed a new block 3, although an answer
+had named the forgotten one. We think that it took no note of that block since its own head was higher then, but have not confirmed that. This is open, and the seed is an expected failure.
