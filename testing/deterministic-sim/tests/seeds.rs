@@ -4,7 +4,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{Coverage, Event, run, sweep};
+use kestrel_deterministic_sim::{Coverage, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
