@@ -63,8 +63,22 @@ The back-off and the wallet's own budget can still make a check longer (`a_check
 In the second run the median wallet received 5.0 MB of floods and 1.8 MB of routed queries. Most missed payments were refused while the payee was being looked up: a third of those made in the first
 12 s, before anything could be flooded, had no answer within the 10 s for which the driver repeats an order.
 
-Three changes followed: the back-off, a minute's wait after any route, and no flood for a look-up that has been given up. **`road` has not been run with them.** On virtual time, when every route of
+Three changes followed: the back-off, a minute's wait after any route, and no flood for a look-up that has been given up. On virtual time, when every route of
 120 trading wallets falls silent for four minutes, each receives 0.52 MB of floods, against 2.4 MB with no back-off. With 200 wallets it was 0.45 MB.
+
+### With those changes it still fails, and that is a regression
+The same seed, once each. The first two were builds for testing, and ran side by side at a load of 15 to 45. The third was a release build, and had the machine nearly to itself.
+
+| Build | Promises | Saved, of 8,467 | Median wallet's radio | To final: median, p99 |
+|---|---|---|---|---|
+| 362af27 | All held. It settled in 83 s. | 8,376 | 0.8 MB | 65 s, 152 s |
+| db8bbcb, which floods a check after 60 s | It did not settle in 120 s. | 7,876 | 4.1 MB | 92 s, 257 s |
+| 16d954f, which floods one after 30 s | It did not settle in 120 s. | 7,797 | 4.2 MB | 79 s, 256 s |
+
+The checker also rejected a few balances of one wallet in each failed run. In the last that was the aid officer, one of whose payments had not reached the ledger, from whose dump the checker takes its bound.
+
+The floor is not the only change between those builds. For each payment a phone received 103 to 115 bytes of floods. Queries rose from 55 to about 90, and other messages
+of light wallets from 22 to 66. We have not found which of those keeps the road from settling. The fixes stay, since without them one key can switch off a stall's checks, and money can be paid to nobody.
 
 ### Why look-ups were slow
 A model of the road on virtual time had 1,000 phones in 20 villages, links of 20 KB/s and 30 ms with no loss, and 150 orders to strangers in 12 s. It is not in the suite.
