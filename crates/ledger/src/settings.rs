@@ -28,6 +28,8 @@ impl Settings {
         most: 20_000,
         // A gateway finds a restored link within five seconds.
         listen: Duration::from_secs(6),
+        // The flags of these two names, in kestrel/src/ledger/mod.rs, say what each gains, why it is off and when to
+        // set it. See journal/b05-ledger-signs-twice.md and journal/b12-deadline.md.
         wait_for_gateways: None,
         deadline: None,
         cheat_deadline: Duration::from_secs(3600),

@@ -19,6 +19,9 @@ const MINUTES_A_DAY: u32 = 24 * 60;
 pub struct Create {
     /// An empty or missing folder
     dir: PathBuf,
+    // Gains keys that are useless to whoever copies the file; that was not measured. Off because every start then needs
+    // the passphrase, so a node cannot come back by itself after a power cut. Turn it on where the disk may be stolen
+    // and somebody is at hand. No journal entry weighs it: see docs/wallet.md.
     /// Ask for a passphrase to lock the two keys under. --passphrase-file locks them too
     #[arg(long)]
     lock: bool,

@@ -18,12 +18,19 @@ pub struct Args {
     /// Any text. One programme pays an account once for each reference, however often it is run
     #[arg(long, value_name = "TEXT")]
     programme: String,
+    // Off because a grant cannot be taken back; there is no gain to measure. Give it once the dry run's totals are
+    // right. See journal/agency.md.
     /// Pay. Without this it is a dry run
     #[arg(long)]
     pay: bool,
+    // Gains payment of the sound rows while others are corrected; there is no gain to measure. Off so that nobody is
+    // left out unnoticed. Give it once you have read the list of faults. See journal/b18-grants-called-paid.md.
     /// Go on with the sound rows even if others have faults
     #[arg(long)]
     skip_faults: bool,
+    // Gains grants to earlier payees after the agency has lost its folder; there is no gain to measure. Off because the
+    // blocks do not say what a payment was for, so a row could be paid twice. Give it once a person or a backup has
+    // shown that these rows are unpaid. See journal/b08-agency-paid-twice.md.
     /// Pay a row even if the agency has made payments that could be for it, and this data folder has no record of them
     #[arg(long)]
     even_if_doubtful: bool,

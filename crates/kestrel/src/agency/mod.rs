@@ -45,6 +45,9 @@ pub enum Command {
         /// Any text, such as a donor's reference. One name never mints twice
         #[arg(long, value_name = "TEXT")]
         name: String,
+        // Gains a mint after the agency has lost its folder; there is no gain to measure. Off because the blocks do not
+        // say what a mint was for, so it could be made twice. Give it once a person or a backup has shown that this one
+        // is new. See journal/b08-agency-paid-twice.md.
         /// Mint even if money was minted under a name that this data folder does not know
         #[arg(long)]
         even_if_doubtful: bool,

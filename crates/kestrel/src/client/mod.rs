@@ -53,6 +53,8 @@ pub enum Command {
     /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, your next
     /// payment marks your account as a cheat's for good, and one of the two is rejected.
     Overrule {
+        // Gains an overrule from a script; there is no gain to measure. Off because a wrong overrule forks the owner's
+        // chain. Give it only when the owner has seen the last payment and confirmed it. See journal/b02-lost-chain.md.
         /// Do not ask first. Without a terminal, this is required
         #[arg(long, short)]
         yes: bool,
@@ -92,6 +94,9 @@ pub struct Pay {
     /// Any text that names this payment. Running the command again with it never pays twice
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
+    // Gains a second payment of the same amount to the same payee after a lost disk; there is no gain to measure. Off
+    // because that order may be a retry, which would pay twice. Give it when the payer knows that it is not. See
+    // journal/lost-keys.md.
     /// If the wallet has lost its record of a payment with this payee and amount: its id, to say that this is another
     #[arg(long, value_name = "ID")]
     distinct_from: Option<BlockId>,

@@ -26,6 +26,9 @@ pub struct Restore {
     /// Wait for this gateway too, since it has linked after the backup was made, which does not list it; may be repeated
     #[arg(long, value_name = "ADDRESS")]
     gateway: Vec<Address>,
+    // Gains a restore that waits only for the gateways in the backup; there is no gain to measure. Off because a newer
+    // gateway may hold the only copy of a checkpoint, whose number would be signed twice. Give it once you know that
+    // none has linked since the backup. See journal/b05-ledger-signs-twice.md.
     /// Confirm that no other gateway has linked since then. Either this or --gateway is required
     #[arg(long, env = "KESTREL_NO_NEW_GATEWAYS")]
     no_new_gateways: bool,

@@ -24,19 +24,37 @@ const FAILOVER_WITHIN: Duration = Duration::from_secs(60);
 pub struct Args {
     #[command(flatten)]
     device: DeviceArgs,
+    // Gains a ledger that loses no checkpoint with one disk; what that saves in downtime was not measured. Off because
+    // it needs a second disk, which only the operator can name. It is also slower: 46,000 to 55,000 blocks a second
+    // with both copies on one disk, against 72,000 to 89,000. Turn it on for any real ledger that is not on PostgreSQL.
+    // See journal/ledger.md.
     /// Keep a second copy of the database in this folder, which should be on another disk
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
+    // Gains a ledger that outlives its machine: in one failover a payment was final about 25 s after the kill. Off
+    // because it needs a cluster that somebody runs, and settles 42,000 to 52,000 blocks a second on three servers,
+    // against SQLite's 72,000 to 89,000. Turn it on where there is such a cluster. See journal/ledger.md and
+    // journal/b21-failover.md.
     /// Keep the database in PostgreSQL instead: postgres://USER@HOST1,HOST2,HOST3/NAME, with PGPASSWORD if need be
     #[arg(long, value_name = "URL", conflicts_with = "mirror")]
     database: Option<String>,
+    // Gains a ledger on one PostgreSQL server, at 50,000 to 56,000 blocks a second against 42,000 to 52,000 on three.
+    // Off because a lost server then takes checkpoints with it that phones already call final. Turn it on only for
+    // trials and tests. See journal/ledger.md.
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
+    // Gains settlement that resumes by itself after a restart while a gateway is away; the time saved was not measured.
+    // Off because a disk snapshot looks just like a crash, and signing a number twice can make both halves of a double
+    // spend final. Turn it on only if the disk cannot go back in time and nobody is at hand to overrule. See
+    // journal/b05-ledger-signs-twice.md.
     /// After a start, sign after this long even if a gateway has not said what it holds. If the disk has gone back in
     /// time, that may be an equivocation. By default, and after a restore, the ledger waits until it is overruled
     #[arg(long, value_name = "SECONDS")]
     wait_for_gateways: Option<u32>,
+    // Gains an end to the wait of a send whose money was invented, with no word from the agency; that was not measured.
+    // Off because honest money can be weeks on its way, and a forced send is rejected for good. Turn it on only if no
+    // part of the mesh can be cut off for that long. See journal/b12-deadline.md.
     /// Anchor a send whose money has not come after this long, which rejects it for good even if it is honest. By
     /// default only `kestrel settlement force` does that
     #[arg(long, value_name = "SECONDS")]

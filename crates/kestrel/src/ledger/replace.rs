@@ -35,12 +35,18 @@ pub struct Args {
     network: PathBuf,
     #[command(flatten)]
     agency: key::Args,
+    // Gains a key that is useless to whoever copies the file; that was not measured. Off because every start then needs
+    // the passphrase, so a node cannot come back by itself after a power cut. Turn it on where the disk may be stolen
+    // and somebody is at hand. No journal entry weighs it: see docs/wallet.md.
     /// Ask for a passphrase to lock the new key under
     #[arg(long)]
     lock: bool,
     /// Keep the new ledger in this empty PostgreSQL database instead of in the folder
     #[arg(long, value_name = "URL")]
     database: Option<String>,
+    // Gains a new ledger when part of the old one's record is gone; there is no gain to measure. Off because it can
+    // undo an anchor. Give it only when no disk, mirror, backup or gateway has what is missing. See
+    // journal/b06-replace-ledger.md.
     /// Go on even if a checkpoint is known whose blocks no side has, or a ledger's database is gone. What only that
     /// made final may then be lost
     #[arg(long)]
