@@ -407,6 +407,23 @@ def idempotency_key_must_be_ascii():
         return "does not answer" in ran.stderr and "it says that the running node does not answer, and that it may have been paid"
 
 
+@case
+def node_takes_itself_for_a_peer():
+    """One list of peers for every phone names each phone itself. Alone after a restart, its disk may be an old one."""
+
+    def may_sign_alone(names_itself):
+        with Market() as market:
+            payer, stall = market.pair()
+            payer.kill(), stall.kill()
+            payer.flags += ["--peer", payer.at] * names_itself
+            market.start(payer)
+            time.sleep(15)
+            return payer.status()["may_sign"] or payer.status()["peers"] > 0
+
+    control(not may_sign_alone(False), "it may sign though it has met nobody")
+    return may_sign_alone(True) and "it is its own peer"
+
+
 def main():
     global KESTREL
     if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(CASES):

@@ -28,12 +28,13 @@ pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServe
 fn settings(identity: CertifiedKey) -> Result<(rustls::ClientConfig, rustls::ServerConfig), Error> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, which would add a datagram each way")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = Arc::new(HoldsKey { own: identity.end_entity_cert()?.clone().into_owned() });
     let identity = Arc::new(SingleCertAndKey::from(identity));
 
     let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(HoldsKey))
+        .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(identity.clone());
     client.alpn_protocols = vec![PROTOCOL.to_vec()];
     client.enable_sni = false;
@@ -41,7 +42,7 @@ fn settings(identity: CertifiedKey) -> Result<(rustls::ClientConfig, rustls::Ser
 
     let mut server = rustls::ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(Arc::new(HoldsKey))
+        .with_client_cert_verifier(verifier)
         .with_cert_resolver(identity);
     server.alpn_protocols = vec![PROTOCOL.to_vec()];
     server.send_tls13_tickets = 0;
@@ -77,7 +78,10 @@ fn general(error: impl ToString) -> Error {
 
 /// Passes any peer that signs the handshake with the key at the front of its certificate.
 #[derive(Debug)]
-struct HoldsKey;
+struct HoldsKey {
+    /// A node that has dialled its own address meets this, and must not take itself for a peer.
+    own: CertificateDer<'static>,
+}
 
 type Verdict = Result<HandshakeSignatureValid, Error>;
 
@@ -92,12 +96,15 @@ fn verify(message: &[u8], certificate: &[u8], signed: &DigitallySignedStruct) ->
 impl ServerCertVerifier for HoldsKey {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
+        certificate: &CertificateDer,
         _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if *certificate == self.own {
+            return Err(CertificateError::ApplicationVerificationFailure.into());
+        }
         Ok(ServerCertVerified::assertion())
     }
 

@@ -62,3 +62,14 @@ async fn a_closed_link_and_a_peer_that_shut_down_are_dialled_again() {
     assert_eq!(next(&mut at_a).await, Event::Down { link: second });
     assert!(up(&mut at_a, (3, Some(0))).await > second);
 }
+
+/// Otherwise a wallet on an old disk would take its own answer for a peer's. Another device with the same name may link.
+#[tokio::test]
+async fn a_node_that_dials_its_own_address_gets_no_link() {
+    let ((node, mut events), (twin, _at_twin)) = (start(1), start(1));
+    node.dial(node.address().to_string());
+    let event = tokio::time::timeout(Duration::from_secs(2), events.recv()).await;
+    assert!(event.is_err(), "{event:?}");
+    node.dial(twin.address().to_string());
+    up(&mut events, (1, Some(1))).await;
+}
