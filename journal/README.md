@@ -65,7 +65,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 
 ## Bugs
 The reviews of commit 30086d5 found some eighty bugs, which were grouped as B1 to B32. Each entry says how one showed, its cause, its fix, its tests and what
-the fix cost. [The README](../README.md#known-issues) lists what is still open, including B27 and B28, which have no entry yet.
+the fix cost. [The README](../README.md#known-issues) lists what is still open.
 
 | Bug | Entry |
 |---|---|
@@ -74,6 +74,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
+| B3 | [A node took itself for a peer](b03-own-address.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
@@ -87,6 +88,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
+| B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
 | B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |
 | B10 | [The page paid twice, or said "Paid" when nothing was signed](b10-page-pays-twice.md) |
@@ -106,6 +108,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
+| B18 | [A loss was charged to the wrong cheat](b18-loss-charged-to-the-wrong-cheat.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
 | B20 | [Commands that misled](b20-commands.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |

@@ -42,7 +42,7 @@ real money, so it is also a way to attack the agency.
 | **A loss moves on with the money** | 1 | 1 |
 
 Both totals were also worked out from the trace alone, and the console's agrees to the cent. Bad money leaves an
-account oldest first, in the order of its own chain, so every node names the same rows. Each row's reference is its
+account oldest first (now [latest first](b18-loss-charged-to-the-wrong-cheat.md)), in the order of its own chain, so every node names the same rows. Each row's reference is its
 payment, so a later file pays only what is new.
 
 **The trap.** The rule never asks whether a lost send was funded. A cheat with 10 cents could sign a losing branch that

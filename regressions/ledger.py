@@ -658,6 +658,103 @@ def outcome(binary, name):
         return "ERROR", repr(error)
 
 
+@case
+def a_provisional_forfeit_is_paid(world, trigger):
+    """Cheat 1 has 100.00, and pays it to 2, to 4 and to 5. Account 2 pays it on to 3, and that send is forced."""
+    while True:
+        world.forge([("all", 0, 1, 10_000), ("a", 1, 4, 10_000), ("b", 1, 2, 10_000, 0), ("c", 1, 5, 10_000)], range(9))
+        sends = {side: next(row for row in rows_of(world.run("dump", "--data", f"net/{side}").stdout)
+                            if (row["account"], row["kind"]) == (world.address[1], "send")) for side in "abc"}
+        if min(sends, key=lambda side: sends[side]["id"]) == "a":
+            break
+        world.remove("net")
+    ledger, agency = world.ledger(), world.agency()
+    world.mint(1_000_000)
+    world.copy("net/all", "kiosk")
+    kiosk = world.gateway(7, "kiosk")
+    world.settled(ledger, agency, kiosk)
+    kiosk.stop()
+
+    # In a cut-off valley, 2 claims the money and pays it to 3. Her block log is then lost, and she comes to town.
+    world.copy("net/b", "two")
+    witness = world.start("net/b", 6, "node", [])
+    two = world.start("two", 2, "node", ["--peer", f"{rig.HOST}:{witness.port}"])
+    order = {"to": world.address[3], "amount": 10_000}
+    forced = rig.wait_for(lambda: two.call("payments", order, "rice"), PATIENCE, "payment")["id"]
+    two.stop(), witness.stop()
+    for name in ("blocks.log", "lattice.snapshot"):
+        (world.root / "two" / name).unlink(missing_ok=True)
+    world.start("two", 2, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
+    rig.wait_for(lambda: not world.run("settlement", "force", forced, "--data", "net/ledger", must=False).returncode, PATIENCE, "force")
+    rig.wait_for(lambda: (ledger.call(f"payments/{forced}") or {}).get("final"), PATIENCE, "forced send")
+
+    # The ledger restarts, and waits for the kiosk. The valley's copy of 1's payment to 2 arrives meanwhile.
+    ledger.stop()
+    ledger = world.ledger()
+    world.start("net/b", 6, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
+    rig.wait_for(lambda: ledger.call(f"payments/{sends['b']['id']}"), PATIENCE, "late money")
+    time.sleep(7)
+    assert not ledger.call(f"payments/{sends['b']['id']}")["final"]
+    if trigger:
+        world.export("may")
+        world.run("audit", "may", "--network", "net/network.json")
+        world.grants("may/forfeits.csv", programme="forfeits")
+    for key, side in [(4, "a"), (5, "c")]:
+        world.start(f"net/{side}", key, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
+        rig.wait_for(lambda: ledger.call(f"payments/{sends[side]['id']}"), PATIENCE, "rival")
+    time.sleep(3)
+    world.settled(ledger, agency, world.gateway(7, "kiosk"))
+    losses = world.export("june")
+    world.grants("june/losses.csv", "--skip-faults")
+    world.grants("june/forfeits.csv", "--skip-faults", programme="forfeits")
+    world.settled(ledger, agency)
+    money = agency.call("console")["money"]
+    paid, cap = 1_000_000 - money["reserve"], int(losses[0]["cap"])
+    return paid > cap + money["forfeited"] and f"the cheat's cap is {cap} and {money['forfeited']} is forfeited, but the agency has paid {paid}"
+
+
+@case
+def a_second_loss_is_charged_to_the_first_cheat(world, trigger):
+    """Cheat 1 gives a shopper a bad 100.00, which is made good. Later cheat 2 gives shopper 5 a bad 50.00, which she
+    spends at stall 6. In the control the first shopper is another person."""
+    first = 5 if trigger else 7
+    world.forge([("all", 0, 1, 10_000), ("all", 0, 2, 5000), ("a1", 1, 3, 10_000), ("b1", 1, first, 10_000),
+                 ("a2", 2, 4, 5000), ("b2", 2, 5, 5000, 0)], range(9))
+    ledger, agency = world.ledger(), world.agency()
+    world.mint(1_000_000)
+    balance = lambda node, account: (node.call(f"accounts/{world.address[account]}") or {}).get("balance")
+    pay = lambda node, to, cents, key: rig.wait_for(
+        lambda: (it := node.call("payments", {"to": world.address[to], "amount": cents}, key)) and it["saved"], PATIENCE, key)
+
+    # May. The first loss is final and is paid. She claims the compensation and spends it, and all that is final too.
+    world.upload(ledger, 3, "a1")
+    victim = world.gateway(first, "net/b1")
+    world.settled(ledger, agency, victim)
+    world.export("may")
+    world.grants("may/losses.csv")
+    rig.wait_for(lambda: balance(victim, first) == 10_000, PATIENCE, "compensation")
+    pay(victim, 8, 10_000, "rent")
+    world.settled(ledger, agency, victim)
+    victim.stop()
+
+    # June. Her balance is 0, so what she spends at the stall can only be cheat 2's money.
+    world.upload(ledger, 4, "a2")
+    stall = world.start("net/b2", 6, "node", [])
+    shopper = world.start("net/b1", 5, "node", ["--peer", f"{rig.HOST}:{stall.port}"])
+    rig.wait_for(lambda: balance(shopper, 5) == 5000, PATIENCE, "claim")
+    pay(shopper, 6, 5000, "rice")
+    rig.wait_for(lambda: balance(stall, 6) == 5000, PATIENCE, "claim")
+    shopper.stop(), stall.stop()
+    world.upload(ledger, 6, "b2")
+    world.settled(ledger, agency)
+    number = {address: account for account, address in world.address.items()}
+    rows = [(number[row["address"]], number[row["double_spender"]], row["cents"]) for row in world.export("june")]
+    said = world.grants("june/losses.csv", "--skip-faults").stdout
+    paid = world.paid_by_agency(ledger, agency, 6)
+    faults = [line for line in said.splitlines() if line.startswith("line")]
+    return paid != [5000] and f"the stall lost 5000 to cheat 2 and was paid {paid}; (victim, cheat, cents) = {rows}; {faults}"
+
+
 def main():
     if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(CASES):
         sys.exit(f"{__doc__}\nCases:\n  " + "\n  ".join(CASES))

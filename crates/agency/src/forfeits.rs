@@ -20,10 +20,12 @@ pub struct Forfeit {
     pub send: BlockId,
     /// Its payee.
     pub payee: Address,
-    /// What it has forfeited so far.
+    /// What it has forfeited so far, of money that is final.
     pub cents: u64,
     /// Who bore that shortfall last, and how much of it. Nobody did if the payee never claimed the send.
     pub bearers: BTreeMap<Address, u64>,
+    /// Whether all the payments that took the shortfall to its bearers are final. Until then it is not exported.
+    pub is_final: bool,
 }
 
 impl Forfeit {
@@ -38,7 +40,8 @@ impl Forfeit {
                 *bearers.entry(flow.to).or_default() += cents;
             }
         }
-        Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers }
+        let is_final = flows.iter().all(|flow| flow.is_final);
+        Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers, is_final }
     }
 
     /// Who is to be paid the forfeited money: those who bore the shortfall, or else the payee that it was meant for.
@@ -47,10 +50,10 @@ impl Forfeit {
     }
 }
 
-/// The file of forfeits: one row for each bearer of each, or one row with no bearer.
+/// The file of forfeits: one row for each bearer of each final one, or one row with no bearer.
 pub fn forfeits_csv(forfeits: &[Forfeit]) -> String {
     let mut file = format!("{HEADER}\n");
-    for Forfeit { send, payee, cents, bearers } in forfeits {
+    for Forfeit { send, payee, cents, bearers, .. } in forfeits.iter().filter(|forfeit| forfeit.is_final) {
         if bearers.is_empty() {
             _ = writeln!(file, "{send},{payee},{cents},,0");
         }

@@ -1,8 +1,11 @@
 //! Who lost how much.
 //!
 //! Whoever took a rejected payment is short by what was not recovered. But if she spent that money on, her own payment
-//! fell short too, and she got goods for it. So a loss moves on with the money, oldest first, and stays with whoever
-//! held it last. Making good every rejected payment instead would pay one loss once for each hand it touched.
+//! fell short too, and she got goods for it. So a loss moves on with the money, and stays with whoever held it last.
+//! Making good every rejected payment instead would pay one loss once for each hand it touched.
+//!
+//! A phone spends bad money only until it learns of the loss, and the blocks do not say when that was. So a payment that
+//! falls short is charged to its payer's latest loss first, and last to one that the agency has made good.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -95,10 +98,12 @@ struct Replay {
     spends: Vec<DoubleSpend>,
     /// The flows of each send that has been replayed.
     places: BTreeMap<BlockId, Vec<Place>>,
-    /// Each account's losses that it has not sent on, oldest first.
+    /// Each account's losses that it has not sent on, in the order in which they are drawn on.
     held: BTreeMap<Address, VecDeque<Place>>,
     /// The accounts that may yet turn out to have passed a loss on, or not to have.
     undecided: BTreeSet<Address>,
+    /// Each victim and cheat, if the agency seems to have paid for that loss.
+    made_good: BTreeSet<(Address, Address)>,
 }
 
 pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) -> Losses {
@@ -117,10 +122,12 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
         match step {
             Step::Claim { source, is_final } => _ = claimed.entry((account, *source)).or_insert(*is_final),
             Step::Unfunded(send) => _ = unreplayed.insert((send.to, send.id)),
+            Step::FromAgency { .. } => {}
         }
     }
 
-    let mut replay = Replay { spends, places, held: BTreeMap::new(), undecided: BTreeSet::new() };
+    let mut replay =
+        Replay { spends, places, held: BTreeMap::new(), undecided: BTreeSet::new(), made_good: BTreeSet::new() };
     let mut due: Vec<Address> = steps.keys().copied().collect();
     while let Some(account) = due.pop() {
         let Some(steps) = steps.get_mut(&account) else { continue };
@@ -131,6 +138,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
                     break;
                 }
                 Step::Claim { source, is_final } => replay.claim(account, &source, is_final),
+                Step::FromAgency { cents } => replay.made_good(account, cents),
                 Step::Unfunded(send) => {
                     replay.fall_short(send, claimed.get(&(send.to, send.id)).copied());
                     unreplayed.remove(&(send.to, send.id));
@@ -155,9 +163,26 @@ impl Replay {
             let flow = &mut self.spends[fork].flows[index];
             if flow.to == account && flow.fate == Fate::Unclaimed {
                 (flow.fate, flow.lost, flow.is_final) = (Fate::Taken, flow.exposed, flow.is_final && is_final);
-                self.held.entry(account).or_default().push_back((fork, index));
+                self.held.entry(account).or_default().push_front((fork, index));
             }
         }
+    }
+
+    /// If the agency's payment is just what one cause still costs this account, those losses are drawn on last.
+    fn made_good(&mut self, account: Address, cents: u64) {
+        let Some(held) = self.held.get_mut(&account) else { return };
+        let mut by_cause: BTreeMap<Address, u64> = BTreeMap::new();
+        for &(fork, index) in held.iter() {
+            let (spend, flow) = (&self.spends[fork], &self.spends[fork].flows[index]);
+            let sum = by_cause.entry(spend.account).or_default();
+            *sum = sum.saturating_add(flow.lost - flow.sent_on);
+        }
+        // Of several such causes, take the one that would be drawn on last and has not been made good already.
+        let causes = held.iter().rev().map(|(fork, _)| self.spends[*fork].account);
+        let mut causes = causes.filter(|cause| by_cause[cause] == cents);
+        let Some(cause) = causes.find(|cause| !self.made_good.contains(&(account, *cause))) else { return };
+        self.made_good.insert((account, cause));
+        held.make_contiguous().sort_by_key(|(fork, _)| self.spends[*fork].account == cause);
     }
 
     /// Explains an unfunded send by its payer's losses, which pass to its payee if she has claimed it.
@@ -168,7 +193,7 @@ impl Replay {
         if !send.is_final || claim == Some(false) {
             self.undecided.insert(send.id.account);
         }
-        // By double spend: the oldest flow that the send drew on, and how much of that double spend's money it had.
+        // By double spend: the first flow that the send drew on, and how much of that double spend's money it had.
         let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
         let mut short = send.cents - send.recovered - send.exposed;
         while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {

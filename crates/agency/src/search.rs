@@ -32,7 +32,7 @@ pub(crate) struct Found {
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
     /// The sends that forfeited money. That much of each is `exposed`.
     pub forfeits: BTreeMap<BlockId, Flow>,
-    /// Each account's rejected winners, in order.
+    /// Each account's rejected winners, and its receives of the agency's money, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
@@ -44,6 +44,8 @@ pub(crate) enum Step {
     Unfunded(Flow),
     /// A receive of a rejected send.
     Claim { source: BlockId, is_final: bool },
+    /// A receive of the agency's money, which may be compensation.
+    FromAgency { cents: u64 },
 }
 
 /// How far the account at the head of the queue has been read.
@@ -158,7 +160,13 @@ impl LossSearch {
         let step = match status.verdict {
             Verdict::Lost => return self.read_loser(lattice, at, &record),
             Verdict::Waiting if lattice.winner(record.account, record.seq) != Some(at) => return,
-            Verdict::Waiting | Verdict::Applied => None,
+            Verdict::Waiting => None,
+            Verdict::Applied => match lattice.source(at, &record) {
+                Some(send) if lattice.address(lattice.fields(send).account) == self.found.agency => {
+                    Some(Step::FromAgency { cents: lattice.moved(at) })
+                }
+                _ => None,
+            },
             Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),
             Verdict::BadSource => {
                 lattice.block(at).source_id().map(|source| Step::Claim { source, is_final: status.is_final })
@@ -188,9 +196,9 @@ impl LossSearch {
         fork.flows.extend(payment);
     }
 
-    /// What a send forfeited explains that much of its shortfall, with no double spend behind it.
+    /// What a send has forfeited for good explains that much of its shortfall, with no double spend behind it.
     fn read_unfunded(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Flow> {
-        let payment = self.payment(lattice, at)?.exposed_to(lattice.forfeited(at));
+        let payment = self.payment(lattice, at)?.exposed_to(lattice.forfeited_for_good(at));
         if payment.exposed > 0 {
             self.found.forfeits.insert(payment.id, payment);
         }

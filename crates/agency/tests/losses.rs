@@ -277,7 +277,7 @@ fn a_forfeit_follows_the_shortfall_to_whoever_bore_it_last_and_is_not_payable_un
 
     let forfeits = LossSearch::whole(&town.lattice).forfeits;
     let bearers = [(town.heads[5].account, 25), (town.heads[6].account, 15)].into();
-    assert_eq!(forfeits, [Forfeit { send: forced, payee: town.heads[5].account, cents: 40, bearers }]);
+    assert_eq!(forfeits, [Forfeit { send: forced, payee: town.heads[5].account, cents: 40, bearers, is_final: true }]);
     let (audit, file) = (Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap(), forfeits_csv(&forfeits));
     assert_eq!(audit.check_forfeits(&file), Ok(()));
     for doctored in [file.replace(",25\n", ",26\n"), forfeits_csv(&[])] {
@@ -308,4 +308,70 @@ fn an_audit_refuses_a_fork_that_the_account_did_not_sign() {
     town.pay(CHEAT, 4, 100);
     let finding = Audit::of(&town.fixture.network, &evidence(&town)[..]).err();
     assert_eq!(finding, Some(Finding::Unproved(town.heads[CHEAT])));
+}
+
+#[test]
+fn a_forfeit_is_exported_only_once_it_and_its_bearers_are_final() {
+    let mut town = town();
+    let rows = |town: &Town| forfeits_csv(&LossSearch::whole(&town.lattice).forfeits).lines().count() - 1;
+    let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+    town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
+    town.pay(4, 5, 40);
+    town.anchor_only([4, 5]);
+    town.sign(3, late.body);
+    assert_eq!(rows(&town), 0, "the late money can still lose");
+    town.anchor();
+    assert_eq!(rows(&town), 1);
+    town.pay(5, 6, 15);
+    assert_eq!(rows(&town), 0, "the payment that moves the shortfall is provisional");
+    town.anchor();
+    assert_eq!(rows(&town), 2);
+}
+
+/// The file of losses as (victim, cheat, lost).
+fn causes(town: &Town) -> Vec<(usize, usize, u64)> {
+    let number = |address| town.heads.iter().position(|head| head.account == address).unwrap();
+    let losses = LossSearch::whole(&town.lattice).claims;
+    let mut rows: Vec<_> = losses.iter().map(|loss| (number(loss.victim), number(loss.cheat), loss.lost)).collect();
+    rows.sort_unstable();
+    rows
+}
+
+/// Account 3 has taken a bad 100 from cheat 1, and then a bad 50 from cheat 2.
+fn twice_a_victim() -> Town {
+    let mut town = Town::new(&[100, 50, 0, 0, 0]);
+    for (cheat, cents) in [(1, 100), (2, 50)] {
+        spend_for_good(&mut town, cheat, 5, cents);
+        town.pay(cheat, 3, cents);
+        town.anchor();
+    }
+    town
+}
+
+#[test]
+fn a_payment_that_falls_short_is_charged_to_its_payers_latest_loss() {
+    let mut town = twice_a_victim();
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(causes(&town), [(3, 1, 100), (4, 2, 50)]);
+}
+
+#[test]
+fn but_not_to_one_that_the_agency_has_made_good() {
+    let mut town = twice_a_victim();
+    town.pay(0, 3, 50);
+    town.pay(3, 5, 50);
+    town.pay(3, 4, 100);
+    town.anchor();
+    assert_eq!(causes(&town), [(3, 2, 50), (4, 1, 100)]);
+}
+
+/// She had learnt of the later loss, and spent the first cheat's money. Her blocks are those of the other case.
+#[test]
+#[should_panic(expected = "the stall had the first cheat's money")]
+fn nor_to_one_that_she_had_learnt_of_and_was_not_paid_for() {
+    let mut town = twice_a_victim();
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(causes(&town), [(3, 1, 50), (3, 2, 50), (4, 1, 50)], "the stall had the first cheat's money");
 }

@@ -63,9 +63,14 @@ impl Lien {
 
     /// What the send with this sequence number has forfeited so far.
     fn forfeited(&self, seq: u32) -> u64 {
+        self.forfeited_of(&self.current, seq)
+    }
+
+    /// The same, of the money that one of the two trees counts.
+    fn forfeited_of(&self, money: &ClampedSum, seq: u32) -> u64 {
         let Ok(index) = self.sends.binary_search_by_key(&seq, |send| send.seq) else { return 0 };
         let shortfall = self.shortfall_of_first(index + 1) - self.shortfall_of_first(index);
-        let left_over = self.current.run(0, 0..index) + self.current.change(index);
+        let left_over = money.run(0, 0..index) + money.change(index);
         let still_missing = left_over.min(0).unsigned_abs();
         u64::try_from(shortfall - still_missing).expect("a send forfeits no more than its amount")
     }
@@ -113,6 +118,15 @@ impl<S: BlockStore> Lattice<S> {
         }
         let fields = self.fields(at);
         self.liens.get(&fields.account).map_or(0, |lien| lien.forfeited(fields.seq))
+    }
+
+    /// The part of [`Self::forfeited`] that came from anchored sends. It can grow, and never falls.
+    pub fn forfeited_for_good(&self, at: Ref) -> u64 {
+        if !self.is_anchored(at) {
+            return 0;
+        }
+        let fields = self.fields(at);
+        self.liens.get(&fields.account).map_or(0, |lien| lien.forfeited_of(&lien.settled, fields.seq))
     }
 
     /// The sends that have forfeited something, by account and sequence number, each with the cents.
