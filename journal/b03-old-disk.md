@@ -69,5 +69,16 @@ A flooded query got one answer, so nobody told its asker of a block that comes l
 On an honest route she could not. The node now [answers once more](b26-floor-under-routes.md), and `a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query…` passes.
 
 ## A second fork
-In seed 7102661 a gateway on an old disk signed blocks 2 to 6 while nobody who knew better was in reach. Its forgotten block 2 then came back and won, and it signed a new block 3, although an answer
-had named the forgotten one. We think that it took no note of that block since its own head was higher then, but have not confirmed that. This is open, and the seed is an expected failure.
+The simulation found this. In seed 7102661 a gateway on an old disk signed blocks 2 to 6 while nobody who knew better was in reach. Its forgotten block 2 then came back and won, and it signed a new block 3,
+although a neighbour had named the forgotten one.
+
+**Invariant.** An owner signs after a block that is not in her wallet log only once she has compared her chain since her last signature, and never in the middle of a chain that is on its way in.
+
+| Cause | Fix |
+|---|---|
+| Her first signature ended the comparison for the whole run. | If a block that she has forgotten then becomes her head, she compares her chain again, as after a start. |
+| She had asked for proof of blocks from 7 on, so the neighbour named its block 3 and did not prove it. | If an answer names a lower block that she lacks, she asks again from there. A block that she holds no longer displaces such a proof. |
+| A merge inserts a chain in slices, and she could sign after any slice. This needed no earlier fork. | An unsigned block of a bundle that is partly in is no head to sign after. |
+
+The first two tests in `device/tests/light/late_blocks.rs` failed before. An owner who has forked, or who runs one key on two phones, now waits 6 to 120 s whenever the other branch takes over, and needs a neighbour's answer.
+No format changed, and nothing more is sent for an account that has not lost blocks.

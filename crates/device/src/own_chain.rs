@@ -10,6 +10,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{HeadReply, Message};
 
+use crate::head_query::HeadQueries;
 use crate::paying::Account;
 use crate::{Device, Offence};
 
@@ -20,6 +21,8 @@ pub(crate) struct HeadExchange {
     pub is_caught_up: bool,
     /// The best node to which the neighbour has ever claimed a route on this link.
     pub best_route: Option<Destination>,
+    /// The height in the owner's last question. The neighbour proves no block below it.
+    asked_from: u32,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
     question: Option<u32>,
     /// The bytes of the answers so far. Once they would fill a message, a further question gets no evidence.
@@ -33,7 +36,25 @@ impl<D: Disk> Device<D> {
     pub(crate) fn request_head(&mut self, peer: Peer) {
         let Some(account) = &mut self.account else { return };
         account.owner.link_up(&self.cx.clock, peer, self.cx.address_of(peer));
-        let height = self.role.view().head().map_or(1, |head| head.seq + 1);
+        self.send_head_request(peer, self.own_height());
+    }
+
+    /// Asks every link, circuit and route again, and waits for the answers as after a start.
+    pub(crate) fn compare_again(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        account.owner.compare_again(self.cx.clock.now());
+        account.head_queries = HeadQueries::default();
+        for peer in Vec::from_iter(self.cx.neighbours.keys().copied()) {
+            self.send_head_request(peer, self.own_height());
+        }
+    }
+
+    fn own_height(&self) -> u32 {
+        self.role.view().head().map_or(1, |head| head.seq + 1)
+    }
+
+    fn send_head_request(&mut self, peer: Peer, height: u32) {
+        self.cx.neighbour(peer).head_exchange.asked_from = height;
         self.cx.send(peer, Message::HeadRequest(height));
     }
 
@@ -43,8 +64,13 @@ impl<D: Disk> Device<D> {
         // The answer counts even if its evidence cannot be checked here.
         let admitted = self.take_head_proofs(peer, reply);
         let Some(Account { owner, .. }) = &mut self.account else { return admitted };
-        if let Some(lacking) = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head) {
-            self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
+        let lacking = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head);
+        let Some(lacking) = lacking else { return admitted };
+        let exchange = &mut self.cx.neighbour(peer).head_exchange;
+        exchange.lacking = Some((lacking, None));
+        // It is on another branch than her head, and has come with no proof. That branch may yet win.
+        if lacking.seq < exchange.asked_from {
+            self.send_head_request(peer, lacking.seq);
         }
         admitted
     }

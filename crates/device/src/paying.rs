@@ -241,6 +241,9 @@ impl<D: Disk> Device<D> {
             return;
         }
         self.insert_own_blocks(None);
+        if self.owner().is_some_and(|owner| owner.is_overtaken(&*self.role.view())) {
+            self.compare_again();
+        }
         self.poll_head_query();
         self.claim();
         self.poll_waits();

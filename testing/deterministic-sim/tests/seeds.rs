@@ -96,10 +96,10 @@ fn a_provisional_payment_does_not_wait_again_after_a_new_ledger_key() {
     replay(1935);
 }
 
-/// B3: a full node signs a claim over its own forgotten block, although a neighbour has just named that block and sent it.
+/// Directed: `an_owner_who_has_forked…` in `device/tests/light/late_blocks.rs`.
 #[test]
 fn a_full_node_does_not_sign_over_a_block_that_an_answer_has_named() {
-    replay_open(7102661, "though an answer had told it of that block");
+    replay(7102661);
 }
 
 /// B30: its owner had overruled the wait in an earlier run. Whether the check or the wallet is wrong is not settled.

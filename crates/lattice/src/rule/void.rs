@@ -33,6 +33,11 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
+    /// Whether a block came in a bundle that is only partly in.
+    pub fn is_in_merge(&self, at: Ref) -> bool {
+        self.merge.as_ref().is_some_and(|merge| at.0 >= merge.first)
+    }
+
     /// Whether a block has no signature and no checkpoint that stands, came before a handover, and has yet to be either kept or dropped.
     pub fn may_become_void(&self, at: Ref) -> bool {
         let Some(carrier) = self.checkpoints.handover else { return false };

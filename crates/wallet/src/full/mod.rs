@@ -106,6 +106,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.lattice.find(id).is_some_and(|at| self.lattice.may_become_void(at))
     }
 
+    fn is_in_merge(&self, id: &BlockId) -> bool {
+        self.lattice.find(id).is_some_and(|at| self.lattice.is_in_merge(at) && self.lattice.stored_proof(at).is_none())
+    }
+
     fn holds(&self, id: &BlockId) -> bool {
         self.lattice.find(id).is_some()
     }

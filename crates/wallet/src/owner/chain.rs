@@ -1,5 +1,7 @@
 //! What the owner knows that her device lacks of her chain, and her right to overrule the waits that follow from that.
 
+use std::time::Duration;
+
 use kestrel_lattice::BlockId;
 
 use super::Owner;
@@ -8,7 +10,21 @@ use crate::{LogEntry, Readiness, View};
 impl Owner {
     /// Whether she may sign without a risk of forking that she could have known of.
     pub fn readiness(&self, view: &dyn View) -> Readiness {
+        if self.is_overtaken(view) {
+            return Readiness::Asking;
+        }
         self.comparison.readiness(view, self.head(view))
+    }
+
+    /// Whether a block that she had forgotten has become her head since she last signed. More of its branch may exist, so
+    /// she must [compare her chain again](Self::compare_again).
+    pub fn is_overtaken(&self, view: &dyn View) -> bool {
+        self.has_signed() && self.head(view).is_some_and(|head| Some(head) != self.last_logged)
+    }
+
+    /// Begins the comparison afresh, as after a start. Every link and circuit is to be sent [`crate::Message::HeadRequest`].
+    pub fn compare_again(&mut self, now: Duration) {
+        self.comparison.begin_again(now);
     }
 
     /// Whether she has been ready to sign since the start. Until then her device's disk may be an old one.
@@ -21,7 +37,7 @@ impl Owner {
         self.comparison.has_met_peer()
     }
 
-    /// Whether she has signed a block since the start.
+    /// Whether she has signed a block since the comparison began.
     pub fn has_signed(&self) -> bool {
         self.comparison.has_signed()
     }

@@ -157,8 +157,8 @@ impl Owner {
 
     fn head(&self, view: &dyn View) -> Option<BlockId> {
         let head = view.head()?;
-        // Her signature on the next block would make a forgery hers.
-        let is_doubtful = Some(head) != self.last_logged && view.may_be_forged(&head);
+        // Her signature on the next block would make a forgery hers, or fork a chain that is on its way in.
+        let is_doubtful = Some(head) != self.last_logged && (view.may_be_forged(&head) || view.is_in_merge(&head));
         if self.not_yet_inserted.is_empty() && !is_doubtful { Some(head) } else { None }
     }
 }

@@ -57,8 +57,11 @@ impl Owner {
         }
         for run in evidence.runs().iter().filter(|run| run.last().account == self.address) {
             let last = run.last();
-            let is_highest = self.comparison.prove(last);
-            if is_highest && !view.holds(&last) {
+            // A held block must not take the place of a lower one that she lacks, on a branch that may yet win.
+            if view.holds(&last) && self.later_block().is_some() {
+                continue;
+            }
+            if self.comparison.prove(last) && !view.holds(&last) {
                 // The run is authentic, and its own proof may be an aggregate or a later block. She can sign it again.
                 let proof = Some(Proof::Signed(self.key.sign_block(&last)));
                 self.returned = Some(Run { proof, ..run.run().clone() });

@@ -1,0 +1,92 @@
+//! Blocks that an owner has forgotten, and that come back one after another once she may sign.
+
+use kestrel_device::Message;
+use kestrel_lattice::BlockId;
+use kestrel_sync::Config;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+/// A certified node with no uplink.
+const KIOSK: usize = 2;
+const RELAY: usize = 3;
+const OWNER: usize = 4;
+const NO_DEVICE: usize = 5;
+
+/// She pays once at the gateway and once more at the kiosk, and then gets an old disk. Returns those payments.
+fn forget_two_payments(mesh: &mut Mesh) -> [BlockId; 2] {
+    let old = mesh.backup(OWNER);
+    let payments = [GATEWAY, KIOSK].map(|witness| {
+        mesh.join(witness, OWNER);
+        let paid = mesh.pay(OWNER, NO_DEVICE, 7);
+        mesh.within(3, |mesh| mesh.is_saved(OWNER, &paid));
+        mesh.cut_off(OWNER);
+        paid
+    });
+    mesh.start_from(OWNER, old);
+    payments
+}
+
+/// Whether she signs a payment with this block's sequence number in so many seconds, once she holds the block before it.
+fn signs_over(mesh: &mut Mesh, seconds: u64, first: BlockId, second: BlockId) -> bool {
+    mesh.within(30, |mesh| mesh[OWNER].view().unwrap().holds(&first));
+    let order = mesh.order(RELAY, 9);
+    for _ in 0..seconds * 100 {
+        if mesh[OWNER].view().unwrap().head().is_some_and(|head| head.seq < second.seq)
+            && mesh[OWNER].pay(&order).is_ok()
+        {
+            return true;
+        }
+        mesh.step();
+    }
+    false
+}
+
+/// She forks with a longer branch, so the kiosk thinks that she needs no proof of its block. Then the first half of her
+/// forgotten branch wins. The kiosk has left by then, or comes only then.
+#[test]
+fn an_owner_who_has_forked_does_not_sign_over_the_rest_of_her_forgotten_branch() {
+    for (kinds, has_left) in [("LGGlF", true), ("LGGlF", false), ("LGGll", true), ("LGGll", false)] {
+        println!("{kinds}, the kiosk has left: {has_left}");
+        let mut mesh = Mesh::new(kinds);
+        let [first, second] = forget_two_payments(&mut mesh);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.join(RELAY, OWNER);
+        mesh.within(10, |mesh| mesh[OWNER].may_sign());
+        (0..3).for_each(|_| _ = mesh.pay(OWNER, RELAY, 1));
+        if has_left {
+            mesh.meddle(|from, to, message| match message {
+                Message::Owner(kestrel_wallet::Message::HeadRequest(_) | kestrel_wallet::Message::HeadReply(_)) => {
+                    vec![message]
+                }
+                _ if from == KIOSK || to == KIOSK => Vec::new(),
+                _ => vec![message],
+            });
+            mesh.join(KIOSK, OWNER);
+            mesh.wait(1);
+            mesh.cut_off(KIOSK);
+            mesh.stop_meddling();
+        }
+        mesh.join(GATEWAY, OWNER);
+        assert!(!signs_over(&mut mesh, if has_left { 200 } else { 2 }, first, second));
+
+        mesh.join(KIOSK, OWNER);
+        mesh.within(60, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, second.seq + 1);
+    }
+}
+
+/// The kiosk has no certificate, and answered before it had her blocks. A bundle brings the signature of a chain with its last block.
+#[test]
+fn a_full_phone_does_not_sign_in_the_middle_of_a_chain_that_a_merge_is_giving_back() {
+    let mut mesh = Mesh::new("LGFlF");
+    let config = Config { large_blocks: 8, inline_bytes: 1, slice_blocks: 1, ..Config::DEFAULT };
+    [KIOSK, OWNER].into_iter().for_each(|node| mesh.configure(node, config));
+    mesh.join(KIOSK, OWNER);
+    mesh.wait(10);
+    let forgotten = Vec::from_iter((0..40).map(|_| mesh.town.send(OWNER, NO_DEVICE, 1)));
+    mesh.meddle(|_, _, message| if matches!(message, Message::Gossip(_)) { Vec::new() } else { vec![message] });
+    mesh.publish_to(KIOSK);
+    assert!(!signs_over(&mut mesh, 5, forgotten[0], forgotten[39]));
+    assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, forgotten[39].seq + 1);
+}
