@@ -95,7 +95,9 @@ Nothing was changed: a faster lane for look-ups could be filled by anybody.
 
 ## A second attack
 - A flooded head query was not closed, so a restored wallet signed over a block that reached the ledger just after its answer. The node now answers once more, and she then asks afresh.
-  That costs one more flooded answer for most such queries, since her own first payment causes it too. A second late block can still be missed until her new query is out.
+  That costs one more flooded answer for most such queries, since her own first payment causes it too.
+  A review found that she could sign over a second late block, since she was ready while her new query was not yet out, and that she never asked again if the node was a cut-off one. Now a second answer from any kind of node
+  makes her compare her chain again and flood at once (`nor_does_she_sign_over_a_second_block…`). That costs her 12 to 120 s for each late block. Only a signed answer with a later block of hers can cause it.
 - With 200 others' head queries in the air, which one key can replay, the back-off outlasted an old disk's 120 s, and she signed over her last block. That time no longer counts, so she may wait 10 minutes longer.
 
 ## What remains

@@ -90,3 +90,33 @@ fn a_full_phone_does_not_sign_in_the_middle_of_a_chain_that_a_merge_is_giving_ba
     assert!(!signs_over(&mut mesh, 5, forgotten[0], forgotten[39]));
     assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, forgotten[39].seq + 1);
 }
+
+/// A node answers a flooded query only twice, so it cannot tell her of the second block until she has flooded another.
+#[test]
+fn nor_does_she_sign_over_a_second_block_that_the_ledger_gets_after_answering_a_flooded_query() {
+    const SECOND_KIOSK: usize = 5;
+    for (kinds, node) in [("LGGllG", LEDGER), ("LGGlFG", LEDGER), ("LGGllG", SECOND_KIOSK), ("LGGlFG", SECOND_KIOSK)] {
+        println!("{kinds}, {node}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        let [first, second] = forget_two_payments(&mut mesh);
+        crate::floor::spoil(&mut mesh, kinds.len(), crate::floor::Routes::BlackHole, 0);
+        mesh.chain(&[node, RELAY, OWNER]);
+        mesh.within(200, |mesh| mesh[OWNER].may_sign());
+        let pass_on = |mesh: &mut Mesh, holder, to, block| {
+            mesh.join(holder, to);
+            mesh.within(10, |mesh| mesh.is_applied(to, &block));
+            mesh.cut(holder, to);
+        };
+        pass_on(&mut mesh, GATEWAY, node, first);
+        mesh.wait(2);
+        pass_on(&mut mesh, GATEWAY, OWNER, first);
+        pass_on(&mut mesh, KIOSK, node, second);
+        mesh.wait(2);
+        assert!(!signs_over(&mut mesh, 300, first, second));
+
+        mesh.join(KIOSK, OWNER);
+        mesh.within(10, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, second.seq + 1);
+    }
+}
