@@ -48,12 +48,24 @@ A phone whose disk is full in the middle of a merge ignores a handover in an ans
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
 its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.
 
+## A victim signed before she had heard
+A review found this. One forged checkpoint spreads through a cut-off village by gossip, with state roots and leaves for light wallets. Each victim's next block, even an automatic claim, made the forgery hers.
+
+**Invariant.** An owner signs after a new head that has no signature of hers, and is not in her wallet log, only once the ledger has answered a fresh challenge or she has overruled.
+
+**Fix.** Such a head begins the wait for the ledger that a lost chain has (`Owner::review_head`), so it outlasts a restart. The true ledger's answer brings the new key. We rejected taking any certified node's answer:
+an honest kiosk that has not heard of the handover repeats the forgery, as the one in the test does. The tests are `a_victim_signs_nothing_after_a_forged_block_that_only_other_nodes…` and the one after it, for both roles.
+
+**Cost.** A phone on an old disk that gets settled blocks back without their signature now needs the ledger, or its owner's overrule, where a cut-off kiosk was enough. Until then it answers 503 for her balance.
+If the ledger has already answered, it costs one more head query. No format changed.
+
 ## What remains
-A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and then signs, even a claim,
+The thief can still answer that challenge himself, if he has a path to the victim at the time. A power cut between the block's arrival and the next flush can also leave it on her disk with no wait recorded.
+A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and his answer and then signs, even a claim,
 her signature makes the block hers. `a_victim_who_signs_before…` is expected to fail. Take two runs.
 
 1. She pays, the ledger anchors that, and every node drops her signature. Her disk goes back to before the payment, and the block comes back under the ledger's checkpoint.
-2. She never paid, and the thief sends her the same block under the same checkpoint.
+2. She never paid, and the thief sends her the same block under the same checkpoint, and gives the same answers.
 
 Her device has the same bytes in both. In the first it must go on from the block, and every other node must keep the payment, which was final. After her next block nobody holds anything that parts the runs.
 So no rule over today's blocks and checkpoints can cure this. It is not impossible, though. Each of these would part the runs:

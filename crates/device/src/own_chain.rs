@@ -39,6 +39,19 @@ impl<D: Disk> Device<D> {
         self.send_head_request(peer, self.own_height());
     }
 
+    /// Acts on a head that the owner has not signed on this disk. A wait for the ledger is durable before that block is.
+    pub(crate) fn review_own_head(&mut self) {
+        let Some(Account { owner, .. }) = &mut self.account else { return };
+        owner.review_head(&*self.role.view());
+        let (has_lost_chain, is_overtaken) = (owner.has_lost_chain(), owner.is_overtaken(&*self.role.view()));
+        if is_overtaken {
+            self.compare_again();
+        }
+        if has_lost_chain {
+            self.retry_chain_state();
+        }
+    }
+
     /// Asks every link, circuit and route again, and waits for the answers as after a start.
     pub(crate) fn compare_again(&mut self) {
         let Some(account) = &mut self.account else { return };

@@ -231,6 +231,7 @@ impl<D: Disk> Device<D> {
         });
         self.retry_chain_state();
         self.insert_own_blocks(None);
+        self.review_own_head();
         self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
     }
@@ -241,9 +242,7 @@ impl<D: Disk> Device<D> {
             return;
         }
         self.insert_own_blocks(None);
-        if self.owner().is_some_and(|owner| owner.is_overtaken(&*self.role.view())) {
-            self.compare_again();
-        }
+        self.review_own_head();
         self.poll_head_query();
         self.claim();
         self.poll_waits();

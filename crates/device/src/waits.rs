@@ -85,7 +85,7 @@ impl<D: Disk> Device<D> {
         account.reported = readiness;
         match readiness {
             Some(Readiness::AwaitingLedger) => tracing::warn!(
-                "this device has nothing of its owner's chain, so it signs nothing until the ledger has answered; \
+                "this device has no record of its owner's last block, so it signs nothing until the ledger has answered; \
                  the owner can overrule that on her page, or with `kestrel overrule`"
             ),
             Some(Readiness::MissingBlocks) if account.owner.later_block().is_some() => tracing::warn!(

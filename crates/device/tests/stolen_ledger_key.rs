@@ -643,8 +643,64 @@ fn a_light_wallet_stops_showing_a_forged_payment_to_its_owner() {
     assert_eq!([false, true].map(|victim_pays| shows_forged_payment(VICTIM, PHONE, 6, victim_pays)), [[false; 2]; 2]);
 }
 
+/// The thief's word reaches a phone that is cut off from every ledger, by way of an honest kiosk. Returns the forged payment.
+fn forge_in_a_cut_off_village(kinds: &str, has_paid: bool) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(kinds);
+    if has_paid {
+        mesh.join(GATEWAY, PHONE);
+        let paid = mesh.pay(PHONE, GATEWAY, 1);
+        mesh.within(5, |mesh| mesh.is_saved(PHONE, &paid));
+        mesh.cut_off(PHONE);
+    }
+    let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
+    tell(&mut mesh, LEDGER, forgery.as_forks());
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| mesh.is_final(GATEWAY, &forgery.id));
+    mesh.wait(5);
+    mesh.cut_off(LEDGER);
+    mesh.wait(30);
+    mesh.join(GATEWAY, PHONE);
+    mesh.within(130, |mesh| mesh[PHONE].view().unwrap().holds(&forgery.id));
+    (mesh, forgery.id)
+}
+
+#[test]
+fn a_victim_signs_nothing_after_a_forged_block_that_only_other_nodes_have_passed_on() {
+    for (kinds, has_paid) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, she has paid in this run: {has_paid}");
+        let (mut mesh, forged) = forge_in_a_cut_off_village(kinds, has_paid);
+        let gift = mesh.pay(GATEWAY, PHONE, 1);
+        for _ in 0..2 {
+            mesh.throughout(200, |mesh| !mesh.is_claimed(PHONE, &gift) && !mesh[PHONE].may_sign());
+            mesh.cut_power(PHONE);
+            mesh.join(GATEWAY, PHONE);
+        }
+        replace_ledger(&mut mesh, &[]);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(120, |mesh| mesh.is_claimed(PHONE, &gift));
+        mesh.wait(30);
+        assert_eq!(mesh.verdict(LEDGER, &forged), None);
+        assert_eq!(mesh.balance(PHONE), BALANCE + 1 - u64::from(has_paid));
+    }
+}
+
+/// It may be a payment that an old disk has forgotten, and only she knows.
+#[test]
+fn the_owner_can_overrule_the_wait_for_the_ledger_s_word_on_such_a_block() {
+    for kinds in ["LGF", "LGl"] {
+        let (mut mesh, block) = forge_in_a_cut_off_village(kinds, false);
+        let gift = mesh.pay(GATEWAY, PHONE, 1);
+        mesh.wait(10);
+        assert!(mesh[PHONE].overrule_wait().unwrap());
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh.is_claimed(PHONE, &gift));
+        assert_eq!(mesh[PHONE].view().unwrap().head().unwrap().seq, block.seq + 1);
+    }
+}
+
 /// An anchored block travels without its signature. So the forged one looks just like a block of her own that an old disk
-/// has forgotten, and she must go on from that.
+/// has forgotten, and she must go on from that once the ledger has named it. Here the thief is that ledger.
 #[test]
 #[should_panic(expected = "her own signature has made the forged payment hers")]
 fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_amount() {

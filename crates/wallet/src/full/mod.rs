@@ -106,8 +106,12 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.lattice.find(id).is_some_and(|at| self.lattice.may_become_void(at))
     }
 
+    fn is_signed(&self, id: &BlockId) -> bool {
+        self.lattice.find(id).is_some_and(|at| self.lattice.stored_proof(at).is_some())
+    }
+
     fn is_in_merge(&self, id: &BlockId) -> bool {
-        self.lattice.find(id).is_some_and(|at| self.lattice.is_in_merge(at) && self.lattice.stored_proof(at).is_none())
+        self.lattice.find(id).is_some_and(|at| self.lattice.is_in_merge(at)) && !self.is_signed(id)
     }
 
     fn holds(&self, id: &BlockId) -> bool {

@@ -10,10 +10,32 @@ use crate::{LogEntry, Readiness, View};
 impl Owner {
     /// Whether she may sign without a risk of forking that she could have known of.
     pub fn readiness(&self, view: &dyn View) -> Readiness {
+        let head = self.head(view);
+        if head.is_some_and(|head| self.is_unproved(view, head)) {
+            return Readiness::AwaitingLedger;
+        }
         if self.is_overtaken(view) {
             return Readiness::Asking;
         }
-        self.comparison.readiness(view, self.head(view))
+        self.comparison.readiness(view, head)
+    }
+
+    /// Begins the wait for the ledger if her store has been given a head that may be a forgery.
+    pub fn review_head(&mut self, view: &dyn View) {
+        let Some(head) = self.head(view).filter(|_| view.is_caught_up()) else { return };
+        if self.is_unproved(view, head) {
+            self.comparison.await_ledger();
+        }
+        self.reviewed_head = Some(head);
+    }
+
+    /// Whether a head is new, and rests only on what somebody has passed on of the ledger key's word. That key may have been
+    /// stolen and replaced, and her signature on the next block would make a forgery hers. The ledger's own answer would name
+    /// the new key. A store that is being restored has a wait of its own.
+    fn is_unproved(&self, view: &dyn View, head: BlockId) -> bool {
+        let is_new = self.reviewed_head.is_some_and(|reviewed| reviewed != head) && Some(head) != self.last_logged;
+        let is_named = |named: BlockId| named == head || named.seq > head.seq && !view.holds(&named);
+        is_new && head.seq > 0 && !view.is_signed(&head) && !self.ledger_head.is_some_and(is_named)
     }
 
     /// Whether a block that she had forgotten has become her head since she last signed. More of its branch may exist, so
@@ -42,7 +64,7 @@ impl Owner {
         self.comparison.has_signed()
     }
 
-    /// Whether the device has lost her chain, and waits for the ledger to say where that ends.
+    /// Whether the device has lost her chain or doubts its last block, and waits for the ledger to say where that ends.
     pub fn has_lost_chain(&self) -> bool {
         self.comparison.state().is_lost
     }
@@ -71,6 +93,9 @@ impl Owner {
     pub fn hear_certified_head(&mut self, view: &dyn View, head: Option<BlockId>, is_from_ledger: bool) {
         if let Some(head) = head {
             self.note_certified_block(view, head);
+        }
+        if is_from_ledger {
+            self.ledger_head = head;
         }
         self.comparison.hear_certified(is_from_ledger);
     }

@@ -38,6 +38,10 @@ pub struct Owner {
     has_overruled: bool,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
+    /// Her head at the last [`Owner::review_head`], once her store has caught up.
+    reviewed_head: Option<BlockId>,
+    /// The last head that the ledger has named in answer to a head query of this run.
+    ledger_head: Option<BlockId>,
     history: History,
 }
 
@@ -68,6 +72,8 @@ impl Owner {
             logged_state: None,
             has_overruled: false,
             unlogged_head: None,
+            reviewed_head: None,
+            ledger_head: None,
             history: History::default(),
         };
         for entry in entries {

@@ -24,7 +24,7 @@ phones-near =
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-find-a-certified-node = You cannot pay yet. Go near an agency-approved phone, such as an aid worker’s or a kiosk.
-notice-find-the-ledger = You cannot pay yet. This phone has no record of your payments. Go near a kiosk that can reach the agency.
+notice-find-the-ledger = You cannot pay yet. This phone has no record of your latest payments. Go near a kiosk that can reach the agency.
 notice-later-payment = You cannot pay yet. This phone is missing your latest payment. Go near a kiosk, or the phone that you last traded with.
 overrule-offer = I cannot wait
 overrule-title = Pay without waiting?
