@@ -46,7 +46,7 @@ The cost is that the node does nothing else while the rest goes in, once for eac
 A phone whose disk is full in the middle of a merge ignores a handover in an answer, as it does one in gossip, until it is told again. No format changed.
 
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
-its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.
+its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, unless its owner overrules that.
 
 ## A victim signed before she had heard
 A review found this. One forged checkpoint spreads through a cut-off village by gossip, with state roots and leaves for light wallets. Each victim's next block, even an automatic claim, made the forgery hers.
@@ -79,4 +79,5 @@ So no rule over today's blocks and checkpoints can cure this. It is not impossib
 ## A restored full node waited for the repeats in vain
 Settled blocks reach a restored full node without their signatures. It therefore took its owner's last block for a possible forgery until the repeats counted, although a checkpoint that stands anchored it, and in a cut-off village she could not sign.
 Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
-A restored node that has counted a void checkpoint still waits for the repeats.
+A restored node that has counted a void checkpoint, or lacks some that stand, still waits for the repeats. A review found that its owner could not overrule that, so in a cut-off village she could never pay.
+She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet log names the block that she has accepted, in a new entry. If that block was a forgery, her next one makes it hers.

@@ -21,7 +21,8 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }
 
-    /// Whether its owner waits for the ledger, for a certified node, or for a later block of hers that nobody has given back.
+    /// Whether its owner waits for the ledger, for a certified node, for a later block of hers that nobody has given back,
+    /// or for the repeats of a new ledger key.
     pub fn can_overrule(&self) -> bool {
         self.awaits_certified_node() || self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
     }
@@ -40,10 +41,12 @@ impl<D: Disk> Device<D> {
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
             return Ok(false);
         };
-        if awaits_certified_node {
-            account.write(self.role.network(), LogEntry::Overruled(true))?;
+        let acceptance = account.owner.acceptance_entry(&*self.role.view());
+        if let Some(entry) = if awaits_certified_node { Some(LogEntry::Overruled(true)) } else { acceptance } {
+            let awaited = if awaits_certified_node { "a certified node" } else { "the repeats of the new ledger key" };
+            account.write(self.role.network(), entry)?;
             self.cx.note_sync(account.sync());
-            tracing::warn!("the owner has overruled the wait for a certified node");
+            tracing::warn!("the owner has overruled the wait for {awaited}");
             self.sleep.has_news = true;
             return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
         }

@@ -732,6 +732,36 @@ fn a_victim_who_has_heard_of_the_handover_signs_nothing_after_the_forged_block()
     assert_eq!(mesh.verdict(LEDGER, &forged), None);
 }
 
+/// The old ledger has anchored a payment of hers under a void checkpoint, and she has got that back without its signature.
+#[test]
+fn the_owner_of_a_restored_full_phone_can_overrule_the_wait_for_the_repeats() {
+    let mut mesh = Mesh::new("LGF");
+    let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
+    tell(&mut mesh, LEDGER, forgery.as_forks());
+    mesh.lose_disk(PHONE);
+    mesh.chain(&[GATEWAY, LEDGER, PHONE]);
+    mesh.within(30, |mesh| mesh[PHONE].may_sign() && mesh.is_final(PHONE, &forgery.id));
+    // She lacks this checkpoint, so the new key's first cannot count.
+    mesh.town.send(VICTIM, THIEF, 1);
+    mesh.town.anchor();
+    replace_ledger(&mut mesh, &[]);
+    let handover = handover(&mesh);
+    tell(&mut mesh, PHONE, vec![handover]);
+    mesh.join(GATEWAY, PHONE);
+    mesh.throughout(200, |mesh| !mesh[PHONE].may_sign());
+
+    assert!(mesh[PHONE].overrule_wait().unwrap(), "she cannot overrule");
+    mesh.cut_power(PHONE);
+    mesh.join(GATEWAY, PHONE);
+    mesh.within(130, |mesh| mesh[PHONE].may_sign());
+    let gift = mesh.pay(GATEWAY, PHONE, 5);
+    mesh.within(30, |mesh| mesh.is_claimed(PHONE, &gift));
+    let paid = mesh.pay(PHONE, GATEWAY, 1);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(120, |mesh| mesh.is_final(PHONE, &paid) && agree(mesh, PHONE));
+    mesh.assert_nobody_cheated();
+}
+
 /// A phone that has lost its disk is some slices into a bundle of settled payments, which only its checkpoints prove.
 /// Returns those payments.
 fn begin_settled_merge(mesh: &mut Mesh, slices: usize) -> Vec<BlockId> {

@@ -34,4 +34,6 @@ pub enum LogEntry {
     Chain(ChainState),
     /// From now on, whether she has overruled the wait for the ledger, and her store has not caught up since.
     Overruled(bool),
+    /// She takes this block for her own, though only a ledger key that has been replaced vouches for it.
+    Accepted(BlockId),
 }

@@ -107,14 +107,20 @@ impl Owner {
         }
     }
 
-    /// Whether she waits for the ledger, or for a block that nobody has given back.
+    /// Whether she waits for the ledger, for a block that nobody has given back, or for the repeats of a new ledger key.
     pub fn can_overrule(&self, view: &dyn View) -> bool {
-        self.comparison.can_overrule(view, self.head(view))
+        self.comparison.can_overrule(view, self.head(view)) || self.acceptance_entry(view).is_some()
     }
 
-    /// Ends the first of those waits, and says whether there was one. Only a person may decide this.
+    /// If she waits for the repeats to show whether her head is a forgery, the entry that overrules that.
+    pub fn acceptance_entry(&self, view: &dyn View) -> Option<LogEntry> {
+        let head = view.head().filter(|head| self.may_be_forged(view, *head) && !view.is_in_merge(head))?;
+        if self.readiness(view) == Readiness::MissingBlocks { Some(LogEntry::Accepted(head)) } else { None }
+    }
+
+    /// Ends the wait for the ledger, or else for a later block, and says whether there was one. Only a person may decide this.
     pub fn overrule(&mut self, view: &dyn View) -> bool {
-        let can_overrule = self.can_overrule(view);
+        let can_overrule = self.comparison.can_overrule(view, self.head(view));
         if can_overrule {
             self.comparison.overrule();
         }

@@ -36,6 +36,8 @@ pub struct Owner {
     logged_state: Option<ChainState>,
     /// As in the last [`LogEntry::Overruled`].
     has_overruled: bool,
+    /// As in the last [`LogEntry::Accepted`].
+    accepted: Option<BlockId>,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
     /// Her head at the last [`Owner::review_head`], once her store has caught up.
@@ -71,6 +73,7 @@ impl Owner {
             recovered: BTreeMap::new(),
             logged_state: None,
             has_overruled: false,
+            accepted: None,
             unlogged_head: None,
             reviewed_head: None,
             ledger_head: None,
@@ -126,6 +129,7 @@ impl Owner {
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
+            LogEntry::Accepted(id) => self.accepted = Some(id),
         }
         Vec::new()
     }
@@ -164,8 +168,12 @@ impl Owner {
     fn head(&self, view: &dyn View) -> Option<BlockId> {
         let head = view.head()?;
         // Her signature on the next block would make a forgery hers, or fork a chain that is on its way in.
-        let is_doubtful = Some(head) != self.last_logged && (view.may_be_forged(&head) || view.is_in_merge(&head));
+        let is_doubtful = self.may_be_forged(view, head) || Some(head) != self.last_logged && view.is_in_merge(&head);
         if self.not_yet_inserted.is_empty() && !is_doubtful { Some(head) } else { None }
+    }
+
+    fn may_be_forged(&self, view: &dyn View, head: BlockId) -> bool {
+        ![self.last_logged, self.accepted].contains(&Some(head)) && view.may_be_forged(&head)
     }
 }
 
