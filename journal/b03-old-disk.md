@@ -82,3 +82,10 @@ although a neighbour had named the forgotten one.
 
 The first two tests in `device/tests/light/late_blocks.rs` failed before. An owner who has forked, or who runs one key on two phones, now waits 6 to 120 s whenever the other branch takes over, and needs a neighbour's answer.
 No format changed, and nothing more is sent for an account that has not lost blocks.
+
+## A pause was counted as waiting
+The simulation found this, in seed 715630 at 16d954f. A wiped light wallet whose owner had overruled was three seconds into its two minutes among neighbours, with a gateway about to answer. It was then paused, and its clock leapt.
+It woke with every time-out over, and signed. The check was right: nobody had had that time to answer. An old disk that was paused while it waited for a slow route did the same, and forked.
+
+A device that is counting such a time now runs every 5 s. If it finds that it has not run for 30 s, it asks everybody again and the wait begins afresh (`Device::notice_pause`). The tests are `time_for_which_her_phone_was_paused…`
+and `a_pause_of_her_phone…`. The cost is up to two more minutes after such a pause. No check was changed.

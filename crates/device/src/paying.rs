@@ -33,6 +33,10 @@ pub(crate) struct Account<F> {
     pub answered_since: Option<Duration>,
     /// The length of the earlier such times that have ended after she overruled the wait for the ledger.
     pub answered_for: Duration,
+    /// Whether she has overruled that wait, and the time that light wallets get to give her chain back is running.
+    pub is_gathering: bool,
+    /// When the device last ran, if she was then waiting out a time for answers.
+    pub listened_at: Option<Duration>,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -223,6 +227,8 @@ impl<D: Disk> Device<D> {
             synced_head,
             answered_since: None,
             answered_for: Duration::ZERO,
+            is_gathering: false,
+            listened_at: None,
             log,
             last_signed,
             has_signed,
@@ -243,6 +249,7 @@ impl<D: Disk> Device<D> {
         }
         self.insert_own_blocks(None);
         self.review_own_head();
+        self.notice_pause();
         self.poll_head_query();
         self.claim();
         self.poll_waits();

@@ -79,6 +79,11 @@ impl<D: Disk> Device<D> {
         self.end_overrule();
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
+        account.listened_at = None;
+        if readiness == Some(Readiness::Listening) || account.is_gathering {
+            account.listened_at = Some(self.cx.clock.now());
+            self.cx.clock.wake_after(Timer::Awake);
+        }
         if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
             light.wallet.seek_own_block(&self.cx.clock, later);
         }
@@ -103,10 +108,23 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// A time-out that ran while the device did not is no sign that nobody knows better, so that wait begins again.
+    pub(crate) fn notice_pause(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        if account.listened_at.is_some_and(|at| self.cx.clock.now() >= at + Timer::Paused.period()) {
+            account.answered_since = None;
+            self.compare_again();
+        }
+    }
+
     /// An owner who has overruled the wait for the ledger may have only light wallets in reach. They get as long as any hearsay
     /// to pass on what they know of her chain, and a full node gets as long to answer. She then goes by what has come.
     fn restore_from_neighbours(&mut self) {
-        let Some(account) = self.account.as_mut().filter(|account| !account.owner.has_signed()) else { return };
+        let Some(account) = &mut self.account else { return };
+        account.is_gathering = false;
+        if account.owner.has_signed() {
+            return;
+        }
         let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
         let (clock, has_overruled) = (&self.cx.clock, account.owner.has_overruled());
         // Her errand must have time to cross the village that knows her. Time alone, or among strangers, does nothing for that.
@@ -123,6 +141,7 @@ impl<D: Disk> Device<D> {
         let left = Timer::Hearsay.period().saturating_sub(account.answered_for);
         let left = left.max(Timer::HeadRepliesAfterLoss.period());
         let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left));
+        account.is_gathering = account.answered_since.is_some() && !has_waited;
         if has_waited || account.owner.has_logged_block() {
             self.role.restore_from_neighbours(account.owner.later_block().is_some());
             if self.role.view().is_caught_up() {

@@ -102,8 +102,8 @@ fn a_full_node_does_not_sign_over_a_block_that_an_answer_has_named() {
     replay(7102661);
 }
 
-/// B30: its owner had overruled the wait in an earlier run. Whether the check or the wallet is wrong is not settled.
+/// Directed: `a_pause_of_her_phone…` in `device/tests/weeks/lost_chains.rs`.
 #[test]
 fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
-    replay_open(715630, "before a certified node answered");
+    replay(715630);
 }

@@ -1,4 +1,6 @@
-//! Blocks that an owner has forgotten, and that come back one after another once she may sign.
+//! Blocks that an owner has forgotten, and that come back one after another, or only once she could be thought ready to sign.
+
+use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
@@ -118,5 +120,27 @@ fn nor_does_she_sign_over_a_second_block_that_the_ledger_gets_after_answering_a_
         mesh.join(KIOSK, OWNER);
         mesh.within(10, |mesh| mesh[OWNER].may_sign());
         assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, second.seq + 1);
+    }
+}
+
+/// Her phone stops running while it waits for a slow route, and has lost its link when it runs again.
+#[test]
+fn time_for_which_her_phone_was_paused_does_not_count_as_waiting_for_answers() {
+    for kinds in ["LGGll", "LGGlF"] {
+        let mut mesh = Mesh::new(kinds);
+        let [_, last] = forget_two_payments(&mut mesh);
+        mesh.join(KIOSK, RELAY);
+        mesh.wait(10);
+        mesh.meddle(|from, _, message| if from == KIOSK { Vec::new() } else { vec![message] });
+        mesh.join(RELAY, OWNER);
+        mesh.throughout(10, |mesh| !mesh[OWNER].may_sign());
+        mesh.now += Duration::from_mins(3);
+        mesh.cut_off(OWNER);
+        mesh.throughout(5, |mesh| !mesh[OWNER].may_sign());
+
+        mesh.stop_meddling();
+        mesh.join(KIOSK, OWNER);
+        mesh.within(10, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, last.seq + 1);
     }
 }

@@ -1,5 +1,7 @@
 //! What can keep the news of a lost chain from those who hold its blocks, or keep those blocks from their owner.
 
+use std::time::Duration;
+
 use kestrel_device::Message;
 use kestrel_lattice::{Address, BlockId, Body, Hash, Proof, Run};
 use kestrel_light::{Distances, Errand, ErrandKind, Hello, Item, Message as Light, Room, Want, cheats_digest};
@@ -234,6 +236,20 @@ fn short_meetings_add_up_to_her_wait() {
         valley.mesh.wait(600);
     }
     assert!(valley.mesh[WIPED].may_sign());
+}
+
+#[test]
+fn a_pause_of_her_phone_is_no_part_of_her_wait() {
+    let mut valley = village();
+    valley.mesh.join(WIPED, ALICE);
+    trade(&mut valley, WIPED, ALICE, 100);
+    valley.mesh.lose_disk(WIPED);
+    assert!(valley.mesh[WIPED].overrule_wait().unwrap());
+    valley.mesh.join(WIPED, ALICE);
+    valley.mesh.wait(10);
+    valley.mesh.now += Duration::from_mins(3);
+    valley.mesh.throughout(100, |mesh| !mesh[WIPED].may_sign());
+    valley.mesh.within(30, |mesh| mesh[WIPED].may_sign());
 }
 
 #[test]
