@@ -31,8 +31,15 @@ in reach has the block. To sign would pay twice in the first run, which [B4](b04
 Extreme values in errands, pages and questions about room did no harm. Nor did about 230 random runs of overrules, power cuts, second losses, old disks and changes to a full node:
 none signed without an overrule, forked, or paid a retry twice.
 
-One key that floods made-up errands can still keep hers from a distant holder (`a_flood_of_made_up_errands_does_not_keep_hers_from_a_phone_nine_links_away`). It slows the lists to one link in 30 s,
-and each relay that it is linked to halves her share of a list. A longer wait does not cure the second. Errands that their owners sign, with a budget for each, would; they were not built.
+**A flood of made-up errands.** A tester found that one key could keep hers from a distant holder, so that she signed over her last payment. It slowed the lists to one link in 30 s,
+and each relay that it was linked to halved her share of a list. A longer wait does not cure the second.
+
+An errand must be signed, with a slot and a budget for each owner. [Flooded queries](b26-floor-under-routes.md) already are, so we did not sign the lists, which would have made every one larger.
+While her two minutes run and no certified node has answered, she floods one head query that says that her chain is lost. It crosses every link whatever the distances, and a light wallet takes it for an errand
+on each link that it came on. She does not sign until it has been out for at least 8 s. The tests are `a_flood_of_made_up_errands…`, which was expected to fail, and the one after it.
+
+It costs one query of under 1 KB on each link, for each start of a wiped phone whose owner has overruled, and nothing otherwise. No format changed. Others' floods can hold hers back for up to ten minutes, and she then waits.
+Pages of her settled chain still follow the lists alone, so a flood can delay those. She waits for them, and does not fork.
 
 ## A village of light wallets after a new ledger key
 **Found** by `a_village_trades_and_shows_balances_after_a_walker_has_brought_a_new_ledger_key`. A light wallet that follows a new key waits for a certified node. The time-out that used to end that wait was gone, and nobody could overrule it.

@@ -140,7 +140,8 @@ impl<D: Disk> Device<D> {
         }
         let left = Timer::Hearsay.period().saturating_sub(account.answered_for);
         let left = left.max(Timer::HeadRepliesAfterLoss.period());
-        let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left));
+        let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left))
+            && account.head_queries.has_asked_for_lost_chain(clock);
         account.is_gathering = account.answered_since.is_some() && !has_waited;
         if has_waited || account.owner.has_logged_block() {
             self.role.restore_from_neighbours(account.owner.later_block().is_some());

@@ -197,18 +197,20 @@ fn nor_does_another_wiped_phone_that_comes_and_goes() {
 }
 
 /// One key is linked to every wallet before the holder, and keeps giving each a full list of new, made-up errands.
-fn she_comes_back_in_a_flood_of_errands(holder: usize) {
-    she_comes_back(holder, |Valley { mesh, .. }, second| {
-        for wallet in ALICE..holder {
-            if second == -200 {
-                link_attacker(mesh, ATTACKER, wallet);
-            }
-            let first = ((second + 200) as u32 * 16 + wallet as u32) * 16;
-            let errands = (first..first + 16).map(|number| Errand::own(Address(made_up(mesh, 0, 0, number).hash.0)));
-            let errands = errands.collect();
-            say(mesh, wallet, Message::Light(Light::Errands(ErrandKind::LostChain, errands)));
+fn flood_errands(mesh: &mut Mesh, holder: usize, second: i32) {
+    for wallet in ALICE..holder {
+        if second == -200 {
+            link_attacker(mesh, ATTACKER, wallet);
         }
-    });
+        let first = ((second + 200) as u32 * 16 + wallet as u32) * 16;
+        let errands = (first..first + 16).map(|number| Errand::own(Address(made_up(mesh, 0, 0, number).hash.0)));
+        let errands = errands.collect();
+        say(mesh, wallet, Message::Light(Light::Errands(ErrandKind::LostChain, errands)));
+    }
+}
+
+fn she_comes_back_in_a_flood_of_errands(holder: usize) {
+    she_comes_back(holder, |valley, second| flood_errands(&mut valley.mesh, holder, second));
 }
 
 #[test]
@@ -216,11 +218,19 @@ fn control_a_flood_of_made_up_errands_does_not_keep_hers_from_a_phone_three_link
     she_comes_back_in_a_flood_of_errands(NEAR);
 }
 
-/// Nothing proves an errand, so a relay cannot tell hers from those that fill its lists and use up its budget for them.
+/// A relay cannot tell her errand from those that fill its lists, but her flooded query is signed.
 #[test]
-#[should_panic(expected = "she has signed over her own payment")]
 fn a_flood_of_made_up_errands_does_not_keep_hers_from_a_phone_nine_links_away() {
     she_comes_back_in_a_flood_of_errands(FAR);
+}
+
+/// The attacker also claims to be next to a ledger, so that she floods her query later.
+#[test]
+fn nor_does_that_flood_with_a_false_distance() {
+    she_comes_back(FAR, |valley, second| {
+        flood_errands(&mut valley.mesh, FAR, second);
+        say(&mut valley.mesh, BOB, Message::Light(Light::Distances(Distances { ledger: Some(1), certified: None })));
+    });
 }
 
 #[test]

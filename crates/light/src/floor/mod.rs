@@ -26,7 +26,7 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 use self::backoff::Backoff;
 use self::link::Link;
 use self::slot::Slot;
-use crate::{Destination, Message, Query, Report};
+use crate::{Destination, Errand, Message, Query, Report};
 
 /// The bytes of one asker's queries and their answers that a device passes on: at once, and then in a second. There is a
 /// row for each [`Purpose`]. They add up to 2.2 MB a day, which is what one key can make a link carry each way.
@@ -54,6 +54,8 @@ pub struct Floor {
     unpaid: BTreeSet<SlotKey>,
     /// Those that this device has yet to consider answering.
     unconsidered: BTreeSet<SlotKey>,
+    /// Those whose askers may still seek their lost chains.
+    lost_chains: BTreeSet<SlotKey>,
     /// By purpose.
     budgets: [Meter; 3],
     backoffs: [Backoff; 3],
@@ -78,14 +80,17 @@ impl Floor {
             slots: BTreeMap::new(),
             unpaid: BTreeSet::new(),
             unconsidered: BTreeSet::new(),
+            lost_chains: BTreeSet::new(),
             budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
             backoffs: Default::default(),
         }
     }
 
     /// A link has come up.
-    pub fn link_up(&mut self, peer: Peer) {
-        self.links.insert(peer, Link::new());
+    pub fn link_up(&mut self, clock: &Clock, peer: Peer) {
+        let mut link = Link::new();
+        self.lost_chains.iter().for_each(|key| link.wake(clock, *key));
+        self.links.insert(peer, link);
     }
 
     /// A link has gone down.
@@ -121,6 +126,7 @@ impl Floor {
         if !self.unpaid.is_empty() {
             clock.wake_after(Timer::Retry);
         }
+        self.lost_chains.retain(|key| self.slots.get(key).is_some_and(|slot| slot.seeks_lost_chain(clock)));
         let mut out = Vec::new();
         let heard = Vec::from_iter(self.links.iter().map(|(peer, link)| (*peer, link.heard)));
         for (&peer, link) in &mut self.links {
@@ -214,6 +220,16 @@ impl Floor {
         slot.is_some_and(|slot| slot.is_paid && !slot.has_expired(clock))
     }
 
+    /// An errand for each owner who has flooded a query for her lost chain, with each link on which that has come.
+    pub fn lost_chain_errands(&self) -> Vec<(Peer, Errand)> {
+        let mut errands = Vec::new();
+        for slot in self.lost_chains.iter().filter_map(|key| self.slots.get(key)) {
+            let errand = Errand { nonce: slot.flooded.number as u32, ..Errand::own(slot.flooded.key().asker) };
+            errands.extend(slot.askers.iter().map(|peer| (*peer, errand)));
+        }
+        errands
+    }
+
     fn keep(&mut self, clock: &Clock, mut slot: Slot) {
         let key = slot.flooded.key();
         // Those who wait in vain for the answer to the old one are shown the new one, so that it gets back to its asker.
@@ -237,6 +253,9 @@ impl Floor {
         }
         budget.spend(clock.now(), key.asker, slot.query_bytes as u64);
         slot.is_paid = true;
+        if slot.seeks_lost_chain(clock) {
+            self.lost_chains.insert(key);
+        }
         self.unconsidered.insert(key);
         self.links.values_mut().for_each(|link| link.wake(clock, key));
     }

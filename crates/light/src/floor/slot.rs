@@ -89,6 +89,11 @@ impl Slot {
         !self.has_expired(clock) && answerers.all(|by| by > needed)
     }
 
+    /// Whether its asker has lost her chain, and the ledger has not answered.
+    pub fn seeks_lost_chain(&self, clock: &Clock) -> bool {
+        self.flooded.query.question.is_for_lost_chain() && self.has_use_for(clock, Destination::Ledger)
+    }
+
     /// Whether an answer would add to those that it has.
     pub fn lacks(&self, by: Destination, report: &Report) -> bool {
         if self.answered_by().is_none_or(|best| by < best) {
@@ -130,7 +135,10 @@ impl Slot {
         {
             return Some((Due::Answer(index), self.answers[index].bytes));
         }
-        let is_of_use = self.behind.contains(&peer) || in_reach.is_some_and(|node| self.has_use_for(clock, node));
+        // Any light wallet may hold blocks of a lost chain.
+        let is_for_all = !self.askers.contains(&peer) && self.seeks_lost_chain(clock);
+        let is_of_use =
+            is_for_all || self.behind.contains(&peer) || in_reach.is_some_and(|node| self.has_use_for(clock, node));
         if is_of_use && !self.sent.contains(&peer) { Some((Due::Query, self.query_bytes)) } else { None }
     }
 

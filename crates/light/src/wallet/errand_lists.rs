@@ -5,6 +5,9 @@
 //! Nothing proves an entry. So the neighbours' lists are merged in turns, and one that is full of made-up entries takes only
 //! its own share. A list is kept when its neighbour leaves, and is run when the wallet next reaches the ledger.
 //!
+//! Made-up entries can still crowd hers out over many links. So an owner who must go by what light wallets know of her lost
+//! chain also floods a signed query, and that counts as an errand on each link that it has come on.
+//!
 //! Whoever holds something for an entry offers it to the neighbour that has listed it. So it goes back the way the errand came.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -36,6 +39,8 @@ const LIST_KB: u64 = 64;
 pub(super) struct ErrandLists {
     payments: Lists,
     lost_chains: Lists,
+    /// See [`crate::Floor::lost_chain_errands`].
+    flooded: Vec<(Peer, Errand)>,
     /// Since when it has not reached the ledger.
     cut_off_since: Option<Duration>,
     /// Whether there may be something new to offer for a neighbour's list.
@@ -71,6 +76,7 @@ impl ErrandLists {
             nonce: u32::from_le_bytes([a, b, c, d]),
             payments: Lists::new(ErrandKind::Payments, Timer::ErrandListRefill),
             lost_chains: Lists::new(ErrandKind::LostChain, Timer::LostChainListRefill),
+            flooded: Vec::new(),
             cut_off_since: None,
             has_news: false,
             offered: BTreeMap::new(),
@@ -92,7 +98,7 @@ impl ErrandLists {
 
     /// Ends all the errands for an account. Returns whether there were any.
     pub fn remove(&mut self, account: &Address) -> bool {
-        let was_listed = self.lists(account);
+        let was_listed = self.lost_chains.errands().chain(self.payments.errands()).any(|it| it.account == *account);
         for lists in self.both() {
             lists.kept.iter_mut().for_each(|(_, errands)| errands.retain(|errand| errand.account != *account));
             lists.kept.retain(|(_, errands)| !errands.is_empty());
@@ -105,11 +111,12 @@ impl ErrandLists {
     }
 
     pub fn lists(&self, account: &Address) -> bool {
-        self.lost_chains.errands().chain(self.payments.errands()).any(|errand| errand.account == *account)
+        self.is_lost(account) || self.payments.errands().any(|errand| errand.account == *account)
     }
 
     pub fn is_lost(&self, account: &Address) -> bool {
-        self.lost_chains.errands().any(|errand| errand.account == *account)
+        let flooded = self.flooded.iter().map(|(_, errand)| errand);
+        self.lost_chains.errands().chain(flooded).any(|errand| errand.account == *account)
     }
 
     /// The accounts to fetch leaves for, the most urgent first.
@@ -251,6 +258,12 @@ impl LightWallet {
         self.set_errand_list(kind, from, errands);
     }
 
+    /// Takes the errands that the floor has brought, in place of the last.
+    pub fn set_flooded_errands(&mut self, errands: Vec<(Peer, Errand)>) {
+        self.errand_lists.has_news |= self.errand_lists.flooded != errands;
+        self.errand_lists.flooded = errands;
+    }
+
     /// A neighbour has said hello. If it lists nothing on this link, it has no lost chain to tell of.
     pub(super) fn forget_lost_chains_of(&mut self, peer: Peer, neighbour: Address) {
         self.errand_lists.offered.remove(&peer);
@@ -327,7 +340,8 @@ impl LightWallet {
         self.errand_lists.offered.retain(|peer, _| exchange.has_link(*peer));
         for (peer, neighbour) in Vec::from_iter(exchange.links()) {
             let mut items = Vec::new();
-            for errand in self.errand_lists.lost_chains.of(&neighbour) {
+            let flooded = self.errand_lists.flooded.iter().filter(|(from, _)| *from == peer).map(|(_, errand)| errand);
+            for errand in self.errand_lists.lost_chains.of(&neighbour).iter().chain(flooded) {
                 // The owner must not sign over any block of hers that is known here.
                 let tips = self.unsettled_tips(errand.account).into_iter().map(Item::Chain);
                 let leaf = self.newer_leaf(errand, ErrandKind::LostChain);
