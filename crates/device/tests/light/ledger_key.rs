@@ -1,7 +1,7 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Keyring, Run, SecretKey, Successor};
+use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, Successor};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip};
@@ -200,6 +200,52 @@ fn a_wallet_that_misses_a_ledger_key_judges_again_what_that_key_has_voided() {
         mesh.within(5, |mesh| mesh[PAYER].network().handover().is_some());
         assert!(!mesh.is_final(PAYER, &send), "after {keys} keys it is final by a void checkpoint");
     }
+}
+
+/// Tells the payer of a new ledger key, in a statement that lists no earlier one.
+fn tell_of_key(mesh: &mut Mesh, serial: u8, after: u64) {
+    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([serial; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], serial.into(), successor)));
+    let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, Hash::MAX, Vec::new()) };
+    let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
+    let (peer, key, now) = (Peer(1 << 20 | u64::from(serial)), mesh.town.keys[RELAY].public(), mesh.uptime(PAYER));
+    mesh[PAYER].link_up(peer, key);
+    mesh[PAYER].receive(peer, &Message::from(gossip::Message::Checkpoints(vec![carrier.clone()])).encode(), now);
+    assert_eq!(mesh[PAYER].network().handover(), Some(&carrier));
+}
+
+/// She has kept only the root of her second payment, and the first key takes that from her.
+#[test]
+fn a_later_ledger_key_that_goes_further_back_reopens_what_the_first_had_left_final() {
+    let mut mesh = Mesh::new("LGlll");
+    mesh.configure(PAYER, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let sends = [7, 8, 9].map(|cents| {
+        let send = mesh.pay(PAYER, GATEWAY, cents);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &send));
+        mesh.wait(5);
+        (send, mesh[PAYER].state_root().unwrap().number)
+    });
+    mesh.cut_off(PAYER);
+    let (first, root) = sends[0];
+    tell_of_key(&mut mesh, 1, root);
+    assert!(mesh.is_final(PAYER, &first) && !mesh.is_final(PAYER, &sends[2].0));
+    tell_of_key(&mut mesh, 2, root - 1);
+    assert!(!mesh.is_final(PAYER, &first), "it is final by a void checkpoint");
+}
+
+#[test]
+fn a_ledger_key_that_the_next_statement_leaves_out_has_settled_nothing() {
+    let mut mesh = Mesh::new("LGlll");
+    replace_ledger(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(30, |mesh| mesh[PAYER].network().handover().is_some() && mesh[PAYER].may_sign());
+    let send = mesh.pay(PAYER, GATEWAY, 7);
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &send));
+    mesh.cut_off(PAYER);
+    tell_of_key(&mut mesh, 2, 100);
+    assert!(!mesh.is_final(PAYER, &send), "it is final by a void checkpoint");
 }
 
 /// The payment rests on a third wallet's leaf of a void root. That wallet has left, and no full node has its block.
