@@ -43,7 +43,12 @@ counted, and were then dropped unless they had come again (seed 32). Now a devic
 and dropping those blocks, since they may have been shown. `keep_only_signed` stays for logs that earlier builds wrote, and for a node that voids its checkpoints again after a handover.
 The tests are `a_handover_in_the_middle_of_a_merge…` and `a_forged_bundle_that_a_handover_brings_to_its_end…`.
 The cost is that the node does nothing else while the rest goes in, once for each new key; that was not measured. A thief's bundle that is partly in goes in whole, and is dropped when the repeats count.
-A phone whose disk is full in the middle of a merge ignores a handover in an answer, as it does one in gossip, until it is told again. No format changed.
+No format changed.
+
+**A full disk made a phone ignore the new key, and its owner could then fork.** A review found this by reading. The rest of a bundle may not fit in memory, so a phone whose disk had filled in a merge dropped a handover.
+It then took for forged whatever the new key had signed: a checkpoint or a leaf that proved a later block of its owner's, or the ledger's answer to her query. Once there was room, she could sign over that block.
+Any full disk also dropped a handover that came by gossip. Now the device takes a new key at once and checks everything under it. Only its lattice waits for room (`Full::follow_next_network`), and the owner signs nothing until that has followed.
+`a_full_disk_in_a_merge_drops_neither…` failed in all four ways before. There is no cost. A phone that also restarts before it has room forgets the key, as it does all that it could not write.
 
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
 its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.

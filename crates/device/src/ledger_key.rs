@@ -43,6 +43,9 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
+        if let AnyRole::Full(full) = &mut self.role {
+            full.follow_next_network(&self.cx);
+        }
         let equivocation = self.role.equivocation();
         if let Some(number) = equivocation
             && !self.alarm.is_raised

@@ -12,7 +12,7 @@ use kestrel_lattice::{
     StoredProof, Successor, Verdict,
 };
 use kestrel_light::{Item, Want};
-use kestrel_proof::{Evidence, StateRoot};
+use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::cap::MOST_UNHELD_CLAIMS;
@@ -679,11 +679,15 @@ fn a_victim_who_has_heard_of_the_handover_signs_nothing_after_the_forged_block()
 /// A phone that has lost its disk is some slices into a bundle of settled payments, which only its checkpoints prove.
 /// Returns those payments.
 fn begin_settled_merge(mesh: &mut Mesh, slices: usize) -> Vec<BlockId> {
+    begin_settled_merge_on(mesh, MemoryDisk::default(), slices)
+}
+
+fn begin_settled_merge_on(mesh: &mut Mesh, disk: MemoryDisk, slices: usize) -> Vec<BlockId> {
     let config = Config { large_blocks: 8, inline_bytes: 1, slice_blocks: 4, ..Config::DEFAULT };
     let sends = Vec::from_iter((0..60).map(|_| mesh.town.send(VICTIM, THIEF, 1)));
     mesh.town.anchor();
     mesh.publish_to(GATEWAY);
-    mesh.lose_disk(PHONE);
+    mesh.start_from(PHONE, disk);
     [GATEWAY, PHONE].into_iter().for_each(|node| mesh.configure(node, config));
     mesh.meddle(|_, _, message| match message {
         Message::Feed(_) | Message::Gossip(_) => Vec::new(),
@@ -789,4 +793,69 @@ fn a_forged_bundle_that_a_handover_brings_to_its_end_is_dropped() {
         mesh.join(LEDGER, PHONE);
         mesh.within(60, |mesh| agree(mesh, PHONE));
     }
+}
+
+/// The phone's disk is an old one, and has filled in the middle of a merge. A new ledger key has anchored a block of its
+/// owner's that the disk lacks. Returns that block.
+fn fill_old_disk_in_a_merge(mesh: &mut Mesh) -> BlockId {
+    begin_settled_merge_on(mesh, mesh.backup(PHONE), 2);
+    mesh.disk(PHONE).set_room(Some(0));
+    mesh.wait(2);
+    assert!(mesh[PHONE].is_storage_full() && mesh[PHONE].is_admitting());
+    replace_ledger(mesh, &[]);
+    let forgotten = mesh.town.send(PHONE, VICTIM, 7);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    forgotten
+}
+
+/// The leaf of the phone's owner under the new key, as a light neighbour would show it to her.
+fn leaf_of_forgotten_block() -> Evidence {
+    let mut mesh = Mesh::new("LGF");
+    let forgotten = fill_old_disk_in_a_merge(&mut mesh);
+    mesh.start_as(PHONE, 'l', MemoryDisk::default());
+    mesh.join(LEDGER, PHONE);
+    mesh.within(60, |mesh| mesh[PHONE].may_sign());
+    let held = mesh[PHONE].light_wallet().unwrap().held();
+    let mut builder = Builder::new(held, Evidence::MOST_BYTES);
+    builder.add_base(held.newest(&forgotten.account).unwrap().id(), &[], 0).unwrap();
+    builder.finish_message()
+}
+
+/// Whoever has told her is gone when there is room again, and the gateway knows neither the key nor the block.
+#[test]
+fn a_full_disk_in_a_merge_drops_neither_a_new_ledger_key_nor_the_proof_of_a_later_block() {
+    let mut outcomes = Vec::new();
+    for way_in in ["checkpoint", "leaf", "report", "gossip"] {
+        let mut mesh = Mesh::new("LGF");
+        let forgotten = fill_old_disk_in_a_merge(&mut mesh);
+        let (ledger, carrier) = (mesh[LEDGER].lattice(), mesh[LEDGER].network().handover().unwrap().clone());
+        let anchor = ledger.checkpoints_numbered(carrier.number + 1).next().unwrap();
+        let reply = |evidence, checkpoints| {
+            let reply = kestrel_wallet::HeadReply { is_caught_up: true, head: Some(forgotten), evidence, checkpoints };
+            vec![kestrel_wallet::Message::HeadReply(reply).into()]
+        };
+        match way_in {
+            "checkpoint" => tell(&mut mesh, PHONE, reply(Evidence::default(), vec![carrier, anchor])),
+            "leaf" => tell(&mut mesh, PHONE, reply(leaf_of_forgotten_block(), vec![carrier])),
+            "gossip" => tell(&mut mesh, PHONE, vec![checkpoints(&carrier)]),
+            _ => {
+                mesh.meddle(|_, _, it| if matches!(it, Message::Light(_)) { vec![it] } else { Vec::new() });
+                mesh.join(LEDGER, PHONE);
+                mesh.wait(20);
+                mesh.cut_off(PHONE);
+                mesh.stop_meddling();
+            }
+        }
+        assert!(mesh[PHONE].is_admitting(), "the rest of the bundle must not go into memory");
+
+        mesh.disk(PHONE).set_room(None);
+        mesh.join(GATEWAY, PHONE);
+        mesh.wait(400);
+        let would_fork = way_in != "gossip" && mesh[PHONE].may_sign();
+        outcomes.push((way_in, would_fork, mesh[PHONE].lattice().network().handover().is_some()));
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(130, |mesh| mesh[PHONE].may_sign() && agree(mesh, PHONE));
+    }
+    assert!(outcomes.iter().all(|(_, would_fork, has_key)| !would_fork && *has_key), "{outcomes:?}");
 }
