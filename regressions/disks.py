@@ -478,6 +478,43 @@ def new_ledger_key_empties_light_history(binary, trigger):
 
 
 @case
+def light_history_hides_voided_payment(binary, trigger):
+    """A light stall is paid offline with the money of a friend who has gone. Trigger: a new ledger key voids the friend's leaf."""
+    with Mesh(binary) as mesh:
+        side = mesh.node("ledger", "ledger")
+        shutil.copytree(side.data, mesh.folder / "side")
+        ledger = side.start()
+        gateway = mesh.node(1, "all").start(ledger)
+        stall, customer, friend = (mesh.node(key).start(gateway, light=True).await_ready() for key in (3, 4, 5))
+        friend.await_final(friend.pay(mesh.stranger, 1, "bought"))
+        time.sleep(3)
+        for node in (stall, customer, friend, gateway, ledger):
+            node.stop()
+        customer.start(light=True)
+        friend.start(customer, light=True).await_ready().pay(customer.account, 20, "lent")
+        rig.wait_for(lambda: (customer.call("wallet")["money"] or {}).get("balance") == GRANT + 20, 60, "claim")
+        friend.stop()
+        stall.start(customer, light=True).await_ready()
+        sale = customer.pay(stall.account, GRANT + 20, "sold")
+        rig.wait_for(lambda: stall.look(sale).get("verdict") == "applied", 60, "sale")
+        customer.stop()
+
+        if trigger:
+            new, network = mesh.folder / "new", ["--network", mesh.forged / "network.json"]
+            command = [binary, "replace-ledger", new, *network, "--key", mesh.forged / "keys/0.key", "--side", mesh.folder / "side"]
+            subprocess.run(command, check=True, capture_output=True)
+            ledger.data, ledger.flags = new / "ledger", [*network, "--key", new / "ledger.key"]
+        mesh.node(2, "all").start(ledger.start(), stall)
+        rig.wait_for(lambda: stall.status()["ledger"] == ledger.status()["address"], 60, "ledger key")
+        stall.await_ready()
+        page = rig.wait_for(lambda: (it := stall.ask("history"))[0] == 200 and it[1], 90, "history")
+        is_listed = sale in [payment["id"] for payment in page["payments"]]
+        assert is_listed != trigger, "the payment is listed only while it has a proof"
+        if not is_listed and (page.get("undecided") != [sale] or stall.call("wallet").get("undecided") != 1):
+            return "the history leaves out a payment that it had listed, and does not say so"
+
+
+@case
 def old_disk_tells_stale_balance(binary, trigger):
     """A phone restarts alone. Trigger: on an old copy of its disk, rather than an empty one."""
     with Mesh(binary) as mesh:

@@ -84,10 +84,10 @@ fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
     replay_open(4505, "has not found");
 }
 
-/// B6: a light wallet drops the proof with its void leaf, and the node that it then asks has never had the loser.
+/// Directed: `a_payment_that_was_final_as_lost…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key() {
-    replay_open(15705, "was lost (final, moving 0) and is now waiting");
+    replay(15705);
 }
 
 /// Directed: `a_provisional_payment_is_not_shown_as_waiting…` in `device/tests/light/ledger_key.rs`.

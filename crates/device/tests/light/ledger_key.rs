@@ -1,8 +1,11 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, Successor};
-use kestrel_proof::Evidence;
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{
+    Block, BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, StoredProof, Successor,
+};
+use kestrel_proof::{Evidence, Judgement};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip};
 use kestrel_wallet::page::Limit;
@@ -248,6 +251,67 @@ fn a_ledger_key_that_the_next_statement_leaves_out_has_settled_nothing() {
     assert!(!mesh.is_final(PAYER, &send), "it is final by a void checkpoint");
 }
 
+/// A full node keeps its verdicts until it has the new key's checkpoints, and says meanwhile that they are in dispute.
+#[test]
+fn a_full_node_goes_back_as_far_as_any_statement_differs_from_the_last() {
+    for second_after in [0, 100] {
+        let mut mesh = Mesh::new("LGFll");
+        replace_ledger(&mut mesh);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        mesh.within(30, |mesh| mesh[PAYER].network().handover().is_some() && mesh[PAYER].may_sign());
+        let send = mesh.pay(PAYER, GATEWAY, 7);
+        mesh.within(30, |mesh| mesh.is_final(PAYER, &send));
+        mesh.cut_off(PAYER);
+        tell_of_key(&mut mesh, 2, second_after);
+        let lattice = mesh[PAYER].lattice();
+        assert!(lattice.last_checkpoint().0 <= 1 && (lattice.is_disputed() || !mesh.is_final(PAYER, &send)));
+    }
+}
+
+/// No full node that is left has ever had the loser, and the payee has dropped it or cannot deliver it yet.
+#[test]
+fn a_payment_that_was_final_as_lost_is_not_taken_back_because_a_node_lacks_it() {
+    const CHEAT: usize = 4;
+    for (rests_on_void_leaf, branch) in [(true, 2), (false, 3600)] {
+        println!("rests on a void leaf: {rests_on_void_leaf}");
+        let mut mesh = Mesh::new("LGll");
+        if rests_on_void_leaf {
+            mesh.town.send(CHEAT, GATEWAY, 1);
+            mesh.publish_to(LEDGER);
+            mesh.wait(10);
+        }
+        mesh.is_settling = false;
+        mesh.join(LEDGER, PAYEE);
+        let mut losers = vec![mesh.town.heads[CHEAT]];
+        for place in 1..=branch {
+            let payee = if place == branch || place % 300 == 0 { PAYEE } else { GATEWAY };
+            let block = Block::after(&losers[place - 1], send(mesh.address(payee), 1));
+            let id = mesh.town.lattice.network().id(&block);
+            let signature = StoredProof::Signed(mesh.town.keys[CHEAT].sign_block(&id));
+            mesh[LEDGER].admit(|lattice| lattice.insert(&id, &block, Some(&signature)));
+            losers.push(id);
+            mesh.within(30, |mesh| payee != PAYEE || mesh.is_applied(PAYEE, &id));
+        }
+        let (first, loser) = (losers[1], losers[branch]);
+
+        let (prev, gateway, network) = (mesh.town.heads[CHEAT], mesh.address(GATEWAY), mesh.town.lattice.network());
+        let cents = (1..).find(|cents| network.id(&Block::after(&prev, send(gateway, *cents))) < first).unwrap();
+        mesh.town.send(CHEAT, GATEWAY, cents);
+        mesh.publish_to(LEDGER);
+        mesh.is_settling = true;
+        mesh.within(130, |mesh| mesh[PAYEE].payment(&loser) == Some(Judgement::DEAD));
+        mesh.wait(10);
+
+        replace_ledger_with_repeats(&mut mesh, 1);
+        mesh.delay(PAYEE, LEDGER, std::time::Duration::from_secs(2));
+        mesh.join(LEDGER, PAYEE);
+        mesh.throughout(120, |mesh| {
+            mesh[PAYEE].payment(&loser) == Some(Judgement::DEAD) || !mesh[PAYEE].may_show_provisional(&loser)
+        });
+        assert!(mesh[PAYEE].has_compared());
+    }
+}
+
 /// The payment rests on a third wallet's leaf of a void root. That wallet has left, and no full node has its block.
 #[test]
 fn a_provisional_payment_is_not_shown_as_waiting_while_its_proof_is_void() {
@@ -287,8 +351,7 @@ fn a_provisional_payment_is_not_shown_as_waiting_while_its_proof_is_void() {
         mesh.chain(&[GATEWAY, PAYEE, RELAY]);
         mesh.join(GATEWAY, RELAY);
         mesh.throughout(60, |mesh| takes_nothing_back(mesh));
-        let number = mesh[PAYEE].view().unwrap().number_of(&send).unwrap();
-        assert!(mesh[PAYEE].light_wallet().unwrap().is_voided_income(number));
+        assert!(mesh[PAYEE].light_wallet().unwrap().voided_incomes().any(|it| *it == send));
 
         // She trades meanwhile, even when she is cut off.
         mesh.cut_off(GATEWAY);

@@ -240,6 +240,11 @@ fn history(api: &Api, most: usize) -> Result<Value> {
     let (mut payments, mut from) = (Vec::new(), Some(String::new()));
     while let Some(cursor) = from.filter(|_| payments.len() < most) {
         let page = api.get(&format!("history?limit={}{cursor}", most - payments.len()))?;
+        if cursor.is_empty() {
+            for id in words::list(&page["undecided"]).filter_map(Value::as_str) {
+                eprintln!("not listed, because a new ledger key has voided its proof: the payment {id} to you");
+            }
+        }
         payments.extend(words::list(&page["payments"]).cloned());
         from = page["next"].as_str().map(|next| format!("&before={next}"));
     }

@@ -58,7 +58,7 @@ pub(super) struct Payments {
     pub unseen: BTreeSet<BlockId>,
     /// Those that were final until a new ledger key reopened them, and are not final again yet.
     pub reopened: BTreeSet<BlockId>,
-    /// Those that were provisional and decided until a new ledger key voided their proofs, and that are `waiting` since.
+    /// Those that were decided and not anchored until a new ledger key voided their proofs, and that are `waiting` since.
     pub voided_proofs: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
@@ -303,7 +303,9 @@ impl Payments {
     pub fn reopen_after(&mut self, number: u64, open: BlockId) {
         let void = self.entries.iter().filter(|(_, entry)| entry.closed_at.is_none_or(|at| at > number));
         for (send, entry) in Vec::from_iter(void.map(|(send, entry)| (*send, *entry))) {
-            if !entry.judgement.is_final && entry.judgement != Judgement::WAITING {
+            // The repeats bring back what was anchored. A loser, like a provisional payment, may be on no other device.
+            let was_anchored = entry.judgement.is_final && entry.judgement.verdict != Verdict::Lost;
+            if !was_anchored && entry.judgement != Judgement::WAITING {
                 self.voided_proofs.insert(send);
             }
             self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });

@@ -56,7 +56,7 @@ pub enum Record {
     LostPage(BlockId, Run, bool),
     /// A payment that was final until a new ledger key reopened it, and is not final again yet.
     Reopened(BlockId),
-    /// A new ledger key has voided the proof of this provisional payment. Only a compacted log needs to say so.
+    /// A new ledger key has voided the proof of this payment, which was not anchored. Only a compacted log needs to say so.
     VoidedProof(BlockId),
 }
 

@@ -35,10 +35,11 @@ export function announceFlips(place) {
 }
 
 async function untold() {
-  const rejected = [];
+  const [rejected, unknown] = [[], []];
   for (let before = ""; before !== null; ) {
-    const { payments, next } = await call(`history?stage=rejected&limit=${PAGE}${before}`);
+    const { payments, next, undecided } = await call(`history?stage=rejected&limit=${PAGE}${before}`);
     rejected.push(...payments);
+    unknown.push(...undecided);
     before = next && `&before=${next}`;
   }
   // The most that she has had reason to think was recovered of each. A fall from that is a flip too.
@@ -48,7 +49,7 @@ async function untold() {
   }
   remember("recovered", recovered);
   const news = rejected.filter(({ id, moved }) => !told.has(id) || moved < recovered[id]);
-  for (const { id } of rejected) told.delete(id);
+  for (const id of [...rejected.map(({ id }) => id), ...unknown]) told.delete(id);
   // Only a final payment leaves a light wallet's history, and that cannot have flipped.
   const isGone = (error) => error.status === 404 || ["left-history", "looking-up"].includes(error.code);
   const lookUp = (id) => call(`history/${id}`).catch((error) => (isGone(error) ? null : Promise.reject(error)));

@@ -56,13 +56,16 @@ function history(watch, left) {
   let [payments, older, isStale] = [new Map(), null, true];
   // Those that the node told of while a page was on its way, and so may be newer than that page's.
   let overtaken = new Map();
+  // No event tells of a payment that the node can no longer list, but this count does.
+  let undecided = state.wallet.undecided;
 
   const draw = () => {
     const [, turn, number] = older?.match(/^(\d+)-(.+)$/).map(Number) ?? [];
     const isLoaded = (payment) => older === null || latestFirst(payment, { turn, number }) <= 0;
     const shown = [...payments.values()].filter(isLoaded).sort(latestFirst);
     const isEmpty = state.wallet.money && state.wallet.payments === 0 && shown.length === 0;
-    show(list, shown.map(row), isEmpty && h("li.soft.empty", {}, t("history-empty")));
+    const note = state.wallet.undecided > 0 && h("li.soft.empty", {}, t("history-undecided", { count: state.wallet.undecided }));
+    show(list, note, shown.map(row), isEmpty && h("li.soft.empty", {}, t("history-empty")));
     more.hidden = older === null;
   };
   const load = oneAtATime(async () => {
@@ -84,7 +87,8 @@ function history(watch, left) {
       for (const known of [payments, overtaken]) known.set(payment.id, payment);
     }
     draw();
-    isStale ||= event === "reset";
+    isStale ||= event === "reset" || undecided !== state.wallet.undecided;
+    undecided = state.wallet.undecided;
     if (isStale) load();
   });
   return [list, more];

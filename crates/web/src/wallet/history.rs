@@ -42,6 +42,9 @@ pub struct Page {
     payments: Vec<Payment>,
     /// If there are older ones, the `before` that gets them.
     next: Option<String>,
+    /// The ids of the payments to the owner that no page lists for now, whatever `stage` is asked for. A new ledger key has
+    /// voided their proofs, so this light wallet cannot say how they stand.
+    undecided: Vec<String>,
 }
 
 /// The payments made by and to the owner, whether claimed, unclaimed or rejected
@@ -57,11 +60,17 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
     let end = end.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
     let page = wallet.look(move |view| {
+        let is_asked_for = |number: u32, entry: &Entry| {
+            direction.is_none_or(|direction| direction == entry.direction as usize)
+                && with.is_none_or(|with| with == view.page.other_party(number))
+        };
+        let left_out = view.undecided();
+        let undecided = left_out.iter().filter(|(number, _)| is_asked_for(**number, &view.history().entries()[number]));
+        let undecided = undecided.map(|(_, id)| id.to_string()).collect();
         let wanted = |(number, entry): &(u32, &Entry)| {
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
-                && direction.is_none_or(|direction| direction == entry.direction as usize)
-                && with.is_none_or(|with| with == view.page.other_party(*number))
-                && !view.is_left_out(*number)
+                && is_asked_for(*number, entry)
+                && !left_out.contains_key(number)
         };
         let mut wanted = view.history().before(end).filter(wanted);
         let payments = wanted.by_ref().take(limit).map(|(number, _)| view.payment(number));
@@ -71,7 +80,7 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
         }
         let has_more = wanted.next().is_some();
         let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
-        Ok(Page { payments, next })
+        Ok(Page { payments, next, undecided })
     });
     page.await?.map(Json)
 }

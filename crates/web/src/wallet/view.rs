@@ -1,5 +1,8 @@
 //! The wallet and its payments, in the shapes that clients get.
 
+use std::collections::BTreeMap;
+
+use kestrel_lattice::BlockId;
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
 use kestrel_store::Folder;
@@ -33,6 +36,8 @@ pub struct Summary {
     limit: u64,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
     payments: u32,
+    /// How many payments to the owner the history cannot list for now. See its `undecided`.
+    undecided: usize,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
     /// If she may not, what she waits for, as in `GET /v1/status`.
@@ -170,6 +175,7 @@ impl<'a> View<'a> {
             }),
             limit: self.limit.cents,
             payments: account.next_number,
+            undecided: self.undecided().len(),
             may_sign: account.readiness == Readiness::Ready,
             waits_for: account.readiness.waits_for(),
             can_overrule: device.can_overrule(),
@@ -188,10 +194,11 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Whether a list leaves this payment out: it is to the owner, and a new ledger key has voided its proof. That proof may
-    /// never come back, so the list must not wait for it. A send of her own is always decided in the end.
-    pub fn is_left_out(&self, number: u32) -> bool {
-        self.device.light_wallet().is_some_and(|wallet| wallet.is_voided_income(number))
+    /// The payments to the owner whose proofs a new ledger key has voided, by number. Such a proof may never come back, so
+    /// a list names them and does not wait for them. A send of her own is always decided in the end.
+    pub fn undecided(&self) -> BTreeMap<u32, BlockId> {
+        let voided = self.device.light_wallet().into_iter().flat_map(|wallet| wallet.voided_incomes());
+        voided.filter_map(|send| Some((self.page.number_of(send)?, *send))).collect()
     }
 
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.

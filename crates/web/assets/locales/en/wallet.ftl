@@ -8,6 +8,7 @@ pay = Pay
 request = Get paid
 history = Payments
 history-empty = No payments yet
+history-undecided = Payments to you that must be checked again, and are not shown here: { $count }
 older = Show older
 agency = Relief agency
 light-in-reach = This phone is a light wallet: it keeps only your own payments. An agency-approved phone is in reach, and checks the payments that you get.
