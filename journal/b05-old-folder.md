@@ -14,7 +14,7 @@ One that is behind is served only 6 s after the first link, by when every gatewa
 2. The ledger has merely crashed, and the silent gateways have drowned.
 
 The folder and that gateway have the same bytes in both. In the second the ledger must let the gateway catch up, or no wallet behind it could get a lost chain back. So it does in the first too.
-A rival that a gateway holds and does not count yet is not found either, since gateways serve only those that count. That one could be cured, and its test is expected to fail too.
+The same goes for a gateway whose only newer checkpoints are two or more beyond the ledger's last, or that has only a state root. Those name no checkpoint of the ledger's, and are also what it would hold if the ledger had merely lost its last checkpoints.
 
 **Tests.** `a_whole_folder_from_before_a_restore_raises_no_alarm` on real processes, and `device/tests/light/tip_check.rs`, where the case with no cure is expected to fail.
 `the_agency_names_a_new_key…` raised its alarm by starting a ledger beside the other side's gateway, which now stops the ledger. It first overrules the ledger's wait, and asserts all that it did.
@@ -28,3 +28,7 @@ a full node behind them, and so waited for ever. A circuit is now checked as a l
 The tests are `a_listening_ledger_and_a_full_node…` and `the_far_end_of_an_unchecked_circuit…`.
 
 A new ledger key that restarts an unchecked link, with a flooded query on its way, did no harm (`a_wiped_wallet_s_flooded_query…`).
+
+**A rival that a gateway held and did not count yet was not found,** as a review of the fix showed. The ledger asked only a gateway whose last counted checkpoint was not its own, and gateways served only those that count.
+It now asks every gateway that is behind it for the checkpoint after its own last. A node that does not count that one answers with the last that it holds up to it, and the ledger compares both that checkpoint and the
+one before it, which it names by hash. `an_old_folder_stops_at_a_rival_that…` failed before. The cost is one round trip and one whole checkpoint from each gateway that is behind, until one is found that is not. No message's bytes have changed.

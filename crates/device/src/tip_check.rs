@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the ledger's last checkpoint | opens every link, since that checkpoint is public |
 //! | only earlier ones, or none | opens this link once every gateway in reach has had time to link |
-//! | a rival of one | stops, and records that, so that it stops at every later start too |
+//! | a rival of one, whether or not it counts there | stops, and records that, so that it stops at every later start too |
 
 use std::collections::BTreeMap;
 use std::io;
@@ -57,7 +57,7 @@ struct UncheckedLink {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Answer {
     Silent,
-    /// It has been asked for the checkpoint with this number.
+    /// It has been asked for the checkpoint with this number, or else the last before it that it holds.
     Asked(u64),
     NoRival,
 }
@@ -134,8 +134,9 @@ impl<D: Disk> Device<D> {
             }
             (Some(Message::Gossip(gossip::Message::Checkpoints(checkpoints))), Stage::Comparing { tip, .. }) => {
                 self.compare_checkpoints(tip, &checkpoints);
+                // Every link begins with the checkpoint that names the ledger's key, and that is no answer.
                 if let Answer::Asked(number) = answer
-                    && (checkpoints.is_empty() || checkpoints.iter().any(|it| it.number == number))
+                    && checkpoints.last().is_none_or(|last| last.handover.is_none() || last.number >= number)
                 {
                     // It may be large, and the gossip fetches whatever of it is new.
                     (answer, is_kept) = (Answer::NoRival, false);
@@ -182,11 +183,10 @@ impl<D: Disk> Device<D> {
         let is_ours = own_hash(self.lattice(), number).is_some_and(|ours| ours.0.starts_with(&hash));
         if is_ours && number >= tip {
             self.tip_check.stage = Stage::Over;
-        }
-        if is_ours || number == 0 {
             return Answer::NoRival;
         }
-        let from = number.min(tip);
+        // One that is behind may hold a rival that it does not count yet, or the checkpoint after one.
+        let from = if is_ours || number == 0 { tip + 1 } else { number.min(tip) };
         self.cx.send(peer, gossip::Message::WantCheckpoints { from, most_heads: gossip::MOST_HEADS as u32 });
         Answer::Asked(from)
     }
@@ -202,8 +202,8 @@ impl<D: Disk> Device<D> {
         if !checkpoints.iter().all(is_sound) || Chain::uncovered(network, checkpoints).is_some() {
             return;
         }
-        let theirs = checkpoints.iter().filter(|it| !network.is_before_handover(it.number));
-        let theirs = Vec::from_iter(theirs.map(|it| (it.number, it.hash(network))));
+        let named = checkpoints.iter().flat_map(|it| [(it.number - 1, it.prev), (it.number, it.hash(network))]);
+        let theirs = Vec::from_iter(named.filter(|(number, _)| !network.is_before_handover(*number)));
         if let Some(&(number, hash)) = theirs.iter().find(|(number, hash)| is_rival(lattice, *number, hash)) {
             self.record_rival((network.ledger().address(), number, hash));
             self.stop_at_rival(number);

@@ -142,32 +142,51 @@ fn an_old_folder_shows_nothing_while_every_gateway_that_knows_better_is_cut_off(
     assert_eq!(mesh[KNOWING].equivocation(), None, "the two gateways have raised the alarm");
 }
 
-/// The only gateway in reach has the restored ledger's checkpoints, and counts them if it has their blocks too. Says
-/// whether the old folder stops with no alarm.
-fn is_stopped_by_a_gateway_that_holds_the_rival(counts_it: bool) -> bool {
-    let (mut mesh, folder) = restored(2, 2);
-    if counts_it {
-        mesh.join(LAGGING, KNOWING);
-        mesh.within(30, |mesh| tip(mesh, LAGGING) == tip(mesh, KNOWING));
-        mesh.cut_off(LAGGING);
-    }
-    for number in tip(&mesh, LAGGING).0 + 1..=tip(&mesh, KNOWING).0 {
-        let rival = mesh[KNOWING].lattice().checkpoints_numbered(number).next().unwrap().clone();
+/// The only gateway in reach holds these of the restored ledger's checkpoints, and lacks their blocks. The first of them
+/// that the old folder has a rival of is number 1.
+fn is_stopped_by_a_gateway_that_holds(old: u64, held: std::ops::RangeInclusive<u64>) -> bool {
+    let (mut mesh, folder) = restored(old, *held.end());
+    let shared = tip(&mesh, LAGGING);
+    for number in held {
+        let rival = mesh[KNOWING].lattice().checkpoints_numbered(shared.0 + number).next().unwrap().clone();
         mesh[LAGGING].admit(|lattice| lattice.insert_checkpoint(&rival));
     }
+    assert_eq!(tip(&mesh, LAGGING), shared);
     let reason = OldLedger::start(&mesh, &folder).meet(&mut mesh, &[LAGGING], 30);
-    reason.is_some() && mesh[LAGGING].equivocation().is_none()
+    reason.is_some() && mesh[LAGGING].equivocation().is_none() && tip(&mesh, LAGGING) == shared
+}
+
+/// In the last two, the gateway's only checkpoint follows the old folder's last, and names a rival of that.
+#[test]
+fn an_old_folder_stops_at_a_rival_that_a_gateway_does_not_count_yet() {
+    for (old, held) in [(2, 1..=2), (3, 1..=1), (1, 1..=4), (4, 3..=3), (2, 3..=3), (2, 3..=6)] {
+        assert!(is_stopped_by_a_gateway_that_holds(old, held.clone()), "{old} against {held:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the old folder was not stopped in time")]
-fn an_old_folder_stops_at_a_rival_that_a_gateway_does_not_count_yet() {
-    assert!(is_stopped_by_a_gateway_that_holds_the_rival(false), "the old folder was not stopped in time");
+fn a_gateway_that_does_not_count_the_ledger_s_own_checkpoints_yet_does_not_stop_it() {
+    for held in [1, 3] {
+        let mut mesh = Mesh::new("LGGG");
+        let shared = tip(&mesh, LEDGER).0;
+        settle(&mut mesh, KNOWING, 3);
+        let own = mesh[LEDGER].lattice().checkpoints_numbered(shared + held).next().unwrap().clone();
+        mesh[LAGGING].admit(|lattice| lattice.insert_checkpoint(&own));
+        let folder = mesh.backup(LEDGER);
+        start_listening(&mut mesh, folder);
+        mesh.join(LEDGER, LAGGING);
+        mesh.within(10, |mesh| tip(mesh, LAGGING) == tip(mesh, LEDGER));
+    }
 }
 
 #[test]
 fn control_it_stops_at_one_that_the_gateway_counts() {
-    assert!(is_stopped_by_a_gateway_that_holds_the_rival(true));
+    let (mut mesh, folder) = restored(2, 2);
+    mesh.join(LAGGING, KNOWING);
+    mesh.within(30, |mesh| tip(mesh, LAGGING) == tip(mesh, KNOWING));
+    mesh.cut_off(LAGGING);
+    assert!(OldLedger::start(&mesh, &folder).meet(&mut mesh, &[LAGGING], 30).is_some());
+    assert_eq!(mesh[LAGGING].equivocation(), None);
 }
 
 #[test]

@@ -205,10 +205,25 @@ fn answer_backwards(lattice: &Lattice<impl BlockStore>, last: u64, most_heads: u
     answer
 }
 
+/// The present ledger key's last checkpoint up to this number that is held, whether or not it counts.
+fn answer_last_held(lattice: &Lattice<impl BlockStore>, highest: u64, most_heads: usize) -> Vec<Checkpoint> {
+    let pending = lattice.pending_checkpoints().rev().map(|(number, _)| number).find(|number| *number <= highest);
+    let number = pending.unwrap_or(lattice.last_checkpoint().0);
+    if lattice.network().handover().is_some_and(|carrier| number <= carrier.number) {
+        return Vec::new();
+    }
+    let chain = lattice.checkpoints_numbered(number).next().and_then(|last| with_signature(lattice, last));
+    let fits = |chain: &Vec<Checkpoint>| chain.iter().map(|it| it.heads.len()).sum::<usize>() <= most_heads;
+    chain.filter(fits).unwrap_or_default()
+}
+
 /// The answer to [`Message::WantCheckpoints`].
 pub(super) fn answer(lattice: &Lattice<impl BlockStore>, from: u64, most_heads: u32) -> Message {
     if lattice.network().is_before_handover(from) {
         return Message::Checkpoints(answer_backwards(lattice, from, MOST_HEADS.min(most_heads as usize)));
+    }
+    if from > lattice.last_checkpoint().0 {
+        return Message::Checkpoints(answer_last_held(lattice, from, MOST_HEADS.min(most_heads as usize)));
     }
     let (mut answer, mut heads, mut number) = (Vec::new(), 0, from);
     while number <= lattice.last_checkpoint().0

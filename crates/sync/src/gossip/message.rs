@@ -24,7 +24,8 @@ pub enum Message {
         /// The start of its hash, which shows when the ledger has signed one number twice.
         hash: [u8; 4],
     },
-    /// Send me the checkpoints from this number on, whole.
+    /// Send me the checkpoints from this number on, whole. If that one does not count there, send the last up to it that is
+    /// held, counted or not: a ledger that has just started compares it with its own.
     WantCheckpoints {
         /// The first one's number.
         from: u64,
