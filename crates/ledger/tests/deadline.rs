@@ -138,8 +138,15 @@ impl Victim {
         self.add(1, claim, self.pay(5, 1))
     }
 
+    /// As the driver does, it goes on at once after a checkpoint that was full. Those of the rig hold only five blocks.
     fn wait(&mut self, seconds: u64) {
-        (0..seconds).for_each(|_| self.process.step(&mut self.database).unwrap());
+        for _ in 0..seconds {
+            self.process.step(&mut self.database).unwrap();
+            while self.process.settlement.due() <= self.process.now {
+                self.process.now -= SETTINGS.interval;
+                self.process.step(&mut self.database).unwrap();
+            }
+        }
     }
 
     fn is_final(&self, id: &BlockId) -> bool {
