@@ -3,7 +3,8 @@
 //! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exceptions are the
 //! waiting sends whose deadline, if one is set, has passed, each after all the waiting sends upstream of it, and one send a checkpoint
 //! that the agency has named, or of a proven cheat whose shorter deadline has. And a send is rejected for want of
-//! money that has lost a fork only when that fork is anchored.
+//! money that has lost a fork only when that fork is anchored. Ten intervals after a cheat's deadline, neither that nor the
+//! limit of one holds for his sends.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,9 @@ use super::Outcome;
 use super::cheating::proven_cheats;
 use crate::world::World;
 use crate::{Checked, Event};
+
+/// See `docs/ledger.md`.
+const INTERVALS_OF_GRACE: u32 = 10;
 
 /// What a ledger held when it prepared a request.
 pub struct View {
@@ -54,10 +58,15 @@ impl World {
             cheats = proven_cheats(blocks.iter().map(|(id, block)| (id, &block.body)));
             self.oracle.exposed.extend(blocks.iter().map(|(id, _)| *id));
         }
-        for (id, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_waiting()) {
-            self.oracle.waiting_since.entry(*id).or_insert(time);
+        let view = View { host, number: lattice.last_checkpoint().0 + 1, outcomes, cheats, time };
+        let has_loser = view.outcomes.values().any(|outcome| outcome.verdict == Verdict::Lost);
+        for (id, outcome) in view.outcomes.iter().filter(|(_, outcome)| outcome.verdict != Verdict::Lost) {
+            let is_new = !self.oracle.waiting_since.contains_key(id);
+            if is_new && (outcome.is_waiting() || has_loser && self.rests_on_postponed_send(&view, &[], id)) {
+                self.oracle.waiting_since.insert(*id, time);
+            }
         }
-        View { host, number: lattice.last_checkpoint().0 + 1, outcomes, cheats, time }
+        view
     }
 
     /// Checks an entry that the database has taken, unless it only restores an earlier checkpoint.
@@ -79,11 +88,14 @@ impl World {
             match block.body {
                 Body::Send { .. } if outcome.is_waiting() => {
                     decision.forced.push(*id);
-                    if !self.is_at_or_upstream_of_overdue(view, id) {
+                    if !self.is_at_or_upstream_of_overdue(view, id) && !self.is_past_grace(view, id) {
                         forced_alone += 1;
                         ensure!(forced_alone == 1, "checkpoint {number} forces two sends before their deadline");
                     }
                     self.check_forced(view, id, &posted)?;
+                }
+                Body::Send { .. } if self.is_past_grace(view, id) && self.rests_on_postponed_send(view, &[], id) => {
+                    decision.forced.push(*id);
                 }
                 Body::Send { .. } => {
                     ensure!(change.unsigned_abs() == outcome.moved, "{id:?} was {outcome}, and is posted as {change}");
@@ -163,7 +175,13 @@ impl World {
         false
     }
 
-    /// No ledger can have seen this send wait for longer, or a send on a branch that it has beaten.
+    fn is_past_grace(&self, view: &View, id: &BlockId) -> bool {
+        let settings = self.plan.settings;
+        view.cheats.contains(&id.account)
+            && self.waited(view, id) >= settings.cheat_deadline + settings.interval * INTERVALS_OF_GRACE
+    }
+
+    /// No ledger can have seen this send wait or be postponed for longer, or a send on a branch that it has beaten.
     fn waited(&self, view: &View, id: &BlockId) -> Duration {
         let (blocks, waiting_since) = (&self.oracle.blocks, &self.oracle.waiting_since);
         let is_beaten = |other: &BlockId| {
@@ -172,7 +190,8 @@ impl World {
         };
         let later = waiting_since.range(*super::place(id).start()..).take_while(|(it, _)| it.account == id.account);
         let beaten = later.filter(|(other, _)| is_beaten(other));
-        view.time - beaten.fold(waiting_since[id], |first, (_, since)| first.min(*since))
+        let own = waiting_since.get(id).map_or(view.time, |since| view.time.min(*since));
+        view.time - beaten.fold(own, |first, (_, since)| first.min(*since))
     }
 
     fn is_at_or_upstream_of_overdue(&self, view: &View, id: &BlockId) -> bool {
