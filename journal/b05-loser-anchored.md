@@ -30,6 +30,17 @@ Three attacks worked, and are fixed.
 - **A ring of cheats made a proposal start again for each member,** which is quadratic. After eight attempts a proposal now relies only on rivals that are anchored already,
   so other victims may wait for one more checkpoint (`a_ring_of_cheats_does_not_make…` in `lattice/tests/start_cost.rs`).
 
-Two are open, each with a test that is expected to fail.
-- A cheat's waiting sends are forced one a checkpoint, so each one before the fork adds a second. Forcing a whole run at once would not stop two keys that pay each other in turn.
-- A rival that is postponed is not waiting, so no hour runs for it. Each fork of an accomplice's then adds an hour. A cure would time the postponed send, and force all that holds it up.
+## A cheat's hour is strict
+**How it showed.** A review of the fix found two more ways to stretch the hour. Waiting sends were forced one a checkpoint, so each one before the fork added a second. And a rival that was postponed was not waiting,
+so no hour ran for it, and each fork of an accomplice's added an hour.
+
+**Fix.** The invariant: a cheat's send is anchored within his hour and ten seconds of when it was first held up, as fast as checkpoints have room. A wait now begins when a send is waiting *or postponed*, and ends only when it is anchored or has lost.
+Ten intervals after the hour, all of a cheat's sends that are left are forced in one checkpoint, in causal order, and none is postponed (`Forcing::AtOnce`).
+
+Forcing them all at the hour would have been simpler. But an honest account may stand between two of them, and its send is decided only once the first is anchored. The ten intervals let that money through in any ordinary case.
+
+**Tests.** In `ledger/tests/deadline.rs`: `a_cheat_s_hour_is_no_longer_for_many…` and `a_ring_of_cheats_has_only_one_hour`, which were expected to fail; `…for_an_accomplice_with_whom_he_takes_turns`; and
+`the_rival_of_a_postponed_send…`. Their rig now goes on at once after a full checkpoint, as the driver does. The rule's random test and the deterministic simulation allow the new forcing, the latter only after that time.
+
+**Cost.** A send that is forced at once is judged without money that is still waiting or postponed, and the lien forfeits that if it comes. A restart can lose up to 20 minutes of the wait of an account that was not yet known to cheat,
+as before. No format has changed.

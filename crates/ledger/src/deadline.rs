@@ -7,12 +7,13 @@
 //! database, and each can only write a length that has really passed.
 //!
 //! A rival takes over the longest wait of the sends that it has beaten, or a cheat could start his hour again with each.
+//! For the same reason a wait begins when a send is postponed too, and ends only when that is anchored or has lost.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
+use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, LocalBody, Ref, Verdict};
 
 use crate::Settings;
 use crate::database::{Note, NoteCache};
@@ -23,18 +24,39 @@ const SAVES_A_DEADLINE: u32 = 1000;
 const SAVE_WITHOUT_DEADLINE: Duration = Duration::from_secs(20 * 60);
 /// A look adds at most so many of the gaps between looks. In the rest of a longer time, the ledger did not run.
 const MOST_GAPS: u32 = 3;
+/// After a cheat's hour his sends are forced one a checkpoint, so that each is judged with all that the last has decided.
+/// After so many more intervals, all that are left are forced at once.
+const INTERVALS_OF_GRACE: u32 = 10;
 
 pub(crate) struct Deadline {
     limit: Option<Duration>,
     cheat_limit: Duration,
+    grace: Duration,
     looked_at: Option<Duration>,
-    /// The sends that waited at the last look, each with how long it had.
+    /// The sends that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
+    /// Those of them whose verdict was `waiting`.
+    waiting: Vec<BlockId>,
+    /// The sends that the last proposal postponed.
+    postponed: Vec<BlockId>,
 }
 
 impl Deadline {
     pub fn new(settings: &Settings) -> Self {
-        Self { limit: settings.deadline, cheat_limit: settings.cheat_deadline, looked_at: None, waits: BTreeMap::new() }
+        Self {
+            limit: settings.deadline,
+            cheat_limit: settings.cheat_deadline,
+            grace: settings.interval * INTERVALS_OF_GRACE,
+            looked_at: None,
+            waits: BTreeMap::new(),
+            waiting: Vec::new(),
+            postponed: Vec::new(),
+        }
+    }
+
+    /// Has the next look begin a wait for each of these.
+    pub fn note_postponed<S: BlockStore>(&mut self, lattice: &Lattice<S>, sends: &[Ref]) {
+        self.postponed = sends.iter().map(|send| lattice.id(*send)).collect();
     }
 
     /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`.
@@ -66,7 +88,15 @@ impl Deadline {
 
         let before = std::mem::take(&mut self.waits);
         let inherited = inherited_waits(lattice, cache, &before, elapsed);
-        for send in lattice.waiting_sends() {
+        let mut held_up = BTreeSet::from_iter(lattice.waiting_sends());
+        self.waiting = held_up.iter().map(|send| lattice.id(*send)).collect();
+        let known = before.keys().chain(&self.postponed).filter_map(|id| lattice.find(id));
+        let is_open_send = |at: &Ref| {
+            let is_send = matches!(lattice.fields(*at).body, LocalBody::Send { .. });
+            is_send && lattice.is_winner(*at) && !lattice.is_anchored(*at)
+        };
+        held_up.extend(known.chain(inherited.keys().copied()).filter(is_open_send));
+        for send in held_up {
             let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
@@ -79,7 +109,7 @@ impl Deadline {
         }
     }
 
-    /// Whether this waiting send is to be anchored now. Forcing a send forces those before it in its account.
+    /// Whether this waiting or postponed send is to be anchored now. Forcing a send forces those before it in its account.
     ///
     /// Only the full deadline passes upstream. A cheat's hour or the agency's order says nothing of how long the
     /// honest payers before him have had.
@@ -88,7 +118,9 @@ impl Deadline {
         let has_waited = |limit: Option<Duration>| limit.is_some_and(|limit| self.waits.get(&id) >= Some(&limit));
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
         let is_ordered = cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some();
-        if has_waited(self.limit) {
+        if is_cheat(lattice, send) && has_waited(self.cheat_limit.checked_add(self.grace)) {
+            Forcing::AtOnce
+        } else if has_waited(self.limit) {
             Forcing::WithUpstream
         } else if is_ordered || has_waited(self.own_limit(lattice, send)) {
             Forcing::Alone
@@ -98,7 +130,7 @@ impl Deadline {
     }
 
     fn own_limit<S: BlockStore>(&self, lattice: &Lattice<S>, send: Ref) -> Option<Duration> {
-        if lattice.is_cheat(lattice.fields(send).account) {
+        if is_cheat(lattice, send) {
             Some(self.cheat_limit.min(self.limit.unwrap_or(Duration::MAX)))
         } else {
             self.limit
@@ -107,10 +139,14 @@ impl Deadline {
 
     /// The sends that wait, oldest first, each with how long it has.
     pub fn waiting(&self) -> impl ExactSizeIterator<Item = (BlockId, Duration)> {
-        let mut waits: Vec<_> = self.waits.iter().map(|(id, waited)| (*id, *waited)).collect();
-        waits.sort_by_key(|(_, waited)| Reverse(*waited));
+        let mut waits: Vec<_> = self.waiting.iter().map(|id| (*id, self.waits[id])).collect();
+        waits.sort_by_key(|(id, waited)| (Reverse(*waited), *id));
         waits.into_iter()
     }
+}
+
+fn is_cheat<S: BlockStore>(lattice: &Lattice<S>, send: Ref) -> bool {
+    lattice.is_cheat(lattice.fields(send).account)
 }
 
 /// For each winner of a fork, the longest that a send on one of the losing branches had waited.

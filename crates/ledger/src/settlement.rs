@@ -365,6 +365,7 @@ impl Settlement {
         } else {
             lattice.propose_forcing(self.settings.most, |send| self.deadline.forcing(lattice, &self.notes, send))
         };
+        self.deadline.note_postponed(lattice, &proposal.postponed);
         if proposal.postings.is_empty() {
             self.has_commit_failed = false;
             return None;

@@ -249,9 +249,7 @@ fn is_final_behind_waiting_sends(sends: u32) -> bool {
     case.is_final(&bounced)
 }
 
-/// They are forced one a checkpoint.
 #[test]
-#[should_panic(expected = "the victim still waits")]
 fn a_cheat_s_hour_is_no_longer_for_many_waiting_sends() {
     assert!(is_final_behind_waiting_sends(1));
     assert!(is_final_behind_waiting_sends(200), "the victim still waits");
@@ -281,8 +279,59 @@ fn is_final_behind_a_ring(cheats: &[u64]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the victim still waits")]
 fn a_ring_of_cheats_has_only_one_hour() {
     assert!(is_final_behind_a_ring(&[2]));
     assert!(is_final_behind_a_ring(&[2, 3, 4]), "the victim still waits");
+}
+
+/// Each of the cheat's sends follows a claim of one of account 3's, which does not cheat, and waits for his last.
+#[test]
+fn a_cheat_s_hour_is_no_longer_for_an_accomplice_with_whom_he_takes_turns() {
+    let mut case = Victim::new();
+    let mut fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    let mut accomplice = case.open(3);
+    for _ in 0..100 {
+        let paid = case.add(Victim::CHEAT, fork, case.pay(3, 1));
+        let claim = case.add(3, accomplice, Body::Receive { source: paid });
+        accomplice = case.add(3, claim, case.pay(Victim::CHEAT, 1));
+        fork = case.add(Victim::CHEAT, paid, Body::Receive { source: accomplice });
+    }
+    let rivals = case.rivals(fork, 1, 2).into_iter();
+    let loser = rivals.map(|rival| case.add(Victim::CHEAT, fork, rival)).max().unwrap();
+    let bounced = case.spend(loser);
+    case.wait(95);
+    assert!(!case.is_final(&bounced), "the hour is not cut short either");
+    case.wait(25);
+    assert!(case.is_final(&bounced));
+    audit(&mut case.database, &case.process.lattice);
+}
+
+/// The victim's money comes from a send of account 3's, which is applied, but needs money that is postponed. Just before the
+/// cheat's hour ends, that send gets a rival which is not covered, and so waits.
+#[test]
+fn the_rival_of_a_postponed_send_has_no_hour_of_its_own() {
+    let mut case = Victim::new();
+    let fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+    let rivals = case.rivals(fork, 4, 2).into_iter();
+    let loser = rivals.map(|rival| case.add(Victim::CHEAT, fork, rival)).max().unwrap();
+
+    let minted = case.economy.blocks[ACCOUNTS as usize].0;
+    let grant = case.add(0, minted, case.pay(4, 1));
+    let mut head = case.open(4);
+    for source in [grant, loser] {
+        head = case.add(4, head, Body::Receive { source });
+    }
+    let postponed = case.add(4, head, case.pay(3, 2));
+    let claim = case.add(3, case.open(3), Body::Receive { source: postponed });
+    let claim = case.add(3, claim, case.invented_claim());
+    let applied = case.add(3, claim, case.pay(1, 1));
+    let bounced = case.spend(applied);
+    case.wait(90);
+    assert!(!case.is_final(&bounced) && case.process.settlement.waiting_sends().len() == 1);
+
+    let rival = (2..).map(|cents| case.pay(5, cents)).find(|body| case.id(claim, body) < applied).unwrap();
+    case.add(3, claim, rival);
+    case.wait(40);
+    assert!(case.is_final(&bounced));
+    audit(&mut case.database, &case.process.lattice);
 }

@@ -3,12 +3,12 @@
 //! A send whose money has lost a fork is `unfunded`. But the winning rival may be a waiting send, which cannot be anchored
 //! yet, and a ledger that loses its disks gets back only what its checkpoints anchor. The loser could then win after all.
 //! So such a send is *postponed* until a checkpoint anchors the rival too, and so is each send that needs its money.
-//! A send that is forced alone is the exception. It waits for no money, or accomplices could put off a cheat's hour for ever.
+//! A send that is forced alone or at once is the exception. It waits for no money, or accomplices could put off a cheat's hour for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Forcing, Lattice, Verdict};
-use crate::{Acct, BlockStore, Ref};
+use crate::{Acct, BlockStore, LocalBody, Ref};
 
 /// A postponed send may be a rival itself, which leaves one more fork open at the next attempt. So after this many attempts,
 /// a proposal relies on no rival that it anchors itself. A ring of cheats could otherwise cost it an attempt for each member.
@@ -21,6 +21,8 @@ pub(super) struct Postponed {
     from: BTreeMap<Acct, u32>,
     /// For each loser that has been looked at, the sequence number at which its branch leaves the winners.
     forks: BTreeMap<Ref, u32>,
+    /// The sends that the last attempt would have postponed, had they not been forced at once.
+    overruled: BTreeSet<Ref>,
     attempts: u32,
 }
 
@@ -43,6 +45,17 @@ impl Postponed {
         fields.seq >= self.limit(fields.account)
     }
 
+    pub fn is_overruled(&self, send: Ref) -> bool {
+        self.overruled.contains(&send)
+    }
+
+    /// All the sends that it holds back.
+    pub fn sends<S: BlockStore>(&self, lattice: &Lattice<S>) -> Vec<Ref> {
+        let winners = self.from.keys().flat_map(|account| lattice.unanchored(*account)).copied();
+        let is_send = |at: Ref| matches!(lattice.fields(at).body, LocalBody::Send { .. });
+        winners.filter(|at| is_send(*at) && self.contains(lattice, *at)).collect()
+    }
+
     /// Adds the sends that could not be anchored with the rest of these blocks, which are in causal order. Returns
     /// whether it has found any.
     pub fn extend<S: BlockStore>(
@@ -56,6 +69,7 @@ impl Postponed {
             return false;
         }
         self.attempts += 1;
+        self.overruled.clear();
         let mut heights: BTreeMap<Acct, u32> = BTreeMap::new();
         if self.attempts <= HOPEFUL_ATTEMPTS {
             heights.extend(blocks.iter().map(|at| lattice.fields(*at)).map(|fields| (fields.account, fields.seq + 1)));
@@ -79,9 +93,13 @@ impl Postponed {
             };
             let must_wait = match lattice.status(at).verdict {
                 Verdict::Applied => cents < lattice.moved(at),
-                Verdict::Unfunded => claimed.open_loser || claimed.postponed_send,
+                Verdict::Unfunded => claimed.open_loser || claimed.postponed_send || cents < lattice.moved(at),
                 _ => claimed.postponed_send && forcing(at) != Forcing::Alone,
             };
+            if must_wait && forcing(at) == Forcing::AtOnce {
+                self.overruled.insert(at);
+                return true;
+            }
             if must_wait {
                 self.from.insert(fields.account, fields.seq);
             }

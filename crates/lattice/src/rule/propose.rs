@@ -21,19 +21,24 @@ pub struct Proposal {
     pub heads: Vec<BlockId>,
     /// The blocks that they anchor, in an order to apply them in, and their postings.
     pub postings: Vec<(Ref, Posting)>,
-    /// The waiting sends among them.
+    /// The sends among them that are waiting, or that would otherwise have been postponed.
     pub forced: Vec<Ref>,
+    /// The sends that it postpones, and those after them in their accounts.
+    pub postponed: Vec<Ref>,
     /// Whether it may stop short of winners that could be anchored next.
     pub is_partial: bool,
 }
 
-/// Whether the ledger is to anchor a send that is still waiting.
+/// Whether the ledger is to anchor a send that is still waiting, or is postponed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Forcing {
     /// It may go on waiting.
     NotYet,
     /// It is forced, but the sends whose money it waits for keep their own time.
     Alone,
+    /// The same, but in this very checkpoint, with all others of its kind, and even if it would be postponed. Otherwise a cheat
+    /// could gain a checkpoint for each such send, and his accomplices could postpone one for ever.
+    AtOnce,
     /// It is overdue. Every waiting send upstream of it was signed even earlier, and is forced first, in the same
     /// checkpoint. Otherwise a cheat could reveal those one by one, and stall it for ever.
     WithUpstream,
@@ -45,7 +50,7 @@ impl<S: BlockStore> Lattice<S> {
         self.propose_forcing(most, |_| Forcing::NotYet)
     }
 
-    /// The same, but first it forces all the sends that are overdue, or else one that is to be forced alone.
+    /// The same, but first it forces all the sends that are overdue or to be forced at once, or else one that is to be forced alone.
     pub fn propose_forcing(&self, most: usize, forcing: impl Fn(Ref) -> Forcing) -> Proposal {
         let (mut postponed, mut is_partial) = (Postponed::default(), false);
         let (blocks, mut heads) = loop {
@@ -57,25 +62,28 @@ impl<S: BlockStore> Lattice<S> {
         };
         heads.sort_unstable();
         let number = self.last_checkpoint().0 + 1;
-        let forced: Vec<Ref> = blocks.iter().copied().filter(|at| self.is_waiting_send(*at)).collect();
+        let is_forced = |at: &Ref| self.is_waiting_send(*at) || postponed.is_overruled(*at);
+        let forced: Vec<Ref> = blocks.iter().copied().filter(is_forced).collect();
         let predicted = if forced.is_empty() { BTreeMap::new() } else { self.predict_sends(&blocks, |_, _| true) };
         let moved = |at| predicted.get(&at).copied().unwrap_or_else(|| self.moved(at));
         let withheld = |payee, late: &[LateMoney]| self.would_withhold(payee, late);
         let postings = self.postings(number, blocks, |account| self.anchored(account), moved, withheld);
-        Proposal { heads, postings, forced, is_partial }
+        Proposal { heads, postings, forced, postponed: postponed.sends(self), is_partial }
     }
 
     /// The blocks to anchor, in causal order, and their heads.
     fn choose(&self, most: usize, forcing: impl Fn(Ref) -> Forcing, postponed: &Postponed) -> (Vec<Ref>, Vec<BlockId>) {
         let forcing = |send| if postponed.contains(self, send) { Forcing::NotYet } else { forcing(send) };
         let overdue: Vec<Ref> = self.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
+        let at_once = self.first_waiting_sends(|send| forcing(send) == Forcing::AtOnce);
         let upstream = self.waiting_upstream(&overdue);
         // Whatever a decided send needs is decided too, or is a waiting receive, which can be anchored before its source.
-        // So the search meets no waiting send but those that an overdue one waits for.
+        // So the search meets no waiting send but those that are forced.
         let is_decided = |send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded);
-        let is_included = |send| (is_decided(send) || upstream.contains(&send)) && !postponed.contains(self, send);
+        let is_forced = |send| upstream.contains(&send) || at_once.contains(&send);
+        let is_included = |send| (is_decided(send) || is_forced(send)) && !postponed.contains(self, send);
         let mut order = CausalOrder::after_anchored(self, is_included);
-        for &send in &overdue {
+        for &send in overdue.iter().chain(&at_once) {
             let fields = self.fields(send);
             order.extend_to(fields.account, fields.seq + 1, most);
         }
@@ -112,6 +120,16 @@ impl<S: BlockStore> Lattice<S> {
         let mut sends: Vec<Ref> = winners.filter(|at| self.is_waiting_send(*at)).collect();
         sends.sort_unstable();
         sends.into_iter()
+    }
+
+    /// Each account's waiting sends, up to the first that is not due.
+    fn first_waiting_sends(&self, is_due: impl Fn(Ref) -> bool) -> BTreeSet<Ref> {
+        let mut sends = BTreeSet::new();
+        for account in self.unanchored.iter().filter(|account| self.of(**account).waiting_sends > 0) {
+            let waiting = self.unanchored(*account).iter().copied().filter(|at| self.is_waiting_send(*at));
+            sends.extend(waiting.take_while(|send| is_due(*send)));
+        }
+        sends
     }
 
     fn is_waiting_send(&self, at: Ref) -> bool {

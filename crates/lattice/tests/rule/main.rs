@@ -93,30 +93,39 @@ fn anchor(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, heads: Vec<Block
     checkpoint
 }
 
-/// Anchors a proposal, which must change no decided outcome, and must foretell its own postings.
+/// Anchors a proposal, which must change no decided outcome unless it forces a postponed send, and must foretell its own postings.
 fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &mut StdRng) -> Checkpoint {
     let most = *[1, 3, 10, 1000].choose(rng).unwrap();
-    let choices = [Forcing::NotYet, Forcing::Alone, Forcing::Alone, Forcing::WithUpstream];
+    let choices = [Forcing::NotYet, Forcing::Alone, Forcing::Alone, Forcing::WithUpstream, Forcing::AtOnce];
     let forcings: [Forcing; 3] = std::array::from_fn(|_| *choices.choose(rng).unwrap());
     let forcing = |send: Ref| forcings[send.0 as usize % 3];
     let proposal = ledger.propose_forcing(most, forcing);
     let overdue: Vec<Ref> = ledger.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
-    assert!(!overdue.is_empty() || proposal.forced.len() <= 1);
+    let (at_once, others): (Vec<Ref>, _) = proposal.forced.iter().partition(|send| forcing(**send) == Forcing::AtOnce);
+    assert!(
+        !overdue.is_empty()
+            || others.len() <= usize::from(at_once.iter().all(|at| ledger.status(*at).verdict != Verdict::Waiting))
+    );
+    let overruled = Vec::from_iter(at_once.iter().copied().filter(|at| ledger.status(*at).verdict != Verdict::Waiting));
+    assert!(overruled.iter().all(|send| rests_on_open_loser(ledger, *send)), "it would not have been postponed");
+    let is_behind_overruled = |send: &Ref| overruled.iter().any(|other| is_in_past(ledger, *other, *send));
+    let excused = Vec::from_iter(ledger.refs(0..ledger.len()).filter(is_behind_overruled));
     assert!(proposal.postings.len() <= most);
     let outcome = |ledger: &Lattice<_>, at| (ledger.status(at).verdict, ledger.moved(at));
     let before: Vec<_> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
     let checkpoint = anchor(fixture, ledger, proposal.heads);
     for send in overdue.iter().filter(|send| !proposal.is_partial && !proposal.forced.contains(send)) {
-        assert!(rests_on_open_loser(ledger, *send), "an overdue send is left");
+        assert!(rests_on_open_loser(ledger, *send) || excused.contains(send), "an overdue send is left");
     }
     for (at, was) in before {
         let is_rejected = was.0 == Verdict::Unfunded && proposal.postings.iter().any(|(posted, _)| *posted == at);
+        let is_rejected = is_rejected && !overruled.contains(&at);
         assert!(!is_rejected || !follows_claim_of_open_loser(ledger, at), "a rejection rests on an open fork");
-        assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting);
-        if proposal.forced.contains(&at) {
+        assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting || excused.contains(&at));
+        if proposal.forced.contains(&at) && !overruled.contains(&at) {
             assert_eq!(was.0, Verdict::Waiting);
             // What an overdue send waited for may have been forced before it, and may cover it.
-            assert!(!overdue.is_empty() || outcome(ledger, at).0 == Verdict::Unfunded);
+            assert!(!overdue.is_empty() || at_once.len() > 1 || outcome(ledger, at).0 == Verdict::Unfunded);
         }
     }
     let mut proposed = proposal.postings;
@@ -129,6 +138,17 @@ fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &
 
 fn sources_before(ledger: &Lattice<MemoryStore>, at: Ref) -> impl Iterator<Item = Ref> {
     ledger.lineage(at).filter_map(|at| ledger.source(at, &ledger.record(at)))
+}
+
+/// Whether a block is another, or is in its past by way of chains and sources.
+fn is_in_past(ledger: &Lattice<MemoryStore>, earlier: Ref, later: Ref) -> bool {
+    let (mut queue, mut seen) = (vec![later], std::collections::BTreeSet::from([later]));
+    while let Some(at) = queue.pop() {
+        let record = ledger.record(at);
+        let before = ledger.prev(at, &record).into_iter().chain(ledger.source(at, &record));
+        queue.extend(before.filter(|it| seen.insert(*it)));
+    }
+    seen.contains(&earlier)
 }
 
 /// Whether this is a send after a receive whose source has lost, but not for good.
