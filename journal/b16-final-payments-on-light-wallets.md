@@ -36,7 +36,9 @@ and allows each answer 2 s. `light_wallet_denies_payment_that_it_has_forgotten` 
 - While a gap is read, the wallet log's blocks in it stay in memory.
 - A look-up's queries go one after another. At first they went only when no watched block was due (see below). In seed 4505 a false route made each query take 30 to 60 s, and a look-up had not ended 300 s after the faults.
 
-**Not covered.** A dead branch that an earlier build had already dropped stays undelivered until the wallet next reads a gap there.
+**Not covered.** A dead branch that an earlier build had already dropped stays undelivered until the wallet next reads a gap there (`losers_that_an_earlier_build_dropped…`, which is expected to fail).
+That takes a branch that was saved, since an unsaved one goes to the next witness from the wallet log. The light log does not say whether a loser was dropped or delivered. Reading the gap again after an upgrade would stop
+its owner from signing until she meets a full node, and the other way is to deliver every loser again at every start.
 
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. Look-ups ended within 400 s over the floor alone, whether routes were absent, random, black holes or closed to proofs. A client that asked for 2,000 made-up ids a second held up no payment.

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use kestrel_device::{Lookup, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof, Verdict};
+use kestrel_light::Record;
 use kestrel_proof::{Evidence, Judgement};
+use kestrel_store::RecordLog;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, HeadReply};
 
@@ -226,6 +228,37 @@ fn losers_that_only_the_wallet_log_has_reach_the_ledger_however_long_ago_the_for
     };
     assert!(reach_ledger(40), "the control");
     assert!(reach_ledger(100), "the losers have not reached the ledger");
+}
+
+/// Her log is as a build of folder format 6 left it: the gap is read and the losers are listed, but nothing keeps them.
+#[test]
+#[should_panic(expected = "the losers have not reached the ledger")]
+fn losers_that_an_earlier_build_dropped_reach_the_ledger() {
+    let reach_ledger = |is_dropped: bool| {
+        let (mut mesh, losers) = lose_light_log_after_a_fork(100);
+        if is_dropped {
+            mesh.configure(WALLET, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        }
+        mesh.join(LEDGER, WALLET);
+        mesh.wait(90);
+        assert!(losers.iter().all(|send| mesh.is_saved(WALLET, send)) && mesh[WALLET].keep_all());
+        let (mut disk, name) = (mesh.disk(WALLET).copy(), format!("light-{}.log", mesh.address(WALLET)));
+        let (mut log, mut records) = RecordLog::open::<Record>(&mut disk, name).unwrap();
+        records.retain(|record| match record {
+            Record::Witnessed(..) | Record::Unrooted(..) => !is_dropped,
+            Record::Released(_) | Record::Cheat(..) => false,
+            _ => true,
+        });
+        assert!(log.replace(&mut disk, &records).is_ok());
+        mesh.start_from(WALLET, disk);
+        mesh.lose_disk(LEDGER);
+        mesh.publish_to(LEDGER);
+        mesh.join(LEDGER, WALLET);
+        mesh.wait(300);
+        losers.iter().all(|send| mesh[LEDGER].payment(send) == Some(Judgement::DEAD))
+    };
+    assert!(reach_ledger(false), "the control");
+    assert!(reach_ledger(true), "the losers have not reached the ledger");
 }
 
 /// A restored wallet is paid on a proof from before it was restored, so it cannot tell the payment from an old one. The

@@ -221,6 +221,44 @@ fn control_a_long_contact_delivers_both_of_two_accounts_that_have_paid_each_othe
     assert_eq!(two_accounts_have_paid_each_other(usize::MAX), 0);
 }
 
+/// The stall's full phone has the chains of four people whose money has gone twice round a ring. A bundle leaves a signature
+/// only at the end of each. Says whether a send waits at the gateway after so many of the walker's messages with blocks.
+fn a_send_of_the_ring_waits(deliveries: usize) -> bool {
+    let mut valley = Valley::new("Fllll");
+    let town = &mut valley.mesh.town;
+    let first_new = town.lattice.len();
+    for pair in [4, 5, 6, 7, 4].windows(2).cycle().take(8) {
+        (0..400).for_each(|_| _ = town.send(pair[0], GATEWAY, 1));
+        town.pay(pair[0], pair[1], town.lattice.balance(town.account(pair[0])));
+    }
+    // The walker gets all the chains as the proof of this payment.
+    let source = town.send(ALICE, WALKER, town.lattice.balance(town.account(ALICE)));
+    let blocks = Vec::from_iter(town.lattice.refs(first_new..town.lattice.len()).map(|at| {
+        let id = town.lattice.id(at);
+        (id, town.lattice.block(at), town.lattice.stored_proof(at).filter(|_| town.heads.contains(&id)))
+    }));
+    valley.mesh[STALL].admit(|lattice| {
+        blocks.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+    });
+    (0..5).for_each(|_| valley.meet(WALKER, STALL));
+    assert!(valley.mesh.is_applied(WALKER, &source), "the walker has not got the chains");
+
+    allow_messages_with_blocks(&mut valley, deliveries);
+    valley.meet(WALKER, GATEWAY);
+    let waiting = valley.mesh[GATEWAY].lattice().waiting_sends().count();
+    valley.mesh.stop_meddling();
+    valley.meet(WALKER, GATEWAY);
+    assert!(valley.mesh.is_final(LEDGER, &source), "the next contact has not settled it");
+    waiting > 0
+}
+
+#[test]
+#[should_panic(expected = "a send has reached the gateway before its source")]
+fn no_send_waits_though_accounts_that_have_paid_each_other_have_no_signatures_to_cut_at() {
+    assert!(!a_send_of_the_ring_waits(usize::MAX), "the control");
+    assert!(!(1..=5).any(a_send_of_the_ring_waits), "a send has reached the gateway before its source");
+}
+
 /// So many wallets hand all their money round a ring, so many times, and each signs `padding` other blocks in its turn.
 fn a_ring(wallets: usize, laps: usize, padding: usize) -> (Valley, Vec<BlockId>) {
     let mut valley = Valley::new(&"l".repeat(wallets));
