@@ -8,14 +8,18 @@ use crate::Query;
 
 /// A message with no more evidence than this is small. It never waits behind one that is not.
 pub const SMALL_BYTES: usize = 8 << 10;
+/// A flooded query is fresh while its asker's calendar and this device's differ by no more than so many minutes.
+const FRESH_MINUTES: u32 = 5;
 
-/// A query, signed again with a sequence number and its asker's enrolment.
+/// A query, signed again with a sequence number, the time and its asker's enrolment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FloodedQuery {
     /// The query.
     pub query: Query,
     /// One with a higher number replaces it in its slot.
     pub number: u64,
+    /// Its asker's calendar when she signed it, in minutes since 1970.
+    minute: u32,
     enrolment: Enrolment,
     signature: Signature,
 }
@@ -31,6 +35,14 @@ pub enum Purpose {
     Head,
 }
 
+/// Whether a flooded query can be a replay of an old one. Stale ones have queues and budgets of their own, so that they
+/// hold up no fresh one. They are not dropped, since a calendar may be wrong.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Age {
+    Fresh,
+    Stale,
+}
+
 /// Names a slot. A device keeps one flooded query in each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SlotKey {
@@ -42,9 +54,21 @@ pub struct SlotKey {
 
 impl FloodedQuery {
     /// Signs it. `key` is the asker's.
-    pub fn sign(network: &Network, key: &SecretKey, enrolment: Enrolment, number: u64, query: Query) -> Self {
-        let signature = key.sign(Domain::FloodedQuery, &subject(network, number, &query.digest(network)));
-        Self { query, number, enrolment, signature }
+    pub fn sign(
+        network: &Network,
+        key: &SecretKey,
+        enrolment: Enrolment,
+        number: u64,
+        minute: u32,
+        query: Query,
+    ) -> Self {
+        let signature = key.sign(Domain::FloodedQuery, &subject(network, number, minute, &query.digest(network)));
+        Self { query, number, minute, enrolment, signature }
+    }
+
+    /// Its age for a device whose calendar shows this minute.
+    pub(super) fn age(&self, minute: u32) -> Age {
+        if self.minute.abs_diff(minute) <= FRESH_MINUTES { Age::Fresh } else { Age::Stale }
     }
 
     /// Its slot.
@@ -68,12 +92,13 @@ impl FloodedQuery {
             Purpose::Check => evidence.bytes() <= SMALL_BYTES && question.wants.is_empty(),
             Purpose::Head => evidence.is_empty(),
         };
+        let subject = subject(network, self.number, self.minute, digest);
         fits && self.enrolment.key.address() == question.asker
-            && self.enrolment.key.signed(Domain::FloodedQuery, &subject(network, self.number, digest), &self.signature)
+            && self.enrolment.key.signed(Domain::FloodedQuery, &subject, &self.signature)
             && network.enrols(&self.enrolment)
     }
 }
 
-fn subject(network: &Network, number: u64, query: &Hash) -> Hash {
-    network.subject(&[&number.to_le_bytes()[..], &query.0].concat())
+fn subject(network: &Network, number: u64, minute: u32, query: &Hash) -> Hash {
+    network.subject(&[&number.to_le_bytes()[..], &minute.to_le_bytes(), &query.0].concat())
 }

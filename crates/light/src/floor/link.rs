@@ -7,7 +7,7 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use super::distances::Announcer;
 use super::slot::Slot;
-use super::{Distances, Purpose, SMALL_BYTES, SlotKey};
+use super::{Age, Distances, Purpose, SMALL_BYTES, SlotKey};
 use crate::Message;
 
 /// The bytes that each queue may send: at once, and then in a second.
@@ -25,10 +25,8 @@ pub(super) struct Link {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Queue {
-    /// Checks and head queries, for which somebody stands waiting.
-    Urgent,
-    Small,
-    Large,
+    Small(Age, Purpose),
+    Large(Age),
 }
 
 impl Link {
@@ -64,14 +62,15 @@ impl Link {
 
         let (mut out, mut blocked) = (Vec::new(), BTreeSet::new());
         for (_, key, due, bytes) in ready {
-            let queue = Queue::of(key.purpose, bytes);
+            let slot = slots.get_mut(&key).expect("it has something to send");
+            let queue = Queue::of(slot.age, key.purpose, bytes);
             if blocked.contains(&queue) || self.queues.left(now, &queue) < bytes.min(SMALL_BYTES) as u64 {
                 blocked.insert(queue);
                 continue;
             }
             self.queues.spend(now, queue, bytes as u64);
             self.waiting.insert(key, now);
-            out.push(slots.get_mut(&key).expect("it has something to send").send(peer, due));
+            out.push(slot.send(peer, due));
         }
         if !self.waiting.is_empty() {
             clock.wake_after(Timer::FollowUp);
@@ -81,11 +80,7 @@ impl Link {
 }
 
 impl Queue {
-    fn of(purpose: Purpose, bytes: usize) -> Self {
-        match purpose {
-            _ if bytes > SMALL_BYTES => Self::Large,
-            Purpose::Watch => Self::Small,
-            Purpose::Check | Purpose::Head => Self::Urgent,
-        }
+    fn of(age: Age, purpose: Purpose, bytes: usize) -> Self {
+        if bytes > SMALL_BYTES { Self::Large(age) } else { Self::Small(age, purpose) }
     }
 }

@@ -6,6 +6,7 @@
 //! - A [`FloodedQuery`] goes to every neighbour that has a finite distance, and its answer goes back to every neighbour that
 //!   sent it. A device keeps one for each asker and purpose, each asker has a budget, and the askers take turns on each
 //!   link. This is Perlman's robust flooding.
+//! - Anybody can replay a flooded query, so only one that was signed in the last minutes counts as its asker's: see [`Age`].
 //!
 //! Every device pays for a flooded query, so an asker sends one only when its route has been silent for long.
 
@@ -24,6 +25,7 @@ use kestrel_lattice::{Address, BlockId, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::backoff::Backoff;
+use self::flooded_query::Age;
 use self::link::Link;
 use self::slot::Slot;
 use crate::{Destination, Message, Query, Report};
@@ -34,7 +36,9 @@ const ASKER_BYTES: [(u32, u32); 3] = [(512 << 10, 12), (128 << 10, 12), (128 << 
 /// The bytes that a device holds of queries that are under way, and of those that are kept to spot replays.
 const MOST_OPEN_BYTES: usize = 2 << 20;
 const MOST_FINISHED_BYTES: usize = 512 << 10;
-/// An asker that is shown a query of its own from before a restart skips so many numbers, to pass all of that run's.
+/// An asker's numbers follow its calendar, with so many for each minute, so that they pass those from before a restart.
+const NUMBERS_A_MINUTE: u64 = 1 << 10;
+/// If it is shown a higher one of its own all the same, it skips so many numbers, to pass all of that run's.
 const NUMBERS_A_RUN: u64 = 1 << 20;
 
 /// One device's part in the floor.
@@ -45,6 +49,8 @@ pub struct Floor {
     enrolment: Option<Enrolment>,
     /// That of its own last query.
     number: u64,
+    /// Its calendar, in minutes since 1970.
+    minute: u32,
     /// What it is itself, and what it signs its answers as. A gateway that keeps up signs as the ledger.
     own: Option<Destination>,
     signs_as: Option<Destination>,
@@ -55,7 +61,7 @@ pub struct Floor {
     /// Those that this device has yet to consider answering.
     unconsidered: BTreeSet<SlotKey>,
     /// By purpose.
-    budgets: [Meter; 3],
+    budgets: [Meter<(Address, Age)>; 3],
     backoffs: [Backoff; 3],
 }
 
@@ -72,6 +78,7 @@ impl Floor {
             key,
             enrolment,
             number: 0,
+            minute: 0,
             own: None,
             signs_as: None,
             links: BTreeMap::new(),
@@ -81,6 +88,11 @@ impl Floor {
             budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
             backoffs: Default::default(),
         }
+    }
+
+    /// Tells it the time of day, in minutes since 1970.
+    pub fn set_minute(&mut self, minute: u32) {
+        self.minute = minute;
     }
 
     /// A link has come up.
@@ -145,7 +157,7 @@ impl Floor {
     /// would look like silence. It also backs off while many others are flooding.
     pub fn may_flood(&mut self, clock: &Clock, purpose: Purpose) -> bool {
         let (burst, _) = ASKER_BYTES[purpose as usize];
-        if self.budgets[purpose as usize].left(clock.now(), &self.me) <= u64::from(burst / 2) {
+        if self.budgets[purpose as usize].left(clock.now(), &(self.me, Age::Fresh)) <= u64::from(burst / 2) {
             clock.wake_after(Timer::Retry);
             return false;
         }
@@ -158,10 +170,10 @@ impl Floor {
     /// Floods a query, in place of its last for the same purpose.
     pub fn flood(&mut self, clock: &Clock, network: &Network, query: Query) {
         let Some(enrolment) = self.enrolment.clone() else { return };
-        self.number = self.number.saturating_add(1);
+        self.number = self.number.saturating_add(1).max(u64::from(self.minute) * NUMBERS_A_MINUTE);
         let digest = query.digest(network);
-        let flooded = FloodedQuery::sign(network, &self.key, enrolment, self.number, query);
-        self.keep(clock, Slot::new(clock, Box::new(flooded), digest));
+        let flooded = FloodedQuery::sign(network, &self.key, enrolment, self.number, self.minute, query);
+        self.keep(clock, Slot::new(clock, Box::new(flooded), digest, Age::Fresh));
     }
 
     /// A query of its own from before a restart has a higher number, and would shut out the one that is open.
@@ -195,7 +207,8 @@ impl Floor {
                 self.outnumber(clock, network, &flooded);
                 return Ok(());
             }
-            self.keep(clock, Slot::new(clock, flooded, digest));
+            let age = flooded.age(self.minute);
+            self.keep(clock, Slot::new(clock, flooded, digest, age));
         }
         let (Some(slot), Some(link)) = (self.slots.get_mut(&key), self.links.get_mut(&peer)) else { return Ok(()) };
         if slot.version() == version {
@@ -231,28 +244,28 @@ impl Floor {
             return;
         };
         let budget = &mut self.budgets[key.purpose as usize];
-        if budget.left(clock.now(), &key.asker) == 0 {
+        if budget.left(clock.now(), &(key.asker, slot.age)) == 0 {
             self.unpaid.insert(key);
             return;
         }
-        budget.spend(clock.now(), key.asker, slot.query_bytes as u64);
+        charge(budget, clock, key.asker, slot.age, slot.query_bytes);
         slot.is_paid = true;
         self.unconsidered.insert(key);
         self.links.values_mut().for_each(|link| link.wake(clock, key));
     }
 
-    /// The largest go first, so that a few keys cannot push out a small query.
+    /// Stale ones go first, and then the largest, so that neither replays nor a few keys can push out a small query.
     fn make_room(&mut self, clock: &Clock) {
         for (is_finished, most) in [(false, MOST_OPEN_BYTES), (true, MOST_FINISHED_BYTES)] {
             let alike =
                 self.slots.iter().filter(|(key, it)| key.asker != self.me && it.is_finished(clock) == is_finished);
-            let mut sizes = Vec::from_iter(alike.map(|(key, slot)| (slot.bytes(), *key)));
-            let mut held: usize = sizes.iter().map(|(bytes, _)| bytes).sum();
+            let mut sizes = Vec::from_iter(alike.map(|(key, slot)| (slot.age, slot.bytes(), *key)));
+            let mut held: usize = sizes.iter().map(|(_, bytes, _)| bytes).sum();
             if held > most {
                 sizes.sort_unstable();
             }
             while held > most
-                && let Some((bytes, key)) = sizes.pop()
+                && let Some((_, bytes, key)) = sizes.pop()
             {
                 held -= bytes;
                 self.slots.remove(&key);
@@ -335,8 +348,16 @@ impl Floor {
         let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.lacks(by, report)) else { return };
         let bytes = slot.add_answer(by, Box::new(report.clone()));
         from.into_iter().for_each(|peer| slot.note_known(peer, by, report));
-        self.budgets[key.purpose as usize].spend(clock.now(), key.asker, bytes as u64);
+        charge(&mut self.budgets[key.purpose as usize], clock, key.asker, slot.age, bytes);
         self.links.values_mut().for_each(|link| link.wake(clock, key));
         self.make_room(clock);
+    }
+}
+
+/// Replays must not spend what an asker needs for fresh queries. Those are charged twice, so that one key cannot use both rates.
+fn charge(budget: &mut Meter<(Address, Age)>, clock: &Clock, asker: Address, age: Age, bytes: usize) {
+    budget.spend(clock.now(), (asker, Age::Stale), bytes as u64);
+    if age == Age::Fresh {
+        budget.spend(clock.now(), (asker, Age::Fresh), bytes as u64);
     }
 }

@@ -7,7 +7,7 @@ use kestrel_lattice::Hash;
 use kestrel_sync::{Clock, Peer, Timer};
 use serde::Serialize;
 
-use super::{FloodedQuery, Purpose};
+use super::{Age, FloodedQuery, Purpose};
 use crate::{Destination, Message, Report};
 
 /// After so many answers, a slot takes only one from a better kind of node.
@@ -17,6 +17,8 @@ pub(super) struct Slot {
     pub flooded: Box<FloodedQuery>,
     pub digest: Hash,
     pub query_bytes: usize,
+    /// What it was when it came.
+    pub age: Age,
     since: Duration,
     /// Whether its asker's budget has paid for it. Until then it goes nowhere.
     pub is_paid: bool,
@@ -49,11 +51,12 @@ pub(super) enum Due {
 }
 
 impl Slot {
-    pub fn new(clock: &Clock, flooded: Box<FloodedQuery>, digest: Hash) -> Self {
+    pub fn new(clock: &Clock, flooded: Box<FloodedQuery>, digest: Hash, age: Age) -> Self {
         Self {
             query_bytes: size(&flooded),
             flooded,
             digest,
+            age,
             since: clock.now(),
             is_paid: false,
             taken_as: None,
@@ -75,7 +78,7 @@ impl Slot {
     }
 
     pub fn is_recent(&self, clock: &Clock) -> bool {
-        self.is_paid && clock.now() < self.since + Timer::FloodCrowd.period()
+        self.is_paid && self.age == Age::Fresh && clock.now() < self.since + Timer::FloodCrowd.period()
     }
 
     pub fn has_expired(&self, clock: &Clock) -> bool {

@@ -25,7 +25,7 @@ pub fn neighbour(bytes: &[u8]) {
             _ => {
                 let question = question(CHEAT, input.byte());
                 let (question, evidence) = (mutated(&mut input, question), mutated(&mut input, Evidence::default()));
-                let flooded = sign(CHEAT, input.edge(), question, evidence);
+                let flooded = sign(CHEAT, input.edge(), input.byte().into(), question, evidence);
                 Message::FloodedQuery(if input.below(8) == 0 { mutated(&mut input, flooded) } else { flooded })
             }
         };
@@ -38,7 +38,7 @@ pub fn neighbour(bytes: &[u8]) {
     pair.run(100);
     pair.relink();
     let asker = PEOPLE - 1;
-    let honest = sign(asker, 1, question(asker, 0), Evidence::default());
+    let honest = sign(asker, 1, 0, question(asker, 0), Evidence::default());
     let digest = honest.query.digest(&WORLD.fixture.network);
     pair.tell(kestrel_node::Message::from(Message::FloodedQuery(honest)).encode());
     pair.run(8);
@@ -55,10 +55,10 @@ fn question(asker: usize, kind: u8) -> Question {
     }
 }
 
-fn sign(asker: usize, number: u64, question: Question, evidence: Evidence) -> Box<FloodedQuery> {
+fn sign(asker: usize, number: u64, minute: u32, question: Question, evidence: Evidence) -> Box<FloodedQuery> {
     let (network, asker) = (&WORLD.fixture.network, &WORLD.people[asker]);
     let query = Query::sign(network, &asker.key, question, evidence);
-    Box::new(FloodedQuery::sign(network, &asker.key, asker.enrolment.clone().unwrap(), number, query))
+    Box::new(FloodedQuery::sign(network, &asker.key, asker.enrolment.clone().unwrap(), number, minute, query))
 }
 
 /// Those that the victim has sent to the cheat.
