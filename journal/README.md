@@ -120,7 +120,9 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open, 
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
 | B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
 | B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
+| B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
+| B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

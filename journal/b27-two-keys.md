@@ -39,7 +39,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Off
 | The ledger anchors what a walker brought in vain. | It held: two bundles fail, and the third brings it. |
 | The ledger's key is replaced in a merge that has a capped account, with and without a power cut. | It held (`stolen_ledger_key.rs`). |
 | A refused account signs one more block between a walker's trips. | It held: the village's payments came no later. |
-| A fork is hidden in a stretch that a relay refuses. | Open. The relay distrusts the payer, but the nodes behind it do not. |
+| A fork is hidden in a stretch that a relay refuses. | The relay distrusted the payer, but the nodes behind it did not. [They do now](b27-fork-behind-a-refusal.md). |
 
 **What remains.**
 - Valid payments that the ledger anchors have no bound: `two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors`. A ledger cannot tell two keys that pay each other from two busy merchants, so any rate that it imposed

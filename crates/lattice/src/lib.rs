@@ -33,8 +33,8 @@ pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use rule::{
-    BlockStatus, Forcing, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Verdict,
-    Winners,
+    BlockStatus, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint,
+    Verdict, Winners,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

@@ -90,8 +90,13 @@ impl Run {
 
     /// One block under its owner's signature.
     pub fn of_block(block: Block, signed: Signed) -> Self {
+        Self::with_proof(block, Some(Proof::Signed(signed)))
+    }
+
+    /// One block under any proof.
+    pub fn with_proof(block: Block, proof: Option<Proof>) -> Self {
         let Block { account, seq, prev, body } = block;
-        Self { account, seq, prev, bodies: vec![body], proof: Some(Proof::Signed(signed)) }
+        Self { account, seq, prev, bodies: vec![body], proof }
     }
 
     /// The blocks from sequence number `from` to `last`, or the last [`Run::PAGE`] of them, with the proof of `last`.
@@ -165,14 +170,21 @@ impl Run {
         Some(VerifiedRun { run: self, last })
     }
 
-    /// The keys that check its proof.
-    fn keys(&self, keyring: &impl Keyring) -> Result<Vec<PublicKey>, BadRun> {
-        let signers = match &self.proof {
+    /// The accounts that have signed its proof.
+    pub fn signers(&self) -> Vec<Address> {
+        match &self.proof {
             None => Vec::new(),
             Some(Proof::Signed(_)) => vec![self.account],
-            Some(Proof::Aggregated(it)) if it.heads.len() > Aggregate::MOST_HEADS => return Err(BadRun::Signature),
             Some(Proof::Aggregated(it)) => it.heads.iter().map(|head| head.account).collect(),
-        };
+        }
+    }
+
+    /// The keys that check its proof.
+    fn keys(&self, keyring: &impl Keyring) -> Result<Vec<PublicKey>, BadRun> {
+        let signers = self.signers();
+        if signers.len() > Aggregate::MOST_HEADS {
+            return Err(BadRun::Signature);
+        }
         let key = |signer: &Address| match self.bodies.first() {
             Some(Body::Open(enrolment)) if *signer == self.account => Some(enrolment.key),
             _ => keyring.key_of(signer),
@@ -201,6 +213,12 @@ impl VerifiedRun {
     /// The id of its last block.
     pub fn last(&self) -> BlockId {
         self.last
+    }
+
+    /// Its last block alone, with the proof.
+    pub fn last_block(&self, network: &Network) -> Self {
+        let (_, block) = self.run.blocks(network).last().expect("a run is not empty");
+        Self { run: Run::with_proof(block, self.run.proof.clone()), last: self.last }
     }
 
     /// The block before it, if that is not held. A node never holds a block without the one before it.

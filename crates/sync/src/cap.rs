@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, Hash, Lattice, Ref, Run, VerifiedRun};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, FAR_SEQ, Hash, Lattice, Ref, Run, VerifiedRun};
 
 use crate::{Meter, MissingSet, Timer};
 
@@ -263,6 +263,11 @@ pub fn is_within_caps(lattice: &Lattice<impl BlockStore>, runs: &[&VerifiedRun])
     let Some(address) = runs.first().map(|run| run.last().account) else { return true };
     let blocks: usize = runs.iter().map(|run| run.run().bodies.len()).sum();
     if !could_exceed(lattice, lattice.account(&address), blocks as u32) || is_agency(lattice, &address) {
+        return true;
+    }
+    // A refusal of these could not be passed on, and they may be what shows a fork. So one short rival goes past the caps.
+    let is_forked = lattice.account(&address).is_some_and(|account| lattice.is_forked(account));
+    if !is_forked && runs.iter().all(|run| run.last().seq < FAR_SEQ) {
         return true;
     }
     let mut tally = Tally::new(lattice, &address);

@@ -1,9 +1,11 @@
 //! Attempts to turn an account's caps against honest people.
 
+use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, Hash, Ref, StoredProof, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, FAR_SEQ, Hash, Ref, Run, StoredProof, Verdict};
 use kestrel_store::Log;
 use kestrel_sync::cap::{MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNHELD_CLAIMS};
+use kestrel_sync::gossip;
 
 use crate::floods::{CHEAT, MULE, VICTIM, account, anchor, cents, give, holds, invented, wait};
 use crate::rig::{FAST, Mesh};
@@ -122,9 +124,8 @@ fn a_neighbour_who_leaves_out_a_merchants_sources_does_not_get_her_capped() {
     }
 }
 
-/// B27 in the README's known issues. The rival branch has one signature, on its last block.
+/// The rival branch has one signature, on its last block.
 #[test]
-#[should_panic(expected = "with 131073 claims")]
 fn a_fork_that_a_relay_has_refused_still_shows_behind_it() {
     for claims in [1000, MOST_UNHELD_CLAIMS + 1] {
         let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED), Some(&SHARED)]);
@@ -149,6 +150,57 @@ fn a_fork_that_a_relay_has_refused_still_shows_behind_it() {
         wait(&mut mesh, 120);
         let (lattice, cheat) = (mesh.phones[0].lattice(), account(&mesh, 0, CHEAT));
         assert!(lattice.is_cheat(cheat) || lattice.is_refused(cheat), "with {claims} claims");
+    }
+}
+
+/// Phone 3 shows its neighbour a flood and leaves. The two ends of the row then hold rival payments of the cheat's.
+fn is_distrusted_behind_a_relay(branches: u8, claims: u32) -> bool {
+    let mut mesh = Mesh::new(&[Some(&*SHARED); 5]);
+    let fork = SHARED.heads[&CHEAT];
+    (0..5).for_each(|phone| anchor(&mut mesh, phone, fork));
+    for branch in 0..branches {
+        give(&mut mesh, 3, CHEAT, fork, invented(claims, branch));
+    }
+    mesh.join(1, 3, FAST);
+    wait(&mut mesh, 60);
+    mesh.cut_off(3);
+    assert!(mesh.phones[1].lattice().unheld_claims(account(&mesh, 1, CHEAT)) <= MOST_UNHELD_CLAIMS);
+    for phone in [0, 2] {
+        give(&mut mesh, phone, CHEAT, fork, cents(1, MULE, 1 + phone as u64));
+    }
+    [(2, 1), (1, 4), (4, 0)].into_iter().for_each(|(a, b)| mesh.join(a, b, FAST));
+    wait(&mut mesh, 180);
+    let (lattice, cheat) = (mesh.phones[0].lattice(), account(&mesh, 0, CHEAT));
+    lattice.is_cheat(cheat) || lattice.is_refused(cheat)
+}
+
+#[test]
+fn so_does_one_behind_a_relay_that_has_refused_some_other_flood() {
+    assert!(is_distrusted_behind_a_relay(1, MOST_UNHELD_CLAIMS + 1));
+}
+
+#[test]
+fn or_a_flood_of_branches_that_are_too_short_to_be_passed_on_as_refused() {
+    assert!(is_distrusted_behind_a_relay(5, 30_000));
+}
+
+#[test]
+fn a_liar_cannot_have_an_ordinary_account_distrusted() {
+    for (blocks, is_anchored, is_believed) in [(1000, false, false), (FAR_SEQ, true, false), (FAR_SEQ, false, true)] {
+        let mut mesh = Mesh::new(&[Some(&*SHARED); 2]);
+        let give_history = |phone| give(&mut mesh, phone, VICTIM, SHARED.heads[&VICTIM], cents(blocks, 20, 1));
+        let head = *[0, 1].map(give_history)[0].last().unwrap();
+        if is_anchored {
+            (0..2).for_each(|phone| anchor(&mut mesh, phone, head));
+        }
+        let lattice = mesh.phones[1].lattice();
+        let block = Run::ending_at(lattice, lattice.find(&head).unwrap(), head.seq);
+        let lie = Message::Gossip(gossip::Message::Refused { opens: Vec::new(), block });
+        mesh.meddler =
+            Box::new(move |from, message| if from == 1 { vec![message, lie.clone()] } else { vec![message] });
+        mesh.join(0, 1, FAST);
+        wait(&mut mesh, 10);
+        assert_eq!(mesh.phones[0].lattice().is_refused(account(&mesh, 0, VICTIM)), is_believed, "{blocks} blocks");
     }
 }
 

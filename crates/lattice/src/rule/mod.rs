@@ -39,6 +39,7 @@ use lien::Lien;
 pub use outcome::Outcome;
 pub use postings::PostingHistory;
 pub use propose::{Forcing, Proposal};
+pub use refusals::FAR_SEQ;
 use serde::{Deserialize, Serialize};
 use snapshot::Snapshotting;
 use status::Statuses;

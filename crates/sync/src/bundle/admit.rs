@@ -57,18 +57,19 @@ impl Verified {
         check_against_handover(lattice, &self.hashed, &self.starts)?;
         let anchored_ends = self.hashed.anchored_ends();
         let capped = self.hashed.accounts_past_caps(lattice, &anchored_ends);
-        capped.iter().for_each(|account| lattice.note_refusal(account));
-        let proofs = self.keep_proofs(lattice, &capped);
+        let left_out = self.refuse(lattice, &capped);
+        let proofs = self.keep_proofs(lattice, &left_out);
         Ok(Admission { capped, ..Admission::new(self.hashed, self.starts, proofs, anchored_ends, lattice.resets()) })
     }
 
     /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or
-    /// [`NONE`] if it is anchored or its account is `capped`.
-    fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>, capped: &BTreeSet<Address>) -> Vec<u32> {
+    /// [`NONE`] if it is anchored or `left_out`.
+    fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>, left_out: &BTreeSet<usize>) -> Vec<u32> {
         for (index, uses) in self.uses.iter().enumerate() {
             let is_new = |proof: &usize| {
-                let head = self.hashed.id(Target::Entry(self.heads[*proof]));
-                !capped.contains(&head.account) && lattice.find(&head).is_none()
+                let entry = self.heads[*proof];
+                !left_out.contains(&self.hashed.segment_with(entry))
+                    && lattice.find(&self.hashed.id(Target::Entry(entry))).is_none()
             };
             if uses.iter().any(is_new) {
                 let aggregated = lattice.insert_aggregate(&self.aggregate(index));
@@ -79,7 +80,7 @@ impl Verified {
         let (mut proofs, mut kept) = (vec![NONE; self.hashed.segments.len()], Vec::new());
         for (entry, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
             let segment = self.hashed.segment_with(*entry);
-            if capped.contains(&self.hashed.owner(segment)) {
+            if left_out.contains(&segment) {
                 continue;
             }
             if kept.last() != Some(proof) {
@@ -119,7 +120,7 @@ impl Admission {
         }
     }
 
-    /// The accounts that have no room under their caps. Only what checkpoints name of them goes in.
+    /// The accounts that have no room under their caps. Only what checkpoints name of them goes in, or what shows a fork.
     pub fn capped(&self) -> impl Iterator<Item = Address> {
         self.capped.iter().copied()
     }

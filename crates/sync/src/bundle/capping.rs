@@ -2,16 +2,88 @@
 //!
 //! A proof covers a whole segment, and one segment may follow another. So such an account keeps only what the bundle's
 //! checkpoints name, with all that leads to that. The other accounts are not touched.
+//!
+//! What is left out may hide a fork. So either one far block of that account is passed on as refused, or enough goes in to show the fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_coder::Entry;
-use kestrel_lattice::{Acct, Address, BlockStore, Lattice};
+use kestrel_lattice::{Acct, Address, BlockStore, FAR_SEQ, Lattice, Proof, Run, StoredProof};
 
+use super::Verified;
 use super::graph::{Cursor, Hashed, Target};
 use crate::cap::{Tally, could_exceed, is_agency};
 
+impl Verified {
+    /// Notes the refusal of some accounts, and returns the segments that are left out.
+    pub(super) fn refuse(&self, lattice: &mut Lattice<impl BlockStore>, capped: &BTreeSet<Address>) -> BTreeSet<usize> {
+        let hashed = &self.hashed;
+        let mut by_account: BTreeMap<Address, Vec<usize>> = BTreeMap::new();
+        for segment in (0..hashed.segments.len()).filter(|segment| capped.contains(&hashed.owner(*segment))) {
+            by_account.entry(hashed.owner(segment)).or_default().push(segment);
+        }
+        let mut left_out = BTreeSet::new();
+        for (account, mut segments) in by_account {
+            lattice.note_refusal(&account);
+            segments.sort_by_key(|segment| hashed.id(Target::Entry(hashed.segments[*segment].start)).seq);
+            let mut taken = 0;
+            let far_block = segments.iter().find_map(|segment| self.far_block(lattice, *segment));
+            match far_block.or_else(|| far_head(lattice, &account)).and_then(|run| run.trusted(lattice.network())) {
+                Some(block) => lattice.note_refused_run(&block),
+                None => taken = hashed.segments_to_show_fork(lattice, &account, &segments),
+            }
+            left_out.extend(&segments[taken..]);
+        }
+        left_out
+    }
+
+    /// A segment's last block with its proof, if that is far enough, and is neither held nor anchored.
+    fn far_block(&self, lattice: &Lattice<impl BlockStore>, segment: usize) -> Option<Run> {
+        let entry = self.hashed.segments[segment].end - 1;
+        let id = self.hashed.id(Target::Entry(entry));
+        if id.seq < FAR_SEQ || lattice.find(&id).is_some() {
+            return None;
+        }
+        let proof = match self.hashed.graph.proofs[self.heads.binary_search(&entry).ok()?] {
+            StoredProof::Signed(signed) => Proof::Signed(signed),
+            StoredProof::Aggregated(index) => Proof::Aggregated(self.aggregate(index as usize).into()),
+        };
+        Some(Run::with_proof(self.hashed.last_block(segment).ok()?, Some(proof)))
+    }
+}
+
+/// An account's last winner with its proof, if that is far enough and is not anchored.
+fn far_head(lattice: &Lattice<impl BlockStore>, address: &Address) -> Option<Run> {
+    let head = *lattice.unanchored(lattice.enrolled(address)?).last()?;
+    let run = Run::ending_at(lattice, head, u32::MAX);
+    if run.seq >= FAR_SEQ && run.proof.is_some() { Some(run) } else { None }
+}
+
 impl Hashed {
+    /// How many of an account's segments, which are in order of their first blocks, must go in for it to be seen to fork.
+    fn segments_to_show_fork(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        address: &Address,
+        segments: &[usize],
+    ) -> usize {
+        let account = lattice.enrolled(address);
+        if account.is_some_and(|account| lattice.is_forked(account)) {
+            return 0;
+        }
+        let mut height = account.map_or(1, |account| lattice.height(account));
+        for (index, segment) in segments.iter().enumerate() {
+            let Cursor { start, end, .. } = self.segments[*segment];
+            let mut ids = (start..end).map(|entry| self.id(Target::Entry(entry)));
+            let Some(first_new) = ids.find(|id| lattice.find(id).is_none()) else { continue };
+            if first_new.seq < height {
+                return index + 1;
+            }
+            height = self.id(Target::Entry(end - 1)).seq + 1;
+        }
+        segments.len()
+    }
+
     /// For each segment, the end of the entries that the bundle's checkpoints need.
     pub fn anchored_ends(&self) -> Vec<u32> {
         let mut ends: Vec<u32> = self.segments.iter().map(|segment| segment.start).collect();

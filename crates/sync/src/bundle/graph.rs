@@ -188,7 +188,19 @@ impl Hashed {
 
     /// The next block of a segment, once those that it names have their hashes.
     pub fn next_block(&self, segment: usize) -> Result<Block, Error> {
-        let cursor = &self.segments[segment];
+        self.block_at(segment, &self.segments[segment])
+    }
+
+    /// A segment's last block.
+    pub fn last_block(&self, segment: usize) -> Result<Block, Error> {
+        let mut cursor = self.segments[segment].clone();
+        while cursor.next + 1 < cursor.end {
+            cursor.advance(&self.graph);
+        }
+        self.block_at(segment, &cursor)
+    }
+
+    fn block_at(&self, segment: usize, cursor: &Cursor) -> Result<Block, Error> {
         let amount = |cents: u64| Amount::try_from(cents).map_err(|_| Error::Corrupt);
         let body = match self.graph.bodies.entries[cursor.next as usize] {
             Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)? },

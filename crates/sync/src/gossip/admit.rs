@@ -163,13 +163,13 @@ impl<S: BlockStore> Admission<'_, S> {
     /// Drops a run and all that follows it. If that caps its account, what was needed is asked for again, newest first.
     fn refuse(&mut self, first: Orphan) {
         let account = first.run.last().account;
-        self.lattice.note_refusal(&account);
         let is_newly_capped = self.fetcher.capped.add(self.clock.now(), account);
         if is_newly_capped {
             tracing::warn!(%account, "refused an account's blocks, since it has no room under its caps");
         }
         let mut refused = vec![first];
         while let Some(Orphan { run, wanted, .. }) = refused.pop() {
+            self.lattice.note_refused_run(&run);
             refused.extend(self.link().orphans.take_children(&run.last()));
             if is_newly_capped
                 && let Some(name @ Name::Whole(id)) = wanted

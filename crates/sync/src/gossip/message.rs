@@ -1,6 +1,6 @@
 //! Gossip's messages.
 
-use kestrel_lattice::Checkpoint;
+use kestrel_lattice::{Aggregate, Checkpoint};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoints::MOST_CHECKPOINTS;
@@ -33,6 +33,14 @@ pub enum Message {
     },
     /// Checkpoints in order. Each is signed, or leads up to one here that is.
     Checkpoints(#[serde(deserialize_with = "at_most::<_, _, MOST_CHECKPOINTS>")] Vec<Checkpoint>),
+    /// Some node has refused this account's blocks, so a fork may be hidden.
+    Refused {
+        /// The `open` of each key that has signed `block`.
+        #[serde(deserialize_with = "at_most::<_, _, { Aggregate::MOST_HEADS }>")]
+        opens: Vec<Run>,
+        /// One of its blocks that is not anchored, at or beyond [`kestrel_lattice::FAR_SEQ`].
+        block: Run,
+    },
 }
 
 /// A request for a block and those before it.

@@ -12,6 +12,7 @@
 //! | `admit`, `orphans` | taking in the answer, and what it lacks |
 //! | `checkpoints` | each peer's last checkpoint, and fetching one that does not come by itself |
 //! | `sources` | fetching the sends that waiting receives name |
+//! | `refusals` | passing on that an account's blocks have been refused |
 
 mod admit;
 mod announce;
@@ -21,6 +22,7 @@ mod fetch;
 mod message;
 mod name;
 mod orphans;
+mod refusals;
 mod serve;
 mod sources;
 
@@ -35,6 +37,7 @@ use fetch::Fetcher;
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Ref};
 pub use message::{Answer, Form, Message, Offence, Want};
 pub use name::Name;
+use refusals::Refusals;
 use sources::Sources;
 pub use sources::missing_funds;
 
@@ -52,6 +55,7 @@ pub struct Gossip {
     fetcher: Fetcher,
     checkpoints: Checkpoints,
     sources: Sources,
+    refusals: Refusals,
     paused: BTreeSet<Peer>,
     out: Vec<(Peer, Message)>,
 }
@@ -73,6 +77,7 @@ impl Gossip {
             fetcher: Fetcher::default(),
             checkpoints: Checkpoints::new(role),
             sources: Sources::new(),
+            refusals: Refusals::default(),
             paused: BTreeSet::new(),
             out: Vec::new(),
         }
@@ -84,6 +89,7 @@ impl Gossip {
         self.fetcher.link_up(peer, address);
         self.checkpoints.link_up(clock.now(), peer);
         self.sources.link_up(peer);
+        self.refusals.link_up(peer);
     }
 
     /// A link has gone down.
@@ -92,6 +98,7 @@ impl Gossip {
         self.fetcher.links.remove(&peer);
         self.checkpoints.link_down(peer);
         self.sources.link_down(peer);
+        self.refusals.link_down(peer);
         self.paused.remove(&peer);
     }
 
@@ -197,6 +204,9 @@ impl Gossip {
                 self.out.extend(answers.into_iter().map(|answer| (peer, answer)));
             }
             Message::Runs(answers) => self.admit(clock, lattice, sender, |it| it.take_answers(answers))?,
+            Message::Refused { opens, block } => {
+                self.admit(clock, lattice, sender, |it| it.take_refused(opens, block))?
+            }
             Message::Tip { number, hash } => {
                 self.out.extend(self.checkpoints.hear_tip(clock, lattice, peer, (number, hash)).map(|ask| (peer, ask)))
             }
@@ -229,6 +239,7 @@ impl Gossip {
         upstream: Option<Peer>,
     ) -> Vec<(Peer, Message)> {
         self.fetcher.capped.forget_lapsed(lattice);
+        self.refusals.poll(lattice, &mut self.out);
         let is_paused = |peer| self.paused.contains(&peer);
         self.checkpoints.poll(clock, lattice, &mut self.fetcher, is_paused, &mut self.out);
         self.announcer.poll(clock, lattice, upstream, &mut self.out);

@@ -61,6 +61,19 @@ fn claims_of_invented_sends_stop_at_the_cap_and_leave_no_block_without_a_proof()
 }
 
 #[test]
+fn a_refusal_is_passed_on_and_a_rival_that_is_too_short_for_that_is_taken() {
+    for length in [1, MOST_UNHELD_CLAIMS] {
+        let mut pair = Pair::new();
+        let open = pair.giver.open(CHEAT);
+        pages(&mut pair.taker, open, MOST_UNHELD_CLAIMS, invented);
+        let rival = *pair.giver.extend(open, (1..=length).map(invented), Some(CHEAT)).last().unwrap();
+        assert_eq!(fetches(&mut pair, rival, 40), length == 1);
+        let account = pair.giver.lattice.account(&open.account).unwrap();
+        assert_eq!(pair.giver.lattice.is_refused(account), length > 1);
+    }
+}
+
+#[test]
 fn an_account_at_its_cap_of_losers_may_still_add_winners() {
     let mut pair = with_losers_at_the_cap();
     let (open, cent) = (pair.giver.open(CHEAT), pair.pay(3));
