@@ -13,4 +13,8 @@ The failed run has no profile: that this was its cause is inferred from the logs
 
 **Test.** `a_head_query_takes_a_relay_no_longer_while_its_asker_s_chain_is_partly_merged` in `device/tests/merge/floods.rs`. With 50,000 blocks, the answer took 111 s to pass the relay.
 
-**Cost.** None. No format has changed. The fair queue is as it was: a turn that is long for any other reason still costs its neighbour eight times as long.
+**Cost.** None. No format has changed.
+
+## The debt had no bound
+A review noted that a turn which is long for any other reason would still cost its neighbour eight times as long. A turn now leaves a debt of 3 s at most, so its key is heard again within 25 s.
+The test is `however_long_a_turn_takes…` in `node/src/shell/fair_queue.rs`. The cost is that a key whose turns each take over 3.4 s gets more than an eighth of the time. No such message is known.

@@ -101,9 +101,12 @@ impl FairQueue {
         }
         queue.resize(queue.bytes - size(&turn), &mut self.holds);
         let took = take(turn);
-        (self.floor, queue.had) = (had.max(self.floor), had.max(self.floor) + took);
+        // A turn leaves a debt of `LONG_BURST` at most, or one could keep its key from being heard for any time.
+        let refilled = took.as_millis() / LONG_REFILL.as_millis();
+        let charged = took.min(Duration::from_millis(u64::from(LONG_BURST) + refilled as u64));
+        (self.floor, queue.had) = (had.max(self.floor), had.max(self.floor) + charged);
         if took > LONG {
-            self.long.spend(now, key, took.as_millis() as u64);
+            self.long.spend(now, key, charged.as_millis() as u64);
             if self.long.left(now, &key) < (LONG_BURST - UNBROKEN).into() {
                 queue.rests_until = now + took + GAP;
             }
@@ -152,6 +155,18 @@ mod tests {
         assert!(now < Duration::from_millis(400));
         assert_eq!(turns.wake_at(now), Some(now + GAP));
         assert!(turns.has_one(now + GAP));
+    }
+
+    /// An honest neighbour's message can be what sets off some other long work.
+    #[test]
+    fn however_long_a_turn_takes_its_key_is_heard_again_within_half_a_minute() {
+        let (mut turns, took) = (FairQueue::new(), Duration::from_secs(66));
+        turns.link_up(LinkId(0), Address([0; 32]));
+        (0..3).for_each(|_| turns.push((LinkId(0), Some(Vec::new()))));
+        turns.serve(Duration::ZERO, |_| took);
+        turns.serve(took + GAP, |_| took);
+        assert!(!turns.has_one(2 * took));
+        assert!(turns.has_one(2 * took + Duration::from_secs(30)));
     }
 
     #[test]
