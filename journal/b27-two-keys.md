@@ -34,6 +34,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Off
 |---|---|
 | Two keys each pay a million invented addresses. | That was within the caps, and took over 500 MB. New payees now have a cap too. |
 | Two cheats each pay one stall on a branch of 40,000 blocks, and fill their caps elsewhere. | The second source never came, since each refusal emptied her one reserve. She now has one for each payer, so what colluding keys can bring that way grows with the square of their number. |
+| Nine keys each pay one wallet 15,000 times, which together is more than her cap. | A review suspected it, and she did claim them all. She now claims no provisional payment while she has 65,536 unanchored blocks (`nor_can_nine_cheats`). So five keys can make all her payments risky until they are final. |
 | A neighbour gives a phone a merchant's 131,073 claims without their sources. | She stayed capped for a day, and untraced until a restart. A refusal now lapses when her history is anchored. |
 | Two keys give a village 26 MB of claims. | No bundle could be carried, so no payment got out. The packer now leaves such accounts out of a bundle that is too large. |
 | The ledger anchors what a walker brought in vain. | It held: two bundles fail, and the third brings it. |

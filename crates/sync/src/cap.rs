@@ -21,7 +21,7 @@ pub const MOST_NEW_PAYEES: u32 = 1 << 17;
 pub const MOST_UNANCHORED: u32 = 1 << 20;
 /// The most sends of one payer that a wallet claims by itself while they are not anchored.
 pub const MOST_CLAIMS_A_PAYER: u32 = 1 << 14;
-/// The longest unanchored branch on which it claims one. A claimant's reserve has room for that.
+/// The longest unanchored branch, the payer's or its own, with which it claims one. A claimant's reserve has room for that.
 pub const LONGEST_CLAIMED_BRANCH: u32 = 1 << 16;
 
 /// Whether `payee` should leave a send unclaimed until it is anchored. If its payer forks, other nodes may refuse that
@@ -29,8 +29,10 @@ pub const LONGEST_CLAIMED_BRANCH: u32 = 1 << 16;
 pub fn is_too_far_ahead(lattice: &Lattice<impl BlockStore>, send: Ref, payee: Acct) -> bool {
     let payer = lattice.fields(send).account;
     let branch = lattice.unanchored(payer).len();
-    if branch < MOST_CLAIMS_A_PAYER as usize || lattice.is_anchored(send) || is_agency(lattice, &lattice.address(payer))
-    {
+    // Many payers can do together what none may alone.
+    let is_payee_far_ahead = lattice.unanchored(payee).len() >= LONGEST_CLAIMED_BRANCH as usize;
+    let is_long = branch >= MOST_CLAIMS_A_PAYER as usize || is_payee_far_ahead;
+    if !is_long || lattice.is_anchored(send) || is_agency(lattice, &lattice.address(payer)) {
         return false;
     }
     // Her claims of sends that are not anchored are among these blocks of hers.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Domain, Hash, Ref, Run, Signed, StoredProof, Verdict};
-use kestrel_sync::cap::{MOST_CLAIMS_A_PAYER, MOST_LOSERS, MOST_UNHELD_CLAIMS};
+use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_CLAIMS_A_PAYER, MOST_LOSERS, MOST_UNHELD_CLAIMS};
 
 use crate::SHARED;
 use crate::rig::{FAST, Mesh, PEOPLE};
@@ -233,6 +233,24 @@ fn a_cheat_cannot_make_a_wallet_fill_its_own_cap_with_claims() {
 
     anchor(&mut mesh, 0, *sends.last().unwrap());
     mesh.until(|mesh| height(mesh) > sends.len());
+}
+
+/// Each payer stays below what she claims of one. Together they are more than her cap, wherever their sends are refused.
+#[test]
+fn nor_can_nine_cheats() {
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED)]);
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.phones[0].may_sign());
+    mesh.cut_off(0);
+    let pay = |cheat| give(&mut mesh, 0, cheat, SHARED.heads[&cheat], cents(MOST_CLAIMS_A_PAYER - 1000, 1, 1));
+    let sends = Vec::from_iter((PEOPLE - 9..PEOPLE).flat_map(pay));
+    // The wallet has claimed all but a few of what she may.
+    let most = LONGEST_CLAIMED_BRANCH as usize;
+    give(&mut mesh, 0, 1, SHARED.heads[&1], sends[..most - 100].iter().map(|source| Body::Receive { source: *source }));
+    mesh.join(0, 1, FAST);
+    wait(&mut mesh, 120);
+    let height = mesh.phones[0].lattice().height(account(&mesh, 0, 1)) as usize;
+    assert!((most..most + 256).contains(&height), "{height}, where one batch more is allowed");
 }
 
 /// The cheat's other branch is too long for the stall's phone to take, so that never sees the fork.
