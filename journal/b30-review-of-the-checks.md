@@ -139,6 +139,8 @@ Read by somebody who wrote none of them. No seed was swapped.
 | The tests that lost `should_panic` | Their bodies and helpers are unchanged, but for the rig, `such_a_relay…` and `a_wallet_finds_a_settled…`. That one asks as a client does, and requires the very verdict. |
 | 5b1a678, `light_attacks`, `power-cuts-bulk`, and the rest | As strict, or stricter. |
 
+A send may be forced by the time that a send on a branch that it has beaten had waited, since a cheat's hour runs across rivals. A review found that allowance uncounted. It is now counted.
+
 Still wider than need be, and not counted:
 - Once checkpoints are void, a light wallet's crash may lose any anchored block.
 - A link on which one cell was altered counts as out of reach for all messages, until the faults end.

@@ -186,6 +186,7 @@ kinds! {
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
     DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
     BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
+    ForcedOnRivalsTime: "allowed: sends forced by the time that a send on a branch that they had beaten had waited",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
@@ -193,7 +194,8 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 14] = [
+const RARE: [Event; 15] = [
+    Event::ForcedOnRivalsTime,
     Event::DeniedOnOldDisk,
     Event::BeforePostponedSource,
     Event::SlowToSettle,

@@ -120,7 +120,9 @@ impl World {
     /// `posted` is what the same checkpoint has anchored before it.
     fn check_forced(&mut self, view: &View, id: &BlockId, posted: &BTreeSet<BlockId>) -> Checked {
         let (waited, settings) = (self.waited(view, id), self.plan.settings);
+        let own_wait = view.time - self.oracle.waiting_since[id];
         if view.cheats.contains(&id.account) && waited >= settings.cheat_deadline {
+            self.coverage.note_if(own_wait < settings.cheat_deadline, Event::ForcedOnRivalsTime);
             self.coverage.note(Event::ForcedCheat);
             return Ok(());
         }
@@ -138,6 +140,7 @@ impl World {
         let is_honest = self.hosts.iter().any(|host| host.address == id.account);
         self.coverage.note(if is_honest { Event::ForcedHonest } else { Event::ForcedAccomplice });
         self.coverage.note_if(waited < deadline, Event::ForcedUpstream);
+        self.coverage.note_if(own_wait < deadline && waited >= deadline, Event::ForcedOnRivalsTime);
         Ok(())
     }
 
