@@ -78,12 +78,6 @@ fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }
 
-/// B26: a lying full node drew the wallet's route, and each query of its look-up then took up to a minute.
-#[test]
-fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
-    replay_open(4505, "has not found");
-}
-
 /// B6: a light wallet drops the proof with its void leaf, and the node that it then asks has never had the loser.
 #[test]
 fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key() {

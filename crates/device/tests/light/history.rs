@@ -10,6 +10,7 @@ use kestrel_proof::{Evidence, Judgement};
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, HeadReply};
 
+use crate::floor::{Routes, spoil};
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
@@ -214,6 +215,28 @@ fn a_wallet_finds_a_settled_payment_however_many_have_come_since() {
     };
     assert!(finds_all(32), "the control");
     assert!(finds_all(8), "a settled payment is not found");
+}
+
+/// The payment is so many pages back in her chain. Every routed query is dropped, so each of the look-up's is flooded.
+fn finds_a_payment_behind_a_false_route(pages: usize) -> bool {
+    let mut mesh = Mesh::new("LGll");
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    let sends = Vec::from_iter((0..20 + pages * Run::PAGE as usize).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+    mesh.wait(600);
+    spoil(&mut mesh, 4, Routes::BlackHole, 0);
+    let began = mesh.now;
+    assert!(look_up(&mut mesh, 3000, &sends[0]) == settled(1));
+    (mesh.now - began).as_secs() < 300
+}
+
+/// B26 in the README's known issues.
+#[test]
+#[should_panic(expected = "the look-up takes over five minutes")]
+fn a_look_up_ends_in_five_minutes_behind_a_false_route() {
+    assert!(finds_a_payment_behind_a_false_route(0), "the control has failed");
+    assert!(finds_a_payment_behind_a_false_route(3), "the look-up takes over five minutes");
 }
 
 #[test]
