@@ -102,4 +102,5 @@ Nothing was changed: a faster lane for look-ups could be filled by anybody.
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added under 2 s. More were tried only on the prototype, where 64 held a check for 16 s.
 - A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.
 - Replayed floods took their askers' turns on a link: see [that fix](b26-replayed-floods.md).
+- An uncertified full node on the only way was suspected of taking a full node's floor away. An honest one does not (`so_do_they_behind_an_uncertified_full_node`), and a hostile one leaves no honest path.
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

@@ -39,7 +39,7 @@ The test that withholds the pages now lets the requests about the payer's own ac
 | The first payer to show the village's common history was charged for all of it, and had only a quarter of the room. | A proof also fits if each account that signed its blocks stays within a quarter, and the payer within three. | `a_proof_beyond_its_payer_s_share…` |
 | With no room, the payer signed and was not told. | She asks a payee in range first, and a no refuses the order. | `a_payer_whose_proof_has_no_room…` and two more in `light/limits.rs` |
 
-**Cost.** While pages arrive, the heap can exceed its usual bound by what the proof would take if it were kept. One key with real payments behind it can take three quarters of the free room, where it took one.
+**Cost.** While pages arrive, the heap can exceed its usual bound by what the proof would take if it were kept. One key with real payments behind it can take three quarters of the free room, where it took one. The rest still takes others' payments (`the_room_that_such_a_proof_leaves…`).
 A cut-off payer with a large proof makes it once more, and waits one round trip. The payee prices a proof by its number of blocks, so near the limit her answer can be wrong either way.
 There is a new message, `Room`, and a new refusal, 503 `payee-no-room`.
 

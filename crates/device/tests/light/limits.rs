@@ -132,6 +132,15 @@ fn a_proof_beyond_its_payer_s_share_is_kept_if_many_accounts_have_signed_it() {
 }
 
 #[test]
+fn the_room_that_such_a_proof_leaves_takes_another_payer_s() {
+    let (mut mesh, answer) = a_payment_that_rests_on_a_village('l', 9);
+    mesh.within(10, |mesh| mesh.is_claimed(WALLET, &answer.unwrap()));
+    mesh.join(PAYER + 1, WALLET);
+    let send = mesh.pay(PAYER + 1, WALLET, 20);
+    mesh.within(10, |mesh| mesh.is_claimed(WALLET, &send));
+}
+
+#[test]
 fn a_payer_whose_sources_have_no_room_is_refused_and_can_still_pay_from_her_settled_money() {
     for kind in ['l', 'F'] {
         let (mut mesh, answer) = a_payment_that_rests_on_a_village(kind, 14);
