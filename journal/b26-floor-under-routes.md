@@ -98,6 +98,18 @@ Nothing was changed: a faster lane for look-ups could be filled by anybody.
   That costs one more flooded answer for most such queries, since her own first payment causes it too. A second late block can still be missed until her new query is out.
 - With 200 others' head queries in the air, which one key can replay, the back-off outlasted an old disk's 120 s, and she signed over her last block. That time no longer counts, so she may wait 10 minutes longer.
 
+## Beyond 64 links
+A distance of over 64 is infinite, so a stall beyond that takes herself for cut off if a liar hides her route (`spent_money_is_not_accepted_beyond_64_links…`). A limit of 128 was tried.
+
+| Limit | A row of 70, 120 and 140 wallets accepts spent money | When 120 wallets lose their gateway | A flapping distance, on a link |
+|---|---|---|---|
+| 64 | yes, yes, yes | 11,857 announcements in 4 s | 9.3 KB an hour |
+| 128 | no, no, yes | 25,809 in 7 s | 12.4 KB, which is over its test's limit |
+
+That moves the fault, and doubles what every honest mesh pays at each loss, so it was not kept. No limit can remove it. The stall hears the same in these two runs:
+1. She is cut off, and a neighbour claims a distance. Her check must end within 60 s.
+2. The distance is true, and the row is so long that no answer can come back in 60 s.
+
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added under 2 s. More were tried only on the prototype, where 64 held a check for 16 s.
 - A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.

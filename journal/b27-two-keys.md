@@ -47,4 +47,19 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Off
   would also hold up an honest backlog, and would only slow the growth. The cure is to revoke the enrolment.
 - The caps are for each account, so more keys take more. Reserves start afresh with the process, so each restart lets a mule add 66,560 blocks.
 - A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve, or between full nodes that only light wallets join. What she spends of it then waits until the agency forces it (`nor_can_he_with_a_source_on_a_branch…`). The second case is `a_walker_brings_the_refused_source…`.
-- Digests that differ break promises 2 and 3: `phones_with_different_dead_branches_end_with_one_digest`.
+- Digests that differ fall short of promises 2 and 3: `phones_with_different_dead_branches_end_with_one_digest`.
+
+## What has no cure
+**One digest for a capped account.** A digest covers the blocks that a node holds, so two nodes agree only if each takes the other's, or drops its own.
+A cheat can give each of any number of valleys a full cap of different losers. To take them all is the unbounded memory that the caps end. To drop some, a node must know that nobody needs them, and it sees the same in these two runs:
+1. A branch is junk, and its payees are the cheat's own keys.
+2. It has a real payment, for which this node has signed a receipt. The payee is away, and will come back to ask what became of it.
+
+So any rule for which losers all nodes keep, such as the lowest hashes, drops a saved payment in the second run. That breaks promises 1 and 3 in earnest.
+Leaving capped accounts out of the digest would make the test pass and change nothing that a node holds. Nodes still agree on all that is anchored, and give the same verdicts for the same blocks.
+
+**A claimed send on a branch longer than the reserve.** Only the hashes of the whole branch show that the send has lost, so a node that takes the send must hold the branch. It sees the same in these two runs:
+1. A victim has claimed by hand a send that is far along it.
+2. A mule has, and will claim one on a new branch as soon as that is taken.
+
+Whatever the reserve, the cheat can pay beyond it. Her wallet calls that payment risky, and does not claim it by itself.
