@@ -10,9 +10,10 @@ The flood test, unchanged, passed on one core beside three busy loops (one run),
 
 **Test.** `anchored_claims_of_invented_sends` in `lattice/tests/start_cost.rs`.
 
-**Still open.** A real node with those claims starts in 0.72 s, against 0.11 s with as many payments. That is within the limit of `claims_of_invented_sends_do_not_make_every_later_checkpoint_dear`,
-but by too little for a busy machine, so that test stays on the list of expected failures.
+**What a start still costs.** A real node with those claims starts in 0.72 s, against 0.11 s with as many payments. That is within the limit of `claims_of_invented_sends_do_not_make_every_later_checkpoint_dear`,
+but by too little for the wall clock of a busy machine. The test now counts the node's processor time, with the same workload and limit, and is no longer expected to fail.
 The rest does not grow with the checkpoints. A start decodes each such claim three times, since its source has no local number, and puts each in the account's leaf of the state tree.
+That is about 3 µs a claim, with no one part worth removing. It is a fixed cost for each such block, as every block has one, and an account's cap on such claims bounds it.
 
 **The ledger.** It went through those receives several times for each proposal, to order the blocks, to find the waiting sends and to gather the entry. The lattice now lists apart the anchored
 receives whose source is held, and finds waiting sends by account. With 100,000 such claims a proposal takes a microsecond, as with one: `anchored_claims_of_invented_sends_cost_a_proposal_nothing`.

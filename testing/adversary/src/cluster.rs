@@ -246,6 +246,14 @@ impl Process {
         kilobytes.map_or(0, |number| 1024 * number.trim().parse::<u64>().unwrap())
     }
 
+    /// The processor time that all its threads have used. Zero where the system does not tell.
+    pub fn processor_time(&self) -> Duration {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).unwrap_or_default();
+        // After its name, the twelfth and thirteenth fields count hundredths of a second, in itself and in the kernel.
+        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        fields.skip(11).take(2).map(|ticks| Duration::from_millis(10 * ticks.parse::<u64>().unwrap())).sum()
+    }
+
     fn call(&self, head: &str, body: &str) -> (u16, Value) {
         let (status, text) = self.call_for_text(head, body);
         (status, serde_json::from_str(&text).unwrap())
