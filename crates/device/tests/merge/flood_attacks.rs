@@ -195,7 +195,7 @@ fn a_liar_cannot_have_an_ordinary_account_distrusted() {
         }
         let lattice = mesh.phones[1].lattice();
         let block = Run::ending_at(lattice, lattice.find(&head).unwrap(), head.seq);
-        let lie = Message::Gossip(gossip::Message::Refused { opens: Vec::new(), block });
+        let lie = Message::Gossip(gossip::Message::Refused { opens: Vec::new(), block: Box::new(block) });
         mesh.meddler =
             Box::new(move |from, message| if from == 1 { vec![message, lie.clone()] } else { vec![message] });
         mesh.join(0, 1, FAST);

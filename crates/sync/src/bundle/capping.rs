@@ -46,7 +46,7 @@ impl Verified {
         }
         let proof = match self.hashed.graph.proofs[self.heads.binary_search(&entry).ok()?] {
             StoredProof::Signed(signed) => Proof::Signed(signed),
-            StoredProof::Aggregated(index) => Proof::Aggregated(self.aggregate(index as usize).into()),
+            StoredProof::Aggregated(index) => Proof::Aggregated(self.aggregate(index as usize)),
         };
         Some(Run::with_proof(self.hashed.last_block(segment).ok()?, Some(proof)))
     }

@@ -39,7 +39,7 @@ pub enum Message {
         #[serde(deserialize_with = "at_most::<_, _, { Aggregate::MOST_HEADS }>")]
         opens: Vec<Run>,
         /// One of its blocks that is not anchored, at or beyond [`kestrel_lattice::FAR_SEQ`].
-        block: Run,
+        block: Box<Run>,
     },
 }
 

@@ -205,7 +205,7 @@ impl Gossip {
             }
             Message::Runs(answers) => self.admit(clock, lattice, sender, |it| it.take_answers(answers))?,
             Message::Refused { opens, block } => {
-                self.admit(clock, lattice, sender, |it| it.take_refused(opens, block))?
+                self.admit(clock, lattice, sender, |it| it.take_refused(opens, *block))?
             }
             Message::Tip { number, hash } => {
                 self.out.extend(self.checkpoints.hear_tip(clock, lattice, peer, (number, hash)).map(|ask| (peer, ask)))

@@ -36,7 +36,10 @@ impl Refusals {
 
 fn message(lattice: &Lattice<impl BlockStore>, block: &VerifiedRun) -> Message {
     let opens = block.run().signers().into_iter().filter_map(|it| lattice.find(&lattice.network().open_id(it)));
-    Message::Refused { opens: opens.map(|at| Run::ending_at(lattice, at, 0)).collect(), block: block.run().clone() }
+    Message::Refused {
+        opens: opens.map(|at| Run::ending_at(lattice, at, 0)).collect(),
+        block: Box::new(block.run().clone()),
+    }
 }
 
 impl<S: BlockStore> Admission<'_, S> {

@@ -245,7 +245,7 @@ pub fn rare_messages() -> Vec<Message> {
         let names = [Name::Whole(lattice.id(at)), Name::short(&BlockId { seq: from, ..lattice.id(at) }, 0)];
         let orphan = Run::ending_at(&lattice, at, u32::MAX);
         let opens = vec![Run::ending_at(&lattice, Ref(0), 0)];
-        gossip.push(gossip::Message::Refused { opens, block: Run { seq: 1 << 16, ..orphan.clone() } });
+        gossip.push(gossip::Message::Refused { opens, block: Box::new(Run { seq: 1 << 16, ..orphan.clone() }) });
         let answers =
             [Answer::Full(Run { proof: None, ..orphan.clone() }), Answer::Full(orphan), Answer::Again, Answer::Nothing];
         gossip.extend([
