@@ -46,6 +46,7 @@ fn replay(seed: u64) {
 
 /// The seed of an open bug. It may pass for the same reason, so it is listed in `regressions/expected-failures.txt`, and
 /// never marked `should_panic`. It may fail only with that bug's message.
+#[allow(dead_code, reason = "at times no seed is open")]
 fn replay_open(seed: u64, message: &str) {
     let failure = run(seed, false).violation.map(|violation| violation.to_string());
     assert!(failure.as_ref().is_none_or(|it| it.contains(message)), "seed {seed} fails in another way: {failure:?}");
