@@ -99,10 +99,13 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B13 | [A power cut took back "final"](b13-final-is-durable.md) |
 | B14 | [A light wallet showed provisional money as final](b14-provisional-shown-as-final.md) |
 | B14 | [A wallet that had missed a ledger key kept what that key had voided](b14-missed-ledger-key.md) |
+| B14 | [The history kept "final" for a payment that had lost under a new ledger key](b14-history-after-a-new-key.md) |
 | B15 | [An old or empty disk answered before it had caught up](b15-answers-before-catching-up.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
+| B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
+| B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |

@@ -93,7 +93,7 @@ class Mesh:
         rows = "".join(f"0,all,0,{key},{dict(grants).get(name, GRANT)},1\n" for name, key in keys.items())
         (folder / "trace.csv").write_text("time,side,payer,payee,amount,received\n" + rows)
         self.binary, self.folder = binary, folder / "mesh"
-        addresses = rig.forge(binary, folder / "trace.csv", self.folder, keys.values(), ["--settled-all"], [keys[n] for n in keys if n[0] in "GF"])
+        addresses = rig.forge(binary, folder / "trace.csv", self.folder, [0, *keys.values()], ["--settled-all"], [keys[n] for n in keys if n[0] in "GF"])
         self.nodes, self.links = {"L": Phone(binary, self.folder, self.folder / "ledger", "ledger", "ledger")}, {}
         for name in dict.fromkeys(itertools.chain(*pairs)):
             node = self.nodes[name] = Phone(binary, self.folder, self.folder / f"node-{name}", keys[name.rstrip("'")])
@@ -577,6 +577,177 @@ def ledger_waits_until_overruled(binary, trigger):
             subprocess.run([binary, "settlement", "overrule", "--data", ledger.data], capture_output=True, check=True)
         if not poll(lambda: a.payment(second).get("final"), bool, START_S):
             return "it does not sign"
+
+
+def run_command(mesh, *words):
+    subprocess.run([mesh.binary, *map(str, words)], check=True, capture_output=True)
+
+
+def overrule_ledger(mesh, awaited):
+    ledger = mesh.nodes["L"]
+    ledger.start()
+    rig.wait_for(lambda: (ledger.status() or {}).get("awaited_gateways") == [awaited.address], START_S, "listening")
+    run_command(mesh, "settlement", "overrule", "--data", ledger.data)
+
+
+def begin_first_side(mesh):
+    """The ledger is copied, and signs on for G1 alone."""
+    ledger, g2 = mesh["L G2"]
+    mesh.cut("G1-G2 G2-L")
+    ledger.stop()
+    shutil.copytree(ledger.data, mesh.folder / "snapshot")
+    overrule_ledger(mesh, g2)
+
+
+def begin_second_side(mesh):
+    """It goes back to that copy, and signs the same numbers for G2."""
+    ledger, g1 = mesh["L G1"]
+    ledger.stop()
+    mesh.cut("G1-L"), mesh.heal("G2-L")
+    ledger.data.rename(mesh.folder / "first")
+    shutil.copytree(mesh.folder / "snapshot", ledger.data)
+    overrule_ledger(mesh, g1)
+
+
+def replace_ledger(mesh):
+    """Starts a ledger with a new key, under which the second side wins."""
+    ledger, new = mesh.nodes["L"], mesh.folder / "new"
+    run_command(mesh, "replace-ledger", new, "--network", mesh.folder / "network.json", "--key", mesh.folder / "keys/0.key",
+                "--side", ledger.data, "--side", mesh.folder / "first")
+    shutil.rmtree(ledger.data)
+    (new / "ledger").rename(ledger.data)
+    ledger.flags[ledger.flags.index("--key") + 1] = new / "ledger.key"
+    ledger.start()
+
+
+def history_entry(node, id):
+    return node.call(f"history/{id}") or {}
+
+
+def history_keeps_lost_payment(stall, sale):
+    entry = poll(lambda: history_entry(stall, sale), lambda entry: entry.get("verdict") == "lost", 40)
+    if entry.get("verdict") != "lost":
+        return f"the payment has lost, and the history says {entry.get('stage')} and {entry.get('advice')}"
+
+
+@case
+def light_history_keeps_final_after_new_key(binary, trigger):
+    """P44, P47. A final payment loses under a new ledger key. The stall's claim of it was not anchored."""
+    with running(binary, "s-G1 Fc-G1 Fc'-G2 G1-G2") as mesh:
+        ledger, stall, g1, g2, cheat, twin = mesh["L s G1 G2 Fc Fc'"]
+        mesh.cut("s-G1")
+        begin_first_side(mesh)
+        sale = cheat.pay(stall, 5000)
+        g1.see_final(sale)
+        time.sleep(3)
+        mesh.switch("G1-L", up=not trigger), mesh.heal("s-G1")
+        rig.wait_for(lambda: (it := history_entry(stall, sale)).get("stage") == "final" and it["claimed"], START_S, "claim")
+        time.sleep(8)
+        history_entry(stall, sale)
+        begin_second_side(mesh)
+        g2.see_final(twin.pay(g2, 4000))
+        ledger.stop()
+        replace_ledger(mesh)
+        mesh.heal()
+        rig.wait_for(lambda: (it := stall.payment(sale)).get("final") and it["verdict"] == "lost", 120, "new verdict")
+        return history_keeps_lost_payment(stall, sale)
+
+
+@case
+def full_history_keeps_final_after_new_key(binary, trigger):
+    """P44, P47. The same on a full node, whose page is open while it has the new key and lacks the repeats."""
+    with running(binary, "fs-G1 Fc-G1 Fc'-G2 G1-G2", delay_s=0.05) as mesh:
+        ledger, stall, g2, cheat, twin = mesh["L fs G2 Fc Fc'"]
+        begin_first_side(mesh)
+        sale = cheat.pay(stall, 5000)
+        rig.wait_for(lambda: (stall.call(f"accounts/{stall.address}") or {}).get("final_balance") == GRANT + 5000, START_S, "claim")
+        begin_second_side(mesh)
+        rival = twin.pay(stall, 4000)
+        g2.see_final(rival)
+        ledger.stop()
+        mesh.heal("G1-G2")
+        rig.wait_for(lambda: stall.payment(rival).get("verdict") == "lost", START_S, "rival")
+        replace_ledger(mesh)
+        mesh.heal()
+
+        def has_switched():
+            if trigger:
+                stall.call("changes")
+            return stall.payment(sale).get("verdict") == "lost"
+
+        rig.wait_for(has_switched, 120, "new verdict")
+        return history_keeps_lost_payment(stall, sale)
+
+
+def changes_keep_old_advice(binary, trigger, stall):
+    with running(binary, f"{stall}-G Fm-G Fc-G Fw-G Fc'-Fw", grants=[("Fm", 100)]) as mesh:
+        stall, gateway, mule, cheat, twin = mesh[f"{stall} G Fm Fc Fc'"]
+        mesh.cut("G-L")
+        payer = cheat
+        if trigger:
+            cheat.pay(mule, 4000)
+            rig.wait_for(lambda: mule.money().get("balance") == 4100, START_S, "claim")
+            payer = mule
+        told = {"cursor": stall.call("changes")["cursor"], "advice": None}
+        sale = payer.pay(stall, 4000)
+
+        def follow():
+            changes = stall.call(f"changes?since={told['cursor']}")
+            told["cursor"] = changes["cursor"]
+            if changes["reset"]:
+                told["advice"] = history_entry(stall, sale).get("advice")
+            for change in changes["changed"]:
+                if change["payment"]["id"] == sale:
+                    told["advice"] = change["payment"]["advice"]
+            return told["advice"]
+
+        rig.wait_for(lambda: follow() == "accept", START_S, "accept")
+        # The cheat forks after that payment, so it does not flip.
+        rig.wait_for(lambda: twin.payment(sale), START_S, "payment at the cheat's second phone")
+        mesh.cut("Fw-G")
+        cheat.pay(gateway, 1), twin.pay(gateway, 2)
+        follow()
+        mesh.heal("Fw-G")
+        rig.wait_for(lambda: history_entry(stall, sale).get("advice") == "risky", 120, "news of the cheat")
+        if poll(follow, lambda advice: advice == "risky", 20) != "risky":
+            return f"the money is a cheat's, and the changes' last word is {told['advice']}"
+
+
+@case
+def full_changes_keep_old_advice(binary, trigger):
+    """P44. A payment turns out to rest on a cheat's money, which came through an honest payer."""
+    return changes_keep_old_advice(binary, trigger, "fs")
+
+
+@case
+def light_changes_keep_old_advice(binary, trigger):
+    """P44. The same on a light wallet."""
+    return changes_keep_old_advice(binary, trigger, "s")
+
+
+@case
+def pages_miss_a_payment_that_is_claimed_between_them(binary, trigger):
+    """P47. A cheat's payment is withheld, and is claimed once it is final."""
+    with running(binary, "fs-G Fc-G Fw-G Fc'-Fw") as mesh:
+        stall, gateway, cheat, twin = mesh["fs G Fc Fc'"]
+        mesh.cut("G-L Fw-G")
+        winner = cheat if cheat.pay(gateway, 1) < twin.pay(gateway, 2) else twin
+        mesh.heal("Fw-G")
+        rig.wait_for(lambda: stall.call(f"accounts/{cheat.address}")["forked"], START_S, "fork")
+        sale = winner.pay(stall, 1000)
+        rig.wait_for(lambda: history_entry(stall, sale).get("withheld"), START_S, "withheld payment")
+        for cents in range(1, 6):
+            stall.pay(gateway, cents)
+        page = stall.call("history?limit=3")
+        ids = [payment["id"] for payment in page["payments"]]
+        if trigger:
+            mesh.heal()
+            rig.wait_for(lambda: history_entry(stall, sale).get("claimed"), START_S, "claim")
+        while page["next"]:
+            page = stall.call(f"history?limit=3&before={page['next']}")
+            ids += [payment["id"] for payment in page["payments"]]
+        if ids.count(sale) != 1:
+            return f"the pages list it {ids.count(sale)} times"
 
 
 def attempt(name, binary, trigger):

@@ -20,7 +20,7 @@ pub struct LossSearch {
     cap: Option<Cap>,
     /// All caps share it, so that no block is replayed twice.
     learnt: Learnt<Acct, Ref>,
-    /// [`Lattice::resets`] at the start.
+    /// [`Lattice::verdict_resets`] at the start.
     resets: u32,
     found: Found,
 }
@@ -82,12 +82,18 @@ impl LossSearch {
         let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
         queued.extend(lattice.forfeits().map(|(send, _)| lattice.address(lattice.fields(send).account)));
         let found = Found { caps, agency: lattice.network().agency().address(), ..Found::default() };
-        Self { queue: queued.iter().copied().collect(), queued, found, resets: lattice.resets(), ..Self::default() }
+        Self {
+            queue: queued.iter().copied().collect(),
+            queued,
+            found,
+            resets: lattice.verdict_resets(),
+            ..Self::default()
+        }
     }
 
     /// Reads about `most` more blocks. True once there are none left.
     pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> bool {
-        if lattice.resets() != self.resets {
+        if lattice.verdict_resets() != self.resets {
             // A new ledger key may have changed what was final.
             *self = Self::start(lattice);
         }

@@ -26,6 +26,12 @@ impl<S: BlockStore> Lattice<S> {
         self.checkpoints.resets
     }
 
+    /// Grows whenever a final verdict may have changed: with [`Self::resets`], and again at the end of a switch, since the old
+    /// verdicts stand until then.
+    pub fn verdict_resets(&self) -> u32 {
+        2 * self.checkpoints.resets - u32::from(self.is_switching())
+    }
+
     /// The heads of a checkpoint that counts, except those that lost to the other side of an equivocation.
     pub fn anchored_heads<'a>(&'a self, counted: &'a Checkpoint) -> impl Iterator<Item = &'a BlockId> {
         let is_repeat = self.network.is_repeat(counted.number);

@@ -443,7 +443,9 @@ impl Payments {
         let old = self.entries.insert(send, entry);
         let is_reopened = old.is_some_and(|old| old.closed_at.is_some()) && entry.closed_at.is_none();
         let is_withdrawn = old.is_some_and(|old| old.terms.is_some()) && entry.terms.is_none();
-        self.is_reset |= is_reopened || is_withdrawn;
+        // The history stops following a payment once that is final and claimed, which can be before it is closed here.
+        let is_final_undone = old.is_some_and(|old| old.judgement.is_final && old.judgement != entry.judgement);
+        self.is_reset |= is_reopened || is_withdrawn || is_final_undone;
         if old.and_then(|old| old.terms) != entry.terms || old.is_some_and(|old| old.number != entry.number) {
             self.unlisted.insert(entry.number);
         }

@@ -12,15 +12,15 @@ pub(super) struct Inbox {
     open: BTreeMap<Ref, bool>,
     /// The lattice's revisions and its last checkpoint. Nothing else makes an old send worth claiming.
     as_of: (u64, u64),
-    /// [`Lattice::resets`]. After a new ledger key, even an anchored claim may have lost.
+    /// [`Lattice::verdict_resets`]. After a new ledger key, even an anchored claim may have lost.
     resets: u32,
 }
 
 impl Inbox {
     /// The sends to `owner` that have become claimable since the last call.
     pub fn take_claimable(&mut self, lattice: &Lattice<impl BlockStore>, owner: Acct) -> Vec<Ref> {
-        if self.resets != lattice.resets() {
-            *self = Self { resets: lattice.resets(), ..Self::default() };
+        if self.resets != lattice.verdict_resets() {
+            *self = Self { resets: lattice.verdict_resets(), ..Self::default() };
         }
         let mut claimable = Vec::new();
         let now = (lattice.revisions(), lattice.last_checkpoint().0);

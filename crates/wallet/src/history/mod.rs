@@ -86,6 +86,8 @@ pub struct Entry {
     pub changed: u64,
     /// The version at which it last went from applied to rejected or back, or 0.
     pub flipped: u64,
+    /// The version at which its turn last changed, or 0, and its turn until then.
+    last_move: (u64, u32),
 }
 
 /// What a device sees of one payment now.
@@ -129,6 +131,8 @@ pub struct History {
     /// What was lost in the payments that are not among those.
     lost_in_closed: u64,
     version: u64,
+    /// The version at which some payment's turn last changed.
+    last_move: u64,
 }
 
 impl History {
@@ -158,7 +162,9 @@ impl History {
             let (cents, changed) = (payment.amount.cents(), self.version + 1);
             self.unsettled.push(number);
             self.order.insert((turn, number));
-            self.entries.insert(number, Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0 });
+            let entry =
+                Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0, last_move: (0, turn) };
+            self.entries.insert(number, entry);
         }
     }
 
@@ -171,6 +177,7 @@ impl History {
             if turn != entry.turn {
                 self.order.remove(&(entry.turn, *number));
                 self.order.insert((turn, *number));
+                (entry.last_move, entry.changed, self.last_move) = ((next, entry.turn), next, next);
             }
             (entry.turn, entry.relied_on) = (turn, relied_on.max(entry.relied_on));
             entry.update(state, next);
@@ -192,6 +199,27 @@ impl History {
     /// The payments that come before a turn and a number, latest first, with their numbers.
     pub fn before(&self, end: (u32, u32)) -> impl Iterator<Item = (u32, &Entry)> {
         self.order.range(..end).rev().map(|(_, number)| (*number, &self.entries[number]))
+    }
+
+    /// The same, in the order that they had at an earlier version, and each with its turn then. A claim moves a payment to a
+    /// later turn, so a client that reads page after page would otherwise miss it.
+    pub fn before_as_of(&self, end: (u32, u32), version: u64) -> impl Iterator<Item = ((u32, u32), &Entry)> {
+        let has_moved = move |entry: &Entry| entry.last_move.0 > version;
+        let mut moved = BTreeSet::new();
+        if self.last_move > version {
+            let entries = self.entries.iter().filter(|(_, entry)| has_moved(entry));
+            moved.extend(entries.map(|(number, entry)| (entry.last_move.1, *number)).filter(|place| *place < end));
+        }
+        let others = self.order.range(..end).rev().filter(move |(_, number)| !has_moved(&self.entries[number]));
+        let mut others = others.copied().peekable();
+        let places =
+            std::iter::from_fn(move || if moved.last() > others.peek() { moved.pop_last() } else { others.next() });
+        places.map(|place| (place, &self.entries[&place.1]))
+    }
+
+    /// The numbers of the payments that can still change.
+    pub fn unsettled(&self) -> impl Iterator<Item = u32> {
+        self.unsettled.iter().copied()
     }
 
     /// Every payment, by its number, which never changes.

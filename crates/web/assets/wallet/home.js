@@ -60,7 +60,7 @@ function history(watch, left) {
   let undecided = state.wallet.undecided;
 
   const draw = () => {
-    const [, turn, number] = older?.match(/^(\d+)-(.+)$/).map(Number) ?? [];
+    const [, turn, number] = older?.match(/^(\d+)-(\d+)/).map(Number) ?? [];
     const isLoaded = (payment) => older === null || latestFirst(payment, { turn, number }) <= 0;
     const shown = [...payments.values()].filter(isLoaded).sort(latestFirst);
     const isEmpty = state.wallet.money && state.wallet.payments === 0 && shown.length === 0;

@@ -1,8 +1,9 @@
 //! What has changed, as a stream or by polling.
 //!
-//! Each client has a cursor, which is the version of the history that it has been told, and asks for what is newer. So
+//! Each client has a cursor, which has the versions of the history and the advice that it has been told, and asks for what is newer. So
 //! there is no queue for a slow client to overflow, and a device that nobody watches does no work for this.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Wallet;
+use super::advice_changes::AdviceChanges;
 use super::view::{Payment, Summary, View};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -96,35 +98,60 @@ pub async fn stream(State(wallet): State<Arc<Wallet>>) -> Result<impl IntoRespon
 
 impl Wallet {
     async fn changes(&self, cursor: Option<String>) -> Result<Changes, Problem> {
-        let run = self.run;
-        self.look(move |view| Changes::since(&view, run, cursor.as_deref().unwrap_or_default())).await
+        let (run, advice) = (self.run, self.advice.clone());
+        self.look(move |view| {
+            let mut advice = advice.lock().expect("a panic ends the process");
+            Changes::since(&view, run, &mut advice, cursor.as_deref().unwrap_or_default())
+        })
+        .await
     }
 }
 
 impl Changes {
-    fn since(view: &View<'_>, run: u128, cursor: &str) -> Self {
+    fn since(view: &View<'_>, run: u128, advice: &mut AdviceChanges, cursor: &str) -> Self {
         let (wallet, version) = (view.summary(), view.history().version());
         // A device that restarts, or changes its kind, starts a new history.
         // So does the owner's first comparison, since what is not final has been left out until then.
+        // An equivocation changes the advice on every payment.
         let kind = if wallet.light.is_some() { "light" } else { "full" };
-        let history = format!("{run:x}-{kind}-{}-", if view.has_compared() { "compared" } else { "early" });
-        let since = cursor.strip_prefix(&history).and_then(|since| since.parse::<u64>().ok());
-        let mut changes = Self { cursor: format!("{history}{version}"), reset: true, wallet, changed: Vec::new() };
-        let Some(since) = since else { return changes };
-        if since >= version {
-            return Self { reset: since > version, ..changes };
-        }
-        let changed = view.history().entries().iter().filter(|(_, entry)| entry.changed > since);
-        let changed: Vec<_> = changed.take(MOST_AT_ONCE).collect();
-        if changed.len() == MOST_AT_ONCE {
-            return changes;
-        }
-        for (number, entry) in changed {
-            let event = if entry.flipped > since { "flip" } else { "payment" };
-            changes.changed.extend(view.payment(*number).ok().map(|payment| Change { event, payment }));
-        }
-        Self { reset: false, ..changes }
+        let compared = if view.has_compared() { "compared" } else { "early" };
+        let history = format!("{run:x}-{kind}-{compared}-{}-", wallet.equivocation);
+        let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
+
+        advice.look(view);
+        let changed = since.and_then(|since| changed_since(view, advice, since));
+        let cursor = format!("{history}{version}-{}", advice.version());
+        Self { cursor, reset: changed.is_none(), wallet, changed: changed.unwrap_or_default() }
     }
+}
+
+fn parse_versions(text: &str) -> Option<(u64, u64)> {
+    let (history, advice) = text.split_once('-')?;
+    Some((history.parse().ok()?, advice.parse().ok()?))
+}
+
+/// What has changed since these versions of the history and of the advice. None if that is too much to list.
+fn changed_since(
+    view: &View<'_>,
+    advice: &mut AdviceChanges,
+    (since, advice_since): (u64, u64),
+) -> Option<Vec<Change>> {
+    let entries = view.history().entries();
+    let mut numbers = BTreeSet::from_iter(advice.since(advice_since).filter(|number| entries.contains_key(number)));
+    if since < view.history().version() {
+        let changed = entries.iter().filter(|(_, entry)| entry.changed > since);
+        numbers.extend(changed.take(MOST_AT_ONCE).map(|(number, _)| *number));
+    }
+    if numbers.len() >= MOST_AT_ONCE {
+        return None;
+    }
+    let mut changed = Vec::new();
+    for number in numbers {
+        advice.note(view, number);
+        let event = if entries[&number].flipped > since { "flip" } else { "payment" };
+        changed.extend(view.payment(number).ok().map(|payment| Change { event, payment }));
+    }
+    Some(changed)
 }
 
 impl Told {

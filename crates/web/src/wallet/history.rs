@@ -56,8 +56,11 @@ pub struct Page {
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
     let with: Option<Address> = filter.with.map(|text| text.parse()).transpose()?;
-    let end = filter.before.as_deref().map_or(Some(History::END), cursor);
-    let end = end.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
+    let (end, version) = filter
+        .before
+        .as_deref()
+        .map_or(Some((History::END, u64::MAX)), cursor)
+        .ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
     let page = wallet.look(move |view| {
         let is_asked_for = |number: u32, entry: &Entry| {
@@ -67,19 +70,21 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
         let left_out = view.undecided();
         let undecided = left_out.iter().filter(|(number, _)| is_asked_for(**number, &view.history().entries()[number]));
         let undecided = undecided.map(|(_, id)| id.to_string()).collect();
-        let wanted = |(number, entry): &(u32, &Entry)| {
+        let wanted = |((_, number), entry): &((u32, u32), &Entry)| {
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
                 && is_asked_for(*number, entry)
                 && !left_out.contains_key(number)
         };
-        let mut wanted = view.history().before(end).filter(wanted);
-        let payments = wanted.by_ref().take(limit).map(|(number, _)| view.payment(number));
+        let version = version.min(view.history().version());
+        let mut wanted = view.history().before_as_of(end, version).filter(wanted).map(|(place, _)| place);
+        let places = Vec::from_iter(wanted.by_ref().take(limit));
+        let payments = places.iter().map(|(_, number)| view.payment(*number));
         let payments: Vec<Payment> = payments.collect::<Result<_, _>>()?;
         if payments.is_empty() && !view.has_compared() {
             return Err(Problem::not_caught_up());
         }
         let has_more = wanted.next().is_some();
-        let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
+        let next = places.last().filter(|_| has_more).map(|(turn, number)| format!("{turn}-{number}-{version}"));
         Ok(Page { payments, next, undecided })
     });
     page.await?.map(Json)
@@ -140,9 +145,11 @@ pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Paymen
     payees.await?.map(Json)
 }
 
-fn cursor(text: &str) -> Option<(u32, u32)> {
-    let (turn, number) = text.split_once('-')?;
-    Some((turn.parse().ok()?, number.parse().ok()?))
+/// The turn and the number of a page's last payment, and the history's version at the first page.
+fn cursor(text: &str) -> Option<((u32, u32), u64)> {
+    let (turn, rest) = text.split_once('-')?;
+    let (number, version) = rest.split_once('-')?;
+    Some(((turn.parse().ok()?, number.parse().ok()?), version.parse().ok()?))
 }
 
 fn one_of(names: &[&str], given: Option<String>) -> Result<Option<usize>, Problem> {

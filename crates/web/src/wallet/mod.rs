@@ -1,5 +1,6 @@
 //! The wallet's page, and the calls behind it.
 
+mod advice_changes;
 mod events;
 mod history;
 mod limit;
@@ -10,9 +11,10 @@ mod till;
 mod view;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
+use advice_changes::AdviceChanges;
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use kestrel_lattice::Address;
@@ -36,6 +38,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         started_minute: minute(),
         run: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos()),
         limit: LimitFile::read(data.join(format!("limit-{owner}"))),
+        advice: Arc::default(),
         streams: Arc::new(Semaphore::new(MOST_STREAMS)),
         scanner: Semaphore::new(1),
     };
@@ -65,6 +68,7 @@ struct Wallet {
     /// Tells this run of the node from every other.
     run: u128,
     limit: LimitFile,
+    advice: Arc<Mutex<AdviceChanges>>,
     streams: Arc<Semaphore>,
     scanner: Semaphore,
 }

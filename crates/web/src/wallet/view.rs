@@ -57,7 +57,7 @@ pub struct Summary {
     newer_peers: usize,
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
-    equivocation: bool,
+    pub equivocation: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -87,7 +87,7 @@ struct Money {
     at_risk: u64,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Hash, Serialize, ToSchema)]
 #[schema(as = HistoryEntry)]
 pub struct Payment {
     /// The id of its send.

@@ -1,0 +1,77 @@
+//! Notices when the advice on a payment changes.
+//!
+//! The history knows when a payment's own state changes. Its advice also rests on other people's blocks, on checks and on the
+//! owner's limit, and is worked out only when somebody asks. So while a client follows the changes, it is worked out again.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant};
+
+use kestrel_wallet::history::{Direction, History};
+
+use super::view::View;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Each look takes so many of the latest payments to the owner, and as many of those that are not settled, in turn.
+const AT_ONCE: usize = 16;
+
+#[derive(Default)]
+pub struct AdviceChanges {
+    /// Grows with each change.
+    version: u64,
+    /// By the payment's number.
+    seen: BTreeMap<u32, Seen>,
+    hasher: RandomState,
+    looked_at: Option<Instant>,
+    /// The lowest number whose turn has not come.
+    next_turn: u32,
+}
+
+struct Seen {
+    hash: u64,
+    changed: u64,
+}
+
+impl AdviceChanges {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The numbers of the payments that have changed since that version.
+    pub fn since(&self, version: u64) -> impl Iterator<Item = u32> {
+        self.seen.iter().filter(move |(_, seen)| seen.changed > version).map(|(number, _)| *number)
+    }
+
+    /// Looks at some payments again, unless it has just done so.
+    pub fn look(&mut self, view: &View<'_>) {
+        if self.looked_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
+            return;
+        }
+        self.looked_at = Some(Instant::now());
+        let history = view.history();
+        let is_incoming = |number: &u32| history.entries()[number].direction == Direction::In;
+        let latest = history.before(History::END).map(|(number, _)| number).filter(is_incoming).take(AT_ONCE);
+        let latest = Vec::from_iter(latest);
+        let mut unsettled = Vec::from_iter(history.unsettled().filter(is_incoming));
+        unsettled.sort_unstable();
+        self.seen.retain(|number, _| latest.contains(number) || unsettled.binary_search(number).is_ok());
+
+        let in_turn = &unsettled[unsettled.partition_point(|number| *number < self.next_turn)..];
+        self.next_turn = in_turn.get(AT_ONCE).copied().unwrap_or(0);
+        for number in latest.iter().chain(in_turn.iter().take(AT_ONCE).filter(|number| !latest.contains(number))) {
+            self.note(view, *number);
+        }
+    }
+
+    /// Looks at one payment. Call it for each that a client is told of, or a change back would go unnoticed.
+    pub fn note(&mut self, view: &View<'_>, number: u32) {
+        if view.history().entries()[&number].direction != Direction::In {
+            return;
+        }
+        let hash = self.hasher.hash_one(view.payment(number).ok());
+        if self.seen.get(&number).is_none_or(|seen| seen.hash != hash) {
+            self.version += 1;
+            self.seen.insert(number, Seen { hash, changed: self.version });
+        }
+    }
+}
