@@ -60,7 +60,7 @@ an honest kiosk that has not heard of the handover repeats the forgery, as the o
 If the ledger has already answered, it costs one more head query. No format changed.
 
 ## What remains
-The thief can still answer that challenge himself, if he has a path to the victim at the time. A power cut between the block's arrival and the next flush can also leave it on her disk with no wait recorded.
+The thief can still answer that challenge himself, if he has a path to the victim at the time. A power cut between the block's arrival and the next flush, or the end of its merge, can also leave it on her disk with no wait recorded.
 A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and his answer and then signs, even a claim,
 her signature makes the block hers. `a_victim_who_signs_before…` is expected to fail. Take two runs.
 

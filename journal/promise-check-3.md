@@ -12,6 +12,8 @@ Two promises that [the last check](promise-check-2.md) found broken now held: P4
 
 **Slow, but within the limits.** In 12009 and 12017 a cheat's second full phone, behind light wallets, had a route to the ledger and no circuit for 90 s after the heal.
 In 12017 a light wallet beside it could not sign for 97 s after a plain crash, though its route stood for over 80 of them. The cause is not known, and a cut and a crash on a line of light wallets did not show it.
+A later run of the same seed did not show it either: no light wallet listened for over 15 s after a neighbour's answer. Two documented waits would each give 97 s: a neighbour that is taking in a bundle
+until its circuit opens, or a head query that is flooded after 90 s and counts 6 s later.
 
 **Not exercised.** Every promise that [the list](../docs/promise-list.md) marks as not checked, and so all that needs a lying peer, a flood or an account at its caps. No answer was a 410 or `payee-no-room`, and only 13 were `looking-up`.
 The small cases of `regressions/promises.py` were not run.
