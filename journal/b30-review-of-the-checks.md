@@ -123,7 +123,7 @@ Read by somebody who wrote none of them. No seed was swapped.
 | Change | Verdict |
 |---|---|
 | 82a3f11, no receipt on a circuit required | Weaker. Restored: further seeds are run and checked until every event has occurred, up to 10,000. There was one such receipt in 2,850 seeds, so a new fault now draws them. |
-| 39cadb1, seed 4505 dropped | An open bug had no test. It is back, and is listed, since a seed can be dealt afresh. It passes at present, so nothing shows that bug. |
+| 39cadb1, seed 4505 dropped | An open bug had no test. It is back, and is listed, since a seed can be dealt afresh. It then passed, so `a_look_up_ends_in_five_minutes_behind_a_false_route` has replaced it, and always shows that bug. |
 | b6892db, offers on a restarted link | Weaker: an offer from before the restart still counted, which it had not when the link was closed. It no longer does. |
 | a4579d9, no look-up on an old disk | Wider than its reason. Every payment is looked up again. Only a denial is allowed, and not of what this start has forgotten. It is counted. |
 | 09e793e, postponed sends | The allowance held even if the checkpoint anchored the rejected send. Narrowed and counted: 8. The rule's own test was exact, and both gained a stronger invariant. |
@@ -138,6 +138,8 @@ Read by somebody who wrote none of them. No seed was swapped.
 | The two `two_keys_cannot_fill…`, and `start_cost.rs` | The same workloads and limits, and no longer excused. |
 | The tests that lost `should_panic` | Their bodies and helpers are unchanged, but for the rig, `such_a_relay…` and `a_wallet_finds_a_settled…`. That one asks as a client does, and requires the very verdict. |
 | 5b1a678, `light_attacks`, `power-cuts-bulk`, and the rest | As strict, or stricter. |
+
+A send may be forced by the time that a send on a branch that it has beaten had waited, since a cheat's hour runs across rivals. A review found that allowance uncounted. It is now counted.
 
 Still wider than need be, and not counted:
 - Once checkpoints are void, a light wallet's crash may lose any anchored block.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, Hash, Lattice, Ref, Run, VerifiedRun};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Body, FAR_SEQ, Hash, Lattice, Ref, Run, VerifiedRun};
 
 use crate::{Meter, MissingSet, Timer};
 
@@ -21,7 +21,7 @@ pub const MOST_NEW_PAYEES: u32 = 1 << 17;
 pub const MOST_UNANCHORED: u32 = 1 << 20;
 /// The most sends of one payer that a wallet claims by itself while they are not anchored.
 pub const MOST_CLAIMS_A_PAYER: u32 = 1 << 14;
-/// The longest unanchored branch on which it claims one. A claimant's reserve has room for that.
+/// The longest unanchored branch, the payer's or its own, with which it claims one. A claimant's reserve has room for that.
 pub const LONGEST_CLAIMED_BRANCH: u32 = 1 << 16;
 
 /// Whether `payee` should leave a send unclaimed until it is anchored. If its payer forks, other nodes may refuse that
@@ -29,8 +29,10 @@ pub const LONGEST_CLAIMED_BRANCH: u32 = 1 << 16;
 pub fn is_too_far_ahead(lattice: &Lattice<impl BlockStore>, send: Ref, payee: Acct) -> bool {
     let payer = lattice.fields(send).account;
     let branch = lattice.unanchored(payer).len();
-    if branch < MOST_CLAIMS_A_PAYER as usize || lattice.is_anchored(send) || is_agency(lattice, &lattice.address(payer))
-    {
+    // Many payers can do together what none may alone.
+    let is_payee_far_ahead = lattice.unanchored(payee).len() >= LONGEST_CLAIMED_BRANCH as usize;
+    let is_long = branch >= MOST_CLAIMS_A_PAYER as usize || is_payee_far_ahead;
+    if !is_long || lattice.is_anchored(send) || is_agency(lattice, &lattice.address(payer)) {
         return false;
     }
     // Her claims of sends that are not anchored are among these blocks of hers.
@@ -263,6 +265,11 @@ pub fn is_within_caps(lattice: &Lattice<impl BlockStore>, runs: &[&VerifiedRun])
     let Some(address) = runs.first().map(|run| run.last().account) else { return true };
     let blocks: usize = runs.iter().map(|run| run.run().bodies.len()).sum();
     if !could_exceed(lattice, lattice.account(&address), blocks as u32) || is_agency(lattice, &address) {
+        return true;
+    }
+    // A refusal of these could not be passed on, and they may be what shows a fork. So one short rival goes past the caps.
+    let is_forked = lattice.account(&address).is_some_and(|account| lattice.is_forked(account));
+    if !is_forked && runs.iter().all(|run| run.last().seq < FAR_SEQ) {
         return true;
     }
     let mut tally = Tally::new(lattice, &address);

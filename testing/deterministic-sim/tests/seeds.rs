@@ -46,6 +46,7 @@ fn replay(seed: u64) {
 
 /// The seed of an open bug. It may pass for the same reason, so it is listed in `regressions/expected-failures.txt`, and
 /// never marked `should_panic`. It may fail only with that bug's message.
+#[allow(dead_code, reason = "at times no seed is open")]
 fn replay_open(seed: u64, message: &str) {
     let failure = run(seed, false).violation.map(|violation| violation.to_string());
     assert!(failure.as_ref().is_none_or(|it| it.contains(message)), "seed {seed} fails in another way: {failure:?}");
@@ -78,16 +79,10 @@ fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }
 
-/// B26: a lying full node drew the wallet's route, and each query of its look-up then took up to a minute.
-#[test]
-fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
-    replay_open(4505, "has not found");
-}
-
-/// B6: a light wallet drops the proof with its void leaf, and the node that it then asks has never had the loser.
+/// Directed: `a_payment_that_was_final_as_lost…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key() {
-    replay_open(15705, "was lost (final, moving 0) and is now waiting");
+    replay(15705);
 }
 
 /// Directed: `a_provisional_payment_is_not_shown_as_waiting…` in `device/tests/light/ledger_key.rs`.

@@ -1,6 +1,6 @@
 //! Gossip's messages.
 
-use kestrel_lattice::Checkpoint;
+use kestrel_lattice::{Aggregate, Checkpoint};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoints::MOST_CHECKPOINTS;
@@ -24,7 +24,8 @@ pub enum Message {
         /// The start of its hash, which shows when the ledger has signed one number twice.
         hash: [u8; 4],
     },
-    /// Send me the checkpoints from this number on, whole.
+    /// Send me the checkpoints from this number on, whole. If that one does not count there, send the last up to it that is
+    /// held, counted or not: a ledger that has just started compares it with its own.
     WantCheckpoints {
         /// The first one's number.
         from: u64,
@@ -33,6 +34,14 @@ pub enum Message {
     },
     /// Checkpoints in order. Each is signed, or leads up to one here that is.
     Checkpoints(#[serde(deserialize_with = "at_most::<_, _, MOST_CHECKPOINTS>")] Vec<Checkpoint>),
+    /// Some node has refused this account's blocks, so a fork may be hidden.
+    Refused {
+        /// The `open` of each key that has signed `block`.
+        #[serde(deserialize_with = "at_most::<_, _, { Aggregate::MOST_HEADS }>")]
+        opens: Vec<Run>,
+        /// One of its blocks that is not anchored, at or beyond [`kestrel_lattice::FAR_SEQ`].
+        block: Box<Run>,
+    },
 }
 
 /// A request for a block and those before it.
