@@ -187,6 +187,7 @@ fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again
     town.lattice.insert_checkpoint(&carrier);
     town.lattice.update();
     assert_eq!(look(&town, &mut stall, true).state.stage(), Stage::Rejected);
+    stall.compare_again(&town);
     assert_eq!((claim_all(&mut town, &mut stall), town.lattice.balance(town.account(2))), (1, 5));
 }
 

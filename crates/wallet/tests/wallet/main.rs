@@ -29,11 +29,7 @@ struct Wallet {
 /// One with an empty wallet log, who has compared her chain with a neighbour's and may sign.
 fn wallet(town: &Town, account: usize) -> Wallet {
     let mut wallet = Wallet::start(town, account, Vec::new());
-    wallet.owner.link_up(&wallet.clock, Peer(0), town.heads[0].account);
-    wallet.hear(town, Peer(0), true, None);
-    wallet.wait(town);
-    wallet.owner.link_down(Peer(0));
-    assert_eq!(wallet.readiness(town), Readiness::Ready);
+    wallet.compare(town);
     wallet
 }
 
@@ -41,6 +37,21 @@ impl Wallet {
     fn start(town: &Town, account: usize, log: Vec<LogEntry>) -> Self {
         let owner = Owner::open(town.keys[account].clone(), &town.fixture.network, log.clone(), true, Duration::ZERO);
         Self { owner, account: FullAccount::new(town.account(account)), clock: Clock::default(), log }
+    }
+
+    fn compare(&mut self, town: &Town) {
+        self.owner.link_up(&self.clock, Peer(0), town.heads[0].account);
+        self.hear(town, Peer(0), true, None);
+        self.wait(town);
+        self.owner.link_down(Peer(0));
+        assert_eq!(self.readiness(town), Readiness::Ready);
+    }
+
+    /// A block that she had forgotten has become her head, so she must ask a neighbour before she signs again.
+    fn compare_again(&mut self, town: &Town) {
+        assert_eq!(self.readiness(town), Readiness::Asking);
+        self.owner.compare_again(self.clock.now());
+        self.compare(town);
     }
 
     fn view<'a>(&'a self, town: &'a Town) -> FullView<'a, MemoryStore> {

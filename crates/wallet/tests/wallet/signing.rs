@@ -51,6 +51,7 @@ fn a_waiting_receive_stops_nothing_and_a_waiting_send_stops_only_sends() {
     record(&mut town, &mut owner, entry);
 
     town.send(1, 2, 41);
+    owner.compare_again(&town);
     assert_eq!(owner.pay(&town, &order(&town, 2, 2, 1)), Err(Refusal::Waiting));
     town.send(2, 1, 5);
     assert_eq!(claim_all(&mut town, &mut owner), 1);
@@ -66,6 +67,7 @@ fn only_a_winning_payment_that_the_wallet_has_not_logged_can_be_repeated_by_a_re
 
     // Its disk was put back to here, and peers have returned two more.
     let [first, second] = [(); 2].map(|()| town.send(1, 2, 7));
+    owner.compare_again(&town);
     let found = [(2, 7), (2, 8), (3, 7)].map(|(to, cents)| owner.maybe_paid(&town, &order(&town, 2, to, cents)));
     assert_eq!(found, [Some(second), None, None]);
     town.fork(1, &second, true);

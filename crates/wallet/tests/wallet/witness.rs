@@ -28,6 +28,7 @@ fn a_receipt_saves_the_payments_before_it_on_its_own_branch_only() {
     let mut owner = wallet(&town, 1);
     let [first, displaced] = [1, 2].map(|key| pay(&mut town, &mut owner, key));
     town.fork(1, &displaced, true);
+    owner.compare_again(&town);
     let [third, fourth] = [3, 4].map(|key| pay(&mut town, &mut owner, key));
     assert_eq!(owner.owner.saved_entry(&owner.view(&town), third, town.heads[1].account), None);
     let entry = owner.owner.saved_entry(&owner.view(&town), third, town.heads[2].account).unwrap();
