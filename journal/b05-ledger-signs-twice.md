@@ -49,3 +49,14 @@ What held: numbers that a new ledger key has voided are not in a gateway's answe
 **Cost.** One absent gateway stops settlement after any restart, until it returns or the operator overrules. A mirrored or replicated ledger now also pauses 6 s
 at each start. `kestrel restore` needs `--gateway` or `--no-new-gateways`, and reads both databases whole. There are three new messages, and one new file on a gateway,
 of 33 bytes for each gateway. Old databases open as they are.
+
+## A listening ledger signed no state root
+**How it showed.** The simulation found it (seed 8202908). A ledger went back to a snapshot, got its last checkpoints back, and waited for a gateway. A wiped light wallet knew of a block of hers that those had anchored,
+and could not get it. Its owner overruled, and forked.
+
+**Cause.** Only a ledger that was signing checkpoints signed state roots, and a settled block may have no signature, so that only a leaf proves it. One drowned gateway could thus stop such an owner for good.
+
+**Fix.** A ledger that has read its database, has had its 6 s, and has been shown nothing that it lacks signs the root of its last checkpoint while it listens. It shows that checkpoint by then anyway.
+`a_wiped_light_wallet_gets_its_chain_back_from_a_ledger…` failed before. No format has changed.
+
+**Cost.** An old folder that nobody in reach can tell from a crashed one now also proves its last checkpoint to light wallets, as it already did to full nodes.

@@ -120,6 +120,16 @@ impl<D: Disk> Full<D> {
         report.state == SettlementState::Behind || report.state != SettlementState::Signing && has_later_root
     }
 
+    /// A state root uses up no number. So a ledger that only waits for a gateway signs the root of its last checkpoint too,
+    /// since nothing else can prove to a light wallet what that has anchored.
+    pub(super) fn may_sign_roots(&self) -> bool {
+        self.settlement().is_some_and(|report| match report.state {
+            SettlementState::Signing => true,
+            SettlementState::Listening => report.is_caught_up && !self.has_lost_checkpoints(),
+            _ => false,
+        })
+    }
+
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn can_claim_caught_up(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_device::{Action, Device, Message, SettlementState};
+use kestrel_device::{Action, Device, Message, SettlementReport, SettlementState};
 use kestrel_lattice::{Checkpoint, Hash};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, gossip};
@@ -294,4 +294,26 @@ fn a_wiped_wallet_s_flooded_query_reaches_a_listening_ledger_whose_key_is_new_to
         mesh.within(300, |mesh| mesh[OWNER].may_sign());
         assert!(mesh[LEDGER].linked_gateways().all(|(_, answer)| answer.is_some()));
     }
+}
+
+/// It died before it had signed the state root of its last checkpoint, and now waits for a gateway that has drowned. It got
+/// her block back as a settled one, with no signature, so only a leaf can prove that to her.
+#[test]
+fn a_wiped_light_wallet_gets_its_chain_back_from_a_ledger_that_is_still_listening() {
+    const OWNER: usize = 1;
+    let mut mesh = Mesh::new("Ll");
+    mesh.is_settling = false;
+    mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..SettlementState::Listening.into() });
+    let settled = mesh.town.send(OWNER, 2, 7);
+    mesh.town.anchor();
+    let block = mesh.town.lattice.block(mesh.town.at(&settled));
+    mesh[LEDGER].admit(|lattice| lattice.insert(&settled, &block, None));
+    let checkpoint = mesh.town.lattice.checkpoints_numbered(tip(&mesh, LEDGER).0 + 1).next().unwrap();
+    mesh[LEDGER].admit(|lattice| lattice.insert_checkpoint(&checkpoint));
+    assert!(mesh.is_final(LEDGER, &settled));
+
+    mesh.lose_disk(OWNER);
+    mesh.join(LEDGER, OWNER);
+    mesh.within(60, |mesh| mesh[OWNER].may_sign());
+    assert_eq!(mesh.pay(OWNER, 2, 8).seq, settled.seq + 1);
 }
