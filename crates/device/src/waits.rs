@@ -21,7 +21,8 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }
 
-    /// Whether its owner waits for the ledger, for a certified node, or for a later block of hers that nobody has given back.
+    /// Whether its owner waits for the ledger, for a certified node, for a later block of hers that nobody has given back,
+    /// or for the repeats of a new ledger key.
     pub fn can_overrule(&self) -> bool {
         self.awaits_certified_node() || self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
     }
@@ -40,10 +41,12 @@ impl<D: Disk> Device<D> {
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
             return Ok(false);
         };
-        if awaits_certified_node {
-            account.write(self.role.network(), LogEntry::Overruled(true))?;
+        let acceptance = account.owner.acceptance_entry(&*self.role.view());
+        if let Some(entry) = if awaits_certified_node { Some(LogEntry::Overruled(true)) } else { acceptance } {
+            let awaited = if awaits_certified_node { "a certified node" } else { "the repeats of the new ledger key" };
+            account.write(self.role.network(), entry)?;
             self.cx.note_sync(account.sync());
-            tracing::warn!("the owner has overruled the wait for a certified node");
+            tracing::warn!("the owner has overruled the wait for {awaited}");
             self.sleep.has_news = true;
             return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
         }
@@ -76,6 +79,11 @@ impl<D: Disk> Device<D> {
         self.end_overrule();
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
+        account.listened_at = None;
+        if readiness == Some(Readiness::Listening) || account.is_gathering {
+            account.listened_at = Some(self.cx.clock.now());
+            self.cx.clock.wake_after(Timer::Awake);
+        }
         if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
             light.wallet.seek_own_block(&self.cx.clock, later);
         }
@@ -85,7 +93,7 @@ impl<D: Disk> Device<D> {
         account.reported = readiness;
         match readiness {
             Some(Readiness::AwaitingLedger) => tracing::warn!(
-                "this device has nothing of its owner's chain, so it signs nothing until the ledger has answered; \
+                "this device has no record of its owner's last block, so it signs nothing until the ledger has answered; \
                  the owner can overrule that on her page, or with `kestrel overrule`"
             ),
             Some(Readiness::MissingBlocks) if account.owner.later_block().is_some() => tracing::warn!(
@@ -100,10 +108,23 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// A time-out that ran while the device did not is no sign that nobody knows better, so that wait begins again.
+    pub(crate) fn notice_pause(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        if account.listened_at.is_some_and(|at| self.cx.clock.now() >= at + Timer::Paused.period()) {
+            account.answered_since = None;
+            self.compare_again();
+        }
+    }
+
     /// An owner who has overruled the wait for the ledger may have only light wallets in reach. They get as long as any hearsay
     /// to pass on what they know of her chain, and a full node gets as long to answer. She then goes by what has come.
     fn restore_from_neighbours(&mut self) {
-        let Some(account) = self.account.as_mut().filter(|account| !account.owner.has_signed()) else { return };
+        let Some(account) = &mut self.account else { return };
+        account.is_gathering = false;
+        if account.owner.has_signed() {
+            return;
+        }
         let is_answered = self.cx.neighbours.values().any(|neighbour| neighbour.head_exchange.is_caught_up);
         let (clock, has_overruled) = (&self.cx.clock, account.owner.has_overruled());
         // Her errand must have time to cross the village that knows her. Time alone, or among strangers, does nothing for that.
@@ -119,7 +140,9 @@ impl<D: Disk> Device<D> {
         }
         let left = Timer::Hearsay.period().saturating_sub(account.answered_for);
         let left = left.max(Timer::HeadRepliesAfterLoss.period());
-        let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left));
+        let has_waited = account.answered_since.is_some_and(|since| clock.reached(since + left))
+            && account.head_queries.has_asked_for_lost_chain(clock);
+        account.is_gathering = account.answered_since.is_some() && !has_waited;
         if has_waited || account.owner.has_logged_block() {
             self.role.restore_from_neighbours(account.owner.later_block().is_some());
             if self.role.view().is_caught_up() {
