@@ -288,6 +288,9 @@ fn a_ring_of_cheats_has_only_one_hour() {
 #[test]
 fn a_cheat_s_hour_is_no_longer_for_an_accomplice_with_whom_he_takes_turns() {
     let mut case = Victim::new();
+    // Each turn would fill one of the rig's checkpoints, and the next would follow at once.
+    let settings = Settings { most: Settings::DEFAULT.most, ..SHORT };
+    case.process.settlement = Settlement::new(case.economy.fixture.ledger.clone(), settings, Duration::ZERO);
     let mut fork = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
     let mut accomplice = case.open(3);
     for _ in 0..100 {
