@@ -10,7 +10,7 @@ use kestrel_sync::Clock;
 
 use super::LightWallet;
 use super::asking::ENOUGH_BYTES;
-use super::sources::segments;
+use super::sources::{is_funded, segments};
 use super::watches::{Batch, Watch};
 
 /// A query delivers so many branches at most, and so has room to ask about other blocks too.
@@ -74,26 +74,39 @@ impl LightWallet {
     }
 
     /// Adds the branches that these blocks draw on, and about which no node has been asked yet. Returns their accounts too.
+    ///
+    /// Those go whole, and may be long. So they are left out where the sends do not need their money.
     fn with_unasked_sources(&self, mut watched: Vec<(BlockId, Watch)>) -> (Vec<(BlockId, Watch)>, BTreeSet<Address>) {
         let (held, is_known) = (self.held(), self.held_by_node(&watched));
         let is_unasked = |watch: &Watch| watch.standing.is_none() && watch.confirmed_at.is_none();
-        let mut to_read = Vec::from_iter(watched.iter().map(|(id, _)| *id));
-        let (mut seen, mut accounts) = (BTreeSet::new(), BTreeSet::new());
-        while let Some(last) = to_read.pop() {
+        let is_asked = |id: &BlockId| self.watches.get(id).is_some_and(|watch| !is_unasked(watch));
+        let may_lack = |source: &BlockId| held.covered_since(source).is_none() && !is_asked(source);
+        let mut to_read = BTreeSet::from_iter(watched.iter().map(|(id, _)| *id));
+        let (mut seen, mut funded, mut accounts) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        while let Some(last) = to_read.pop_last() {
+            if seen.contains(&last) || funded.contains(&last) {
+                continue;
+            }
+            if is_funded(held, last, &is_known, may_lack) {
+                funded.extend(held.lineage(last).take_while(|id| !is_known(id) && !held.is_anchored(id)));
+                continue;
+            }
             for id in held.lineage(last).take_while(|id| !is_known(id) && !held.is_anchored(id)) {
                 if !seen.insert(id) {
                     break;
                 }
                 let Some(source) = held.block(&id).and_then(|block| block.source_id()) else { continue };
-                let is_unsettled = held.holds(&source) && held.covered_since(&source).is_none();
-                let is_asked = self.watches.get(&source).is_some_and(|watch| !is_unasked(watch));
-                if !is_unsettled || is_asked || source.account == self.me || !accounts.insert(source.account) {
+                if !held.holds(&source)
+                    || !may_lack(&source)
+                    || source.account == self.me
+                    || !accounts.insert(source.account)
+                {
                     continue;
                 }
                 for tip in self.unsettled_tips(source.account) {
                     if let Some(watch) = self.watches.get(&tip).filter(|watch| is_unasked(watch)) {
                         watched.push((tip, *watch));
-                        to_read.push(tip);
+                        to_read.insert(tip);
                     }
                 }
             }

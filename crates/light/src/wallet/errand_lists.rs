@@ -27,6 +27,9 @@ const MOST_LOST: usize = 16;
 const KEPT_LISTS: usize = 4;
 /// A neighbour is sent so many lists of one kind at once.
 const SENT_BURST: u32 = 16;
+/// After a list, a link gets no other for a further [`Timer::ErrandListGap`] for each so many entries. While a large mesh's lists
+/// settle, they change with every hop.
+const ENTRIES_A_GAP: usize = 8;
 /// A leaf is passed back, whatever it shows, if it is so many minutes newer than the owner's. The root that comes with a walker
 /// would otherwise make her proofs outdated.
 const STALE_MINUTES: u32 = OUTDATED_MINUTES / 2;
@@ -60,7 +63,8 @@ struct Lists {
 /// The last list that a link was sent.
 struct Sent {
     digest: Hash,
-    at: Duration,
+    /// When the next may go.
+    next_at: Duration,
     is_stale: bool,
 }
 
@@ -209,7 +213,7 @@ impl Lists {
 
     /// The list for a link, if it has changed and may go now.
     fn take_due(&mut self, clock: &Clock, peer: Peer, neighbour: Address) -> Option<Vec<Errand>> {
-        if self.sent.get(&peer).is_some_and(|sent| !sent.is_stale || !clock.expired(Timer::ErrandListGap, sent.at)) {
+        if self.sent.get(&peer).is_some_and(|sent| !sent.is_stale || !clock.reached(sent.next_at)) {
             return None;
         }
         if self.sent_to.left(clock.now(), &neighbour) == 0 {
@@ -219,12 +223,13 @@ impl Lists {
         let merged = self.merged_for(neighbour);
         let digest = digest_of(&merged);
         let sent =
-            self.sent.entry(peer).or_insert(Sent { digest: digest_of(&[]), at: Duration::ZERO, is_stale: false });
+            self.sent.entry(peer).or_insert(Sent { digest: digest_of(&[]), next_at: Duration::ZERO, is_stale: false });
         sent.is_stale = false;
         if sent.digest == digest {
             return None;
         }
-        (sent.digest, sent.at) = (digest, clock.now());
+        let gaps = if self.kind == ErrandKind::LostChain { 1 } else { 1 + merged.len() / ENTRIES_A_GAP };
+        (sent.digest, sent.next_at) = (digest, clock.now() + Timer::ErrandListGap.period() * gaps as u32);
         self.sent_to.spend(clock.now(), neighbour, 1);
         Some(merged)
     }

@@ -62,7 +62,7 @@ pub(super) fn segments(
     for round in 0.. {
         let before = segments.len();
         for branch in &mut branches {
-            branch.read_funded(held, &unsent, round >= MOST_ROUNDS);
+            branch.read_funded(held, |source| unsent.contains(source), round >= MOST_ROUNDS);
             branch.send(held, branch.read, &mut unsent, &mut segments);
         }
         if segments.len() == before {
@@ -78,6 +78,18 @@ pub(super) fn segments(
         }
     }
     segments
+}
+
+/// Whether every send up to `tip` that the reader lacks is funded without the sources that it may lack too.
+pub(super) fn is_funded(
+    held: &PartialLattice,
+    tip: BlockId,
+    is_known: impl Fn(&BlockId) -> bool,
+    may_lack: impl Fn(&BlockId) -> bool,
+) -> bool {
+    let mut branch = Branch::new(held, tip, is_known);
+    branch.read_funded(held, may_lack, false);
+    branch.read == branch.blocks.len()
 }
 
 impl Branch {
@@ -104,7 +116,7 @@ impl Branch {
     }
 
     /// Reads on to the first send that needs a source which is still to be sent.
-    fn read_funded(&mut self, held: &PartialLattice, unsent: &BTreeSet<BlockId>, is_last_round: bool) {
+    fn read_funded(&mut self, held: &PartialLattice, is_unsent: impl Fn(&BlockId) -> bool, is_last_round: bool) {
         while let Some((_, body)) = self.blocks.get(self.read) {
             match *body {
                 Body::Receive { source } => self.claim(held, source),
@@ -112,7 +124,7 @@ impl Branch {
                 Body::Send { amount, .. } => {
                     let needed = i128::from(amount.cents());
                     if self.cents < needed && self.read >= self.sent && !is_last_round {
-                        self.count_arrived(unsent);
+                        self.count_arrived(&is_unsent);
                         if self.cents < needed && !self.awaited.is_empty() {
                             return;
                         }
@@ -125,8 +137,8 @@ impl Branch {
         }
     }
 
-    fn count_arrived(&mut self, unsent: &BTreeSet<BlockId>) {
-        let has_arrived = |source: &BlockId| source.account == self.tip.account || !unsent.contains(source);
+    fn count_arrived(&mut self, is_unsent: impl Fn(&BlockId) -> bool) {
+        let has_arrived = |source: &BlockId| source.account == self.tip.account || !is_unsent(source);
         for (_, cents) in self.awaited.extract_if(.., |(source, _)| has_arrived(source)) {
             self.cents += i128::from(cents);
         }

@@ -69,6 +69,18 @@ impl LightWallet {
         }
     }
 
+    /// Each send of the owner's is awaited when she signs it. If she has signed more before it is asked about, her tip delivers
+    /// it and stands for it. Otherwise a busy payer would deliver only as many blocks a round trip as one query can name.
+    pub(super) fn put_off_earlier_sends(&mut self, clock: &Clock) {
+        for id in Vec::from_iter(self.watches.due(clock.now()).filter(|id| id.account == self.me)) {
+            let is_unasked = self.watches.get(&id).is_some_and(|it| it.is_sent_unasked && it.standing.is_none());
+            if is_unasked && self.held().covered_since(&id).is_none() && matches!(self.urgency(&id), Urgency::Idle) {
+                self.watches.remove(&id);
+                self.watch(clock, id);
+            }
+        }
+    }
+
     /// Drops what it knows of the blocks that compaction has dropped.
     pub(super) fn forget_watches(&mut self) {
         for id in Vec::from_iter(self.watches.ids().filter(|id| !self.matters(id))) {
