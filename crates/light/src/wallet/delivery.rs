@@ -42,7 +42,9 @@ impl LightWallet {
     pub(super) fn plan_delivery(&self, clock: &Clock) -> Delivery {
         let due = self.watches.due(clock.now()).filter_map(|id| Some((id, *self.watches.get(&id)?)));
         let is_rooted = |id: &BlockId| !self.holdings.unrooted().contains_key(id);
-        let due = Vec::from_iter(due.filter(|(id, it)| self.must_deliver(id, it) && self.matters(id) && is_rooted(id)));
+        let due = Vec::from_iter(
+            due.filter(|(id, it)| self.must_deliver(clock, id, it) && self.matters(id) && is_rooted(id)),
+        );
         let (watched, unasked) = self.with_unasked_sources(due);
         if watched.iter().all(|(id, _)| id.account == watched[0].0.account) {
             return Delivery::default();

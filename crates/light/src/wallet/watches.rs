@@ -44,6 +44,8 @@ pub(super) struct Watch {
     pub confirmed_at: Option<Duration>,
     /// Whether one that reaches the ledger has said so.
     pub is_at_gateway: bool,
+    /// When a node first said that it lacks it.
+    pub lacked_at: Option<Duration>,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_sent_unasked: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
@@ -109,6 +111,7 @@ impl Watches {
             root: 0,
             confirmed_at: None,
             is_at_gateway: false,
+            lacked_at: None,
             is_sent_unasked,
             page_end: None,
             repeats: 0,

@@ -8,12 +8,15 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
-use kestrel_proof::Judgement;
+use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::{Clock, Timer};
 
 use super::watches::Watch;
 use super::{Entry, LightWallet};
 use crate::{Destination, Item, Want};
+
+/// A run of more blocks than this is long. Many wallets may hold the same one of a busy payer's, and a route cannot bear it from each.
+const SHORT_RUN: u32 = 32;
 
 /// How soon a newly watched block is asked about.
 enum Urgency {
@@ -159,10 +162,18 @@ impl LightWallet {
 /// What it does next about a watched block.
 impl LightWallet {
     /// Whether the node is thought to lack a block that the wallet can give it.
-    pub(super) fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
-        let is_lacking = watch.standing.map_or(watch.is_sent_unasked, |standing| standing.judgement.is_none());
+    pub(super) fn must_deliver(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
+        let is_lacking = match watch.standing {
+            Some(standing) => standing.judgement.is_none(),
+            None => watch.is_sent_unasked && !self.is_far_from_proof(id),
+        };
         let is_held = self.held().holds(id) || self.held().is_tip(id) || self.holdings.unrooted().contains_key(id);
-        is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
+        is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(clock, id, watch)
+    }
+
+    /// Whether another account's block could go only with a long run of those after it, up to one that has a signature.
+    fn is_far_from_proof(&self, id: &BlockId) -> bool {
+        id.account != self.me && self.held().proved_descendant(id).is_some_and(|last| last.seq - id.seq > SHORT_RUN)
     }
 
     /// What the node could prove about it, and the wallet has use for.
@@ -210,10 +221,10 @@ impl LightWallet {
 
     /// How long to wait before a block that has just been reported on is due again.
     pub(super) fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
-        if self.is_being_delivered(watch) {
+        if self.is_being_delivered(clock, id, watch) {
             return Timer::LongestBatch.period();
         }
-        if self.wants(clock, id, watch).is_empty() && !self.must_deliver(id, watch) {
+        if self.wants(clock, id, watch).is_empty() && !self.must_deliver(clock, id, watch) {
             // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
             let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
             if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {
@@ -264,12 +275,22 @@ impl LightWallet {
         id.account != self.me && has_room && (theirs.is_final || is_stuck)
     }
 
-    /// Whether another certified node has confirmed a block that this one lacks, and has not had long to deliver it.
+    /// Whether somebody else is probably delivering a block that the node lacks, and no answer has shown otherwise.
     ///
-    /// When a partition heals, that node sends a whole village's blocks in a few bytes each. But if the wallet has come to
-    /// a new neighbour since, it may have walked out of the partition itself.
-    fn is_being_delivered(&self, watch: &Watch) -> bool {
-        let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
-        has_stayed && watch.repeats == 0 && watch.standing.is_some_and(|standing| standing.judgement.is_none())
+    /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. And a
+    /// long run is left to its owner for two batches, while she makes progress. But if the wallet has come to a new neighbour,
+    /// it may have walked out of the partition itself.
+    fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
+        let (Some(standing), Some(linked_at)) = (watch.standing, self.reach.next_hop_since) else { return false };
+        if watch.repeats > 0 || standing.judgement.is_some() {
+            return false;
+        }
+        if watch.confirmed_at.is_some_and(|at| linked_at <= at) {
+            return true;
+        }
+        let batch = Timer::LongestBatch.period();
+        let is_long = id.seq.saturating_sub(standing.head.map_or(0, |head| head.seq)) > SHORT_RUN;
+        let may_wait = watch.lacked_at.is_some_and(|at| linked_at + batch <= at && clock.now() < at + 2 * batch);
+        id.account != self.me && is_long && may_wait
     }
 }
