@@ -117,6 +117,9 @@ impl<D: Disk> Device<D> {
                 Some(Answer::Receipt(id)) => {
                     let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
                     self.cx.promises.push(Action::Send(peer, receipt.into()));
+                    if self.full().is_some() {
+                        self.deliver(peer, id);
+                    }
                 }
                 Some(Answer::NoRoom) => self.cx.send(peer, Message::NoRoom),
                 None => {}

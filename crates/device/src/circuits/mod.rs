@@ -82,6 +82,13 @@ impl<D: Disk> Device<D> {
         self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
     }
 
+    /// The circuit to a full node on its route, if it has one.
+    pub(crate) fn circuit_on_route(&self) -> Option<Peer> {
+        let route = self.cx.router.route()?;
+        let is_on_route = |end: &&End| end.far_address().is_some_and(|far| route.passes(&far));
+        self.circuits.ends.values().filter(is_on_route).find_map(|end| end.peer)
+    }
+
     /// For tests, which see only cells on the links: the messages that it has sent on circuits since the last call. None
     /// are kept before the first call.
     pub fn take_sent_on_circuits(&mut self) -> Vec<Message> {
