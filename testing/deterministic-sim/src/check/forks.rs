@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_light::Destination;
 use kestrel_node::Message;
 use kestrel_sync::Peer;
 
@@ -58,6 +59,8 @@ pub struct Contacts {
     in_reach: BTreeMap<BlockId, (Duration, u32)>,
     /// The latest time from which a chain of messages leads here from a ledger.
     ledger_news: Option<Duration>,
+    /// The blocks for which it has signed a receipt as a full node with a route to the ledger.
+    witnessed: BTreeSet<BlockId>,
 }
 
 /// What a host's owner has to go by, across restarts.
@@ -143,8 +146,19 @@ impl World {
             ) => self.oracle.confirmations.answer_in(report),
             _ => None,
         };
+        if let Message::Owner(kestrel_wallet::Message::Receipt(receipt)) = message
+            && self.is_routed_full_node(from)
+        {
+            self.hosts[from].process().observed.contacts.witnessed.insert(receipt.id);
+        }
         let heard = self.hosts[from].process().observed.contacts.ledger_news;
         Knowledge { answer, ledger_news: if self.speaks_for_ledger(from) { Some(self.now) } else { heard } }
+    }
+
+    fn is_routed_full_node(&self, host: usize) -> bool {
+        let Some(process) = &self.hosts[host].process else { return false };
+        let has_route = process.device.route().is_some_and(|route| route.destination == Destination::Ledger);
+        has_route && process.device.light_wallet().is_none()
     }
 
     /// A ledger does, and so does a gateway whose link to one is up.
@@ -274,7 +288,8 @@ impl World {
 
     /// The blocks of its owner's that a host lacks and could ask for now, each with the links that the question must pass.
     ///
-    /// She can ask her neighbours, the ledger, and whichever certified node her route leads to.
+    /// She can ask her neighbours, the ledger, and whichever certified node her route leads to. A witness that is a full node
+    /// must tell the ledger without waiting for a batch, so the links between those two are added.
     fn forgotten_in_reach(&self, host: usize) -> BTreeMap<BlockId, u32> {
         let (owner, lacking) = (self.hosts[host].address, self.forgotten_own_blocks(host));
         if lacking.is_empty() {
@@ -295,9 +310,23 @@ impl World {
             let trusted = Vec::from_iter(asked.iter().filter(|(other, ..)| self.plan.is_trusted(*other)));
             let is_at_ledger = trusted.iter().any(|(other, _, head)| self.is_ledger(*other) && knows(head));
             let is_known = is_at_ledger || trusted.iter().all(|(.., head)| knows(head));
-            if is_known { trusted.iter().map(|(_, links, _)| *links).max() } else { None }
+            let furthest = trusted.iter().map(|(_, links, _)| *links).max()?;
+            if is_known {
+                return Some(furthest);
+            }
+            let witnesses = reached.keys().filter_map(|other| self.links_from_witness_to_ledger(*other, &id));
+            witnesses.min().map(|links| furthest + links)
         };
         lacking.into_iter().filter_map(|id| Some((id, links_to(id)?))).collect()
+    }
+
+    fn links_from_witness_to_ledger(&self, host: usize, id: &BlockId) -> Option<u32> {
+        let witnessed = &self.hosts[host].process.as_ref()?.observed.contacts.witnessed;
+        let mut later = witnessed.range(*id..).take_while(|head| head.account == id.account);
+        if !self.is_routed_full_node(host) || !later.any(|head| self.oracle.leads_to(id, head)) {
+            return None;
+        }
+        self.reached_from(host).into_iter().filter(|(other, _)| self.is_ledger(*other)).map(|(_, links)| links).max()
     }
 
     /// The honest hosts to which a path of sound links leads, and its length.
