@@ -65,11 +65,14 @@ impl EarlierFinality {
 impl<D: Disk> Device<D> {
     /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner, and may.
     pub fn has_compared(&self) -> bool {
-        self.has_compared_chain() && !self.lacks_earlier_finality()
+        self.has_compared_chain() && !self.lacks_earlier_finality() && !self.is_behind_other_role()
     }
 
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
+        if self.is_behind_other_role() && (self.was_final_in_other_role(send) || !self.is_new_payment(send)) {
+            return false;
+        }
         let is_unproved = self.account.as_ref().is_some_and(|it| it.earlier_finality.unproved.contains(send));
         let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send) && !is_unproved;
         let has_voided_proof = self.light_wallet().is_some_and(|wallet| wallet.has_voided_proof(send));
@@ -105,6 +108,9 @@ impl<D: Disk> Device<D> {
         } else if at_ready.is_none() {
             let first_new = self.full().map_or_else(|| self.role.view().next_number(), |full| full.lattice.len());
             at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new });
+        }
+        if let Some(at_ready) = at_ready {
+            self.poll_other_role(at_ready.first_new);
         }
         self.poll_claimed_checkpoints();
         let (last_repeat, was_withholding) = (self.last_repeat(), self.lacks_earlier_finality());

@@ -90,7 +90,11 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        let entry = self.propose(|owner, view| owner.pay(view, order))?;
+        let entry = match self.propose(|owner, view| owner.pay(view, order)) {
+            // The other role may have shown her more money.
+            Err(Refusal::TooLittle { .. }) if self.is_behind_other_role() => return Err(Refusal::NotReady),
+            proposed => proposed?,
+        };
         self.check_room(order)?;
         let id = self.sign(entry)?;
         if let AnyRole::Light(light) = &mut self.role {

@@ -1,54 +1,128 @@
 //! Each role reads only its own log. So a start in the other role is refused while that would strand a payment which this
-//! device may be the only witness of.
+//! device may be the only witness of. And the other role may have shown more as final, so until this one has got as far, the
+//! device answers as it does on a disk that is known to be old.
 
-use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Network};
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor};
 use kestrel_light::LightWallet;
 use kestrel_store::{Disk, Error, Log};
 use kestrel_wallet::Identity;
 
-use crate::{ROOTS_FILE, light};
+use crate::role::AnyRole;
+use crate::{Device, ROOTS_FILE, light};
+
+/// What the other role's log shows that the device may have called final.
+#[derive(Default)]
+pub(crate) struct OtherRole {
+    /// The last checkpoint that this can rest on, and the ledger keys that the log knew of.
+    number: u64,
+    successors: Vec<Successor>,
+    /// A light wallet's final payments. A full node may get them as news, from a neighbour that is behind.
+    finals: BTreeSet<BlockId>,
+}
+
+impl OtherRole {
+    /// The checkpoint to wait for. A new ledger key may never reach the old one's numbers, but it repeats what they settled.
+    fn awaited(&self, network: &Network) -> u64 {
+        let later_keys = network.successors().iter().filter(|it| !self.successors.contains(it));
+        later_keys.map(|it| it.repeats_to.max(it.after)).fold(self.number, u64::min)
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Whether the other role may have shown something as final that this one cannot yet.
+    pub(crate) fn is_behind_other_role(&self) -> bool {
+        let awaited = self.role.other_role().awaited(self.role.network());
+        match &self.role {
+            _ if self.equivocation().is_some() => false,
+            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited,
+            AnyRole::Light(_) => awaited > 0,
+        }
+    }
+
+    pub(crate) fn was_final_in_other_role(&self, send: &BlockId) -> bool {
+        self.role.other_role().finals.contains(send)
+    }
+
+    /// Ends a light wallet's wait for good, once it has got that far. Payments from `first_new` on are new in this run.
+    pub(crate) fn poll_other_role(&mut self, first_new: u32) {
+        let AnyRole::Light(light) = &self.role else { return };
+        let awaited = light.other_role.awaited(self.role.network());
+        if awaited == 0 || !light.wallet.has_verdicts_from(&self.cx.clock, awaited, first_new) || !self.keep_all() {
+            return;
+        }
+        self.cx.disk.remove(ROOTS_FILE);
+        if let AnyRole::Light(light) = &mut self.role {
+            light.other_role = OtherRole::default();
+        }
+    }
+}
+
+impl<D: Disk> AnyRole<D> {
+    fn other_role(&self) -> &OtherRole {
+        match self {
+            Self::Full(full) => &full.other_role,
+            Self::Light(light) => &light.other_role,
+        }
+    }
+}
 
 /// Whether a full node with this lattice may start, if the owner's light wallet has run in the folder.
 pub(crate) fn check_light_log(
     disk: &mut impl Disk,
     lattice: &Lattice<impl BlockStore>,
     identity: &Identity,
-) -> Result<(), Error> {
+) -> Result<OtherRole, Error> {
     let (network, Some(enrolment)) = (lattice.network().with_handover(None), &identity.enrolment) else {
-        return Ok(());
+        return Ok(OtherRole::default());
     };
     let records = match light::read_log(disk, &network, &identity.address()) {
         Ok(log) if !log.records.is_empty() => log.records,
-        Ok(_) | Err(Error::OtherNetwork) => return Ok(()),
+        Ok(_) | Err(Error::OtherNetwork) => return Ok(OtherRole::default()),
         Err(error) => return Err(error),
     };
     let wallet = LightWallet::open(&network, identity.key.clone(), enrolment.clone(), records, [0; 32]);
     // The owner's own are in her wallet log, which both roles read.
-    match wallet.witnessed().filter(|id| id.account != identity.address() && lattice.find(id).is_none()).count() {
-        0 => Ok(()),
-        stranded => Err(Error::UnsettledInLightLog(stranded)),
+    let stranded =
+        wallet.witnessed().filter(|id| id.account != identity.address() && lattice.find(id).is_none()).count();
+    if stranded > 0 {
+        return Err(Error::UnsettledInLightLog(stranded));
     }
+    Ok(OtherRole {
+        number: wallet.root().map_or(0, |root| root.number),
+        successors: wallet.held().network().successors().to_vec(),
+        finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
+    })
 }
 
 /// Whether a light wallet may start, if a full node ran in the folder last.
 ///
 /// A full node does not record which blocks it has signed a receipt for, so every send counts that is not final. The
 /// owner's own are in her wallet log, which both roles read.
-pub(crate) fn check_block_log(disk: &mut impl Disk, network: &Network, owner: &Address) -> Result<(), Error> {
-    // Every start of a full node makes this file. It is only a cache, so its absence can say that the check has passed.
+pub(crate) fn check_block_log(disk: &mut impl Disk, network: &Network, owner: &Address) -> Result<OtherRole, Error> {
+    // Every start of a full node makes this file. It is only a cache, so its absence can say that the check has passed,
+    // and that the light wallet has since got as far as the block log.
     if !disk.names()?.iter().any(|name| name == ROOTS_FILE) {
-        return Ok(());
+        return Ok(OtherRole::default());
     }
+    let mut other = OtherRole::default();
     let unsettled = match Log::inspect(disk) {
-        Ok((theirs, log)) if theirs == *network => unsettled_sends(&Lattice::new(theirs, log), owner),
+        Ok((theirs, log)) if theirs == *network => {
+            let lattice = Lattice::new(theirs, log);
+            (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
+            unsettled_sends(&lattice, owner)
+        }
         Ok(_) | Err(Error::NoLog) => 0,
         Err(error) => return Err(error),
     };
     if unsettled > 0 {
         return Err(Error::UnsettledInBlockLog(unsettled));
     }
-    disk.remove(ROOTS_FILE);
-    Ok(())
+    if other.number == 0 {
+        disk.remove(ROOTS_FILE);
+    }
+    Ok(other)
 }
 
 fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> usize {

@@ -25,6 +25,15 @@ impl LightWallet {
         !earlier.any(|(send, _)| is_awaited(send)) && !unknown.any(is_awaited)
     }
 
+    /// The same, if that node had a state root from this number on, and each of those payments is final here or was not there.
+    pub fn has_verdicts_from(&self, clock: &Clock, root: u64, first_new: u32) -> bool {
+        let unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
+        let mut earlier = unproved.filter(|(send, entry)| entry.number < first_new || self.is_called_final(send));
+        self.own_head.certified_root >= root
+            && self.has_first_verdicts(clock, first_new)
+            && earlier.all(|(send, _)| self.is_called_provisional(send, root))
+    }
+
     /// The payments that the node which last reported on them called final, and whose proofs have not come.
     pub fn unproved_finals(&self) -> BTreeSet<BlockId> {
         let unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);

@@ -1,0 +1,60 @@
+//! Adding or dropping `--light` takes back nothing that the other role has shown as final.
+
+use kestrel_wallet::Refusal;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const OWNER: usize = 2;
+/// A certified node that is cut off from the ledger.
+const STALE: usize = 3;
+const NO_DEVICE: usize = 4;
+
+fn change_role(mesh: &mut Mesh) {
+    mesh[OWNER].sync().unwrap();
+    mesh.change_role(OWNER);
+}
+
+#[test]
+fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
+    for (kinds, goes_back) in [("LGlG", false), ("LGFG", false), ("LGlG", true), ("LGFG", true)] {
+        println!("{kinds}, and back: {goes_back}");
+        let mut mesh = Mesh::new(kinds);
+        if goes_back {
+            change_role(&mut mesh);
+        }
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
+        let finals = [mesh.pay(OWNER, GATEWAY, 500), mesh.pay(GATEWAY, OWNER, 700)];
+        let is_final = |mesh: &Mesh| finals.iter().all(|id| mesh.is_final(OWNER, id));
+        mesh.within(10, |mesh| is_final(mesh));
+        mesh.wait(10);
+
+        let takes_nothing_back = |mesh: &mut Mesh| {
+            let is_kept = |id| mesh.is_final(OWNER, id) || !mesh[OWNER].may_show_provisional(id);
+            finals.iter().all(is_kept) && (is_final(mesh) || !mesh[OWNER].has_compared())
+        };
+        change_role(&mut mesh);
+        for _ in 0..2 {
+            mesh.cut_power(OWNER);
+            mesh.join(OWNER, STALE);
+            mesh.throughout(200, takes_nothing_back);
+        }
+        let funded = mesh.order(NO_DEVICE, BALANCE);
+        assert_eq!(mesh.submit(OWNER, &funded), Err(Refusal::NotReady));
+        let new = mesh.pay(STALE, OWNER, 3);
+        mesh.within(5, |mesh| mesh.is_applied(OWNER, &new) && mesh[OWNER].may_show_provisional(&new));
+
+        mesh.join(OWNER, GATEWAY);
+        mesh.within(150, |mesh| {
+            assert!(takes_nothing_back(mesh));
+            mesh[OWNER].has_compared()
+        });
+        // The wait is over for good, even with no certified node in reach.
+        assert!(mesh[OWNER].keep_final());
+        mesh.cut_power(OWNER);
+        mesh.start_as(STALE, 'F', mesh.backup(STALE));
+        mesh.join(OWNER, STALE);
+        mesh.within(150, |mesh| mesh[OWNER].has_compared() && is_final(mesh));
+    }
+}

@@ -1,0 +1,22 @@
+# B15: a change of role took back "final"
+
+## How it showed
+Two testers found this on real processes, with no fault. A wallet showed two payments as final, and was started in the same folder with `--light` added or dropped, beside a node that was behind.
+It showed one as provisional, answered 404 for the other, told a stale balance as final, and refused a funded order. Going back to an earlier role did the same beside any neighbour.
+
+## Cause and fix
+Each role reads only its own log, and took that for the newest that there had been.
+
+**Invariant.** A device says nothing that goes back on any log in its folder.
+
+Each start already opens the other role's log, to look for witnessed blocks. It now keeps that log's last checkpoint or state root, and [withholds those answers](../docs/disk-format.md#changing-role) until it has got as far.
+Nothing new is written: both logs stay in the folder, so a restart finds the same number again. A new ledger key lowers the number to that of its last repeat.
+
+Marking the old log as not caught up would not do, since a certified node that is behind ends that wait.
+
+## Test
+`device/tests/light/roles.rs`: both ways and back again, beside a certified node that is behind, and across a restart.
+
+## Cost
+After a change of role in a cut-off village, the owner may have no balance but the last known one until the checkpoints or a certified node come. She can trade, and an order beyond that figure gets 503 in place of 422.
+A full node waits for the light wallet's newest root, even if a walker brought that and nothing rested on it. A light wallet reads the block log at each start until its wait is over.
