@@ -106,6 +106,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
+| B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |

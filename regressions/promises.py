@@ -29,12 +29,12 @@ GRANT, START_S, CASES = 100_000, 90, {}
 
 
 class Phone(rig.Node):
-    def ask(self, path, body=None, key=None):
+    def ask(self, path, body=None, key=None, method=None):
         """The status and the answer, whatever they are."""
         try:
             headers = {"Authorization": "Bearer " + (self.data / "api-token").read_text().strip(), "Content-Type": "application/json"}
             url, data = f"http://{rig.HOST}:{self.api_port}/v1/{path}", body and json.dumps(body).encode()
-            with rig.HTTP.open(urllib.request.Request(url, data, headers | ({"Idempotency-Key": key} if key else {})), timeout=20) as answer:
+            with rig.HTTP.open(urllib.request.Request(url, data, headers | ({"Idempotency-Key": key} if key else {}), method=method), timeout=20) as answer:
                 return answer.status, json.load(answer)
         except urllib.error.HTTPError as error:
             return error.code, json.load(error)
@@ -577,6 +577,33 @@ def ledger_waits_until_overruled(binary, trigger):
             subprocess.run([binary, "settlement", "overrule", "--data", ledger.data], capture_output=True, check=True)
         if not poll(lambda: a.payment(second).get("final"), bool, START_S):
             return "it does not sign"
+
+
+@case
+def old_write_off_hides_a_new_loss(binary, trigger):
+    """P49. A stall writes off a loss, and becomes a light wallet, whose history lacks that loss. Then it is cheated again."""
+    with running(binary, "fk-G fs-fk fc-fk fd-fk fc'-G fd'-G") as mesh:
+        gateway, kiosk, stall = mesh["G fk fs"]
+
+        def lost_to(cheat):
+            near, far = mesh[f"{cheat} {cheat}'"]
+            mesh.cut("fk-G")
+            gateway.see_final(far.pay(gateway, 5000))
+            bad = near.pay(stall, 5000)
+            rig.wait_for(lambda: (stall.call(f"history/{bad}") or {}).get("claimed"), START_S, "claim")
+            near.kill(), far.kill(), mesh.heal("fk-G")
+            stall.see_final(bad, 2 * START_S)
+            rig.wait_for(lambda: not stall.status()["provisional"] and not kiosk.status()["provisional"], START_S, "settlement")
+            return rig.wait_for(stall.money, START_S, "balance")["lost"]
+
+        rule.require(lost_to("fc") == 5000, "the first loss does not count")
+        rule.require(stall.ask("wallet/limit", {"limit": 6000}, method="PUT")[1]["money"]["lost"] == 0, "no write-off")
+        stall.stop()
+        stall.flags += ["--light"] * trigger
+        stall.start()
+        rig.wait_for(stall.money, START_S, "balance")
+        if (lost := lost_to("fd")) != 5000:
+            return f"a new loss of 5000 counts as {lost}"
 
 
 def attempt(name, binary, trigger):

@@ -11,7 +11,8 @@ use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 pub struct Limit {
     /// The limit.
     pub cents: u64,
-    /// Her final losses when she last set it. Those no longer count against it, or one bad day would use it up for good.
+    /// The [`Page::final_loss`] of the payments that she wrote off when she set it. Those no longer count against it, or one
+    /// bad day would use it up for good.
     pub written_off: u64,
 }
 
@@ -94,6 +95,17 @@ impl<'a> Page<'a> {
     /// The number of a payment, if it is in the history.
     pub fn number_of(&self, id: &BlockId) -> Option<u32> {
         self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
+    }
+
+    /// The payments in which she has lost money for good.
+    pub fn final_losses(&self) -> Vec<BlockId> {
+        let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good() > 0);
+        losses.map(|(number, _)| self.view.id_of(*number)).collect()
+    }
+
+    /// What one payment adds to her final losses. That is nothing once it has left the history.
+    pub fn final_loss(&self, id: &BlockId) -> u64 {
+        self.number_of(id).map_or(0, |number| self.history().entries()[&number].lost_for_good())
     }
 
     /// The address at the other end of a payment in the history. That costs far less than its [`Page::row`].

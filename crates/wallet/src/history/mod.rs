@@ -248,6 +248,11 @@ impl Money {
 }
 
 impl Entry {
+    /// Its part of [`Money::lost_for_good`].
+    pub(crate) fn lost_for_good(&self) -> u64 {
+        if self.state.status.is_final { self.lost() } else { 0 }
+    }
+
     fn lost(&self) -> u64 {
         self.relied_on.saturating_sub(self.state.moved)
     }

@@ -1,15 +1,16 @@
 //! How much the owner will risk on provisional money.
 
-use std::fs;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fs, io};
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use kestrel_lattice::BlockId;
 use kestrel_node::api::Problem;
 use kestrel_node::files;
-use kestrel_wallet::page::Limit;
 use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
@@ -20,26 +21,45 @@ use super::view::Summary;
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
 
-/// The limit, and the file that keeps its two numbers.
+/// What the owner has set.
+pub struct Setting {
+    pub cents: u64,
+    /// The losses that she has written off. They are named, since a total would pass to new losses once these left the history.
+    pub written_off: BTreeSet<BlockId>,
+}
+
+/// That, and the file that keeps it: the limit, and then those ids.
 pub struct LimitFile {
     path: Mutex<PathBuf>,
-    current: watch::Sender<Limit>,
+    current: watch::Sender<Arc<Setting>>,
 }
 
 impl LimitFile {
     pub fn read(path: PathBuf) -> Self {
         let parse = |text: String| {
-            let (cents, written_off) = text.trim().split_once(' ').unwrap_or((text.trim(), "0"));
-            Some(Limit { cents: cents.parse().ok()?, written_off: written_off.parse().ok()? })
+            let mut words = text.split_whitespace();
+            let cents = words.next()?.parse().ok()?;
+            // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
+            Some(Setting { cents, written_off: words.filter_map(|word| word.parse().ok()).collect() })
         };
         // A limit that cannot be read must not pass for a higher one.
-        let otherwise = Limit { cents: if path.exists() { 0 } else { FIRST_LIMIT }, written_off: 0 };
-        let limit = fs::read_to_string(&path).ok().and_then(parse).unwrap_or(otherwise);
-        Self { path: Mutex::new(path), current: watch::Sender::new(limit) }
+        let otherwise = Setting { cents: if path.exists() { 0 } else { FIRST_LIMIT }, written_off: BTreeSet::new() };
+        let setting = fs::read_to_string(&path).ok().and_then(parse).unwrap_or(otherwise);
+        Self { path: Mutex::new(path), current: watch::Sender::new(Arc::new(setting)) }
     }
 
-    pub fn get(&self) -> Limit {
-        *self.current.borrow()
+    pub fn get(&self) -> Arc<Setting> {
+        self.current.borrow().clone()
+    }
+
+    /// Earlier write-offs stay, since a change of role can bring their payments back.
+    fn set(&self, cents: u64, losses: Vec<BlockId>) -> io::Result<()> {
+        let path = self.path.blocking_lock();
+        let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
+        let lines = Vec::from_iter([cents.to_string()].into_iter().chain(written_off.iter().map(BlockId::to_string)));
+        files::replace(&path, 0o600, lines.join("\n").as_bytes())?;
+        self.current.send_replace(Arc::new(Setting { cents, written_off }));
+        Ok(())
     }
 }
 
@@ -56,13 +76,8 @@ pub struct NewLimit {
     (status = 507, description = "It could not be written, and the old limit stands"),
 ))]
 pub async fn set(State(wallet): State<Arc<Wallet>>, Json(new): Json<NewLimit>) -> Result<Json<Summary>, Problem> {
-    let written_off = wallet.look(|view| view.history().money().lost_for_good).await?;
-    let (limit, writer) = (Limit { cents: new.limit, written_off }, wallet.clone());
-    let written = tokio::task::spawn_blocking(move || {
-        let path = writer.limit.path.blocking_lock();
-        files::replace(&path, 0o600, format!("{} {written_off}", limit.cents).as_bytes())
-            .map(|()| _ = writer.limit.current.send_replace(limit))
-    });
+    let (losses, writer) = (wallet.look(|view| view.page.final_losses()).await?, wallet.clone());
+    let written = tokio::task::spawn_blocking(move || writer.limit.set(new.limit, losses));
     let written = written.await.unwrap_or_else(|stopped| Err(stopped.into()));
     written.map_err(|error| Problem::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full"))?;
     super::summary(State(wallet)).await

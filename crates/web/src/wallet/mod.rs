@@ -78,7 +78,7 @@ impl Wallet {
     {
         let limit = self.limit.get();
         let read = move |device: &mut Device<Folder>| {
-            if device.keep_final() { Ok(read(View::of(device, limit))) } else { Err(Problem::not_durable()) }
+            if device.keep_final() { Ok(read(View::of(device, &limit))) } else { Err(Problem::not_durable()) }
         };
         self.reviewed(read).await?
     }

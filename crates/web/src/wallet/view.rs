@@ -13,6 +13,8 @@ use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::limit::Setting;
+
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
     device: &'a Device<Folder>,
@@ -139,7 +141,10 @@ pub struct Payment {
 
 impl<'a> View<'a> {
     /// The history must be up to date.
-    pub fn of(device: &'a Device<Folder>, limit: Limit) -> Self {
+    pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
+        let page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        let written_off = setting.written_off.iter().map(|id| page.final_loss(id)).fold(0, u64::saturating_add);
+        let limit = Limit { cents: setting.cents, written_off };
         Self { page: device.page(limit), device, limit }
     }
 
