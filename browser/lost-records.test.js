@@ -113,6 +113,32 @@ describe("lost records", { concurrency: 2 }, () => {
     });
   }
 
+  test("an old disk in a cut-off village pays, and still warns of a payment that she may have forgotten", async (t) => {
+    const { rig, gateway, stall, resident } = await market(t, ["--light"]);
+    await stall.stop();
+    const neighbour = await rig.phone(2, { peers: [gateway], flags: ["--light"], side: null });
+    await neighbour.ready();
+    await resident.stop();
+    cpSync(join(rig.dir, resident.data), join(rig.dir, "backup"), { recursive: true });
+    await resident.start([gateway, neighbour]);
+    await resident.ready();
+    await resident.pay(neighbour, 700);
+    await until(async () => (await neighbour.call("history?stage=final&direction=in")).payments?.some(({ amount }) => amount === 700));
+    await gateway.stop();
+    await resident.pay(neighbour, 100);
+    cpSync(join(rig.dir, "backup"), await emptyDisk(rig, resident), { recursive: true });
+    await resident.start([neighbour]);
+    await resident.ready();
+
+    const purse = await rig.open(resident.link);
+    await toConfirm(purse, neighbour, 100);
+    await sees(purse, ".note", "cannot check all your earlier payments");
+    await pay(purse);
+    await sees(purse, "[role=alert]", "You may have paid this already");
+    await tap(purse, "This is another");
+    await sees(purse, ".banner", "Paid");
+  });
+
   test('a double tap on "Pay" does not land on "This is another"', async (t) => {
     const { rig, stall, resident } = await market(t);
     await resident.pay(stall, 400);

@@ -102,6 +102,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B14 | [A wallet that had missed a ledger key kept what that key had voided](b14-missed-ledger-key.md) |
 | B15 | [An old or empty disk answered before it had caught up](b15-answers-before-catching-up.md) |
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
+| B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |

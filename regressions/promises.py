@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import json
 import os
+import pty
 import random
 import shutil
 import subprocess
@@ -604,6 +605,25 @@ def old_write_off_hides_a_new_loss(binary, trigger):
         rig.wait_for(stall.money, START_S, "balance")
         if (lost := lost_to("fd")) != 5000:
             return f"a new loss of 5000 counts as {lost}"
+
+
+@case
+def old_disk_may_sign_and_cannot_pay_at_a_terminal(binary, trigger):
+    """P22. Her disk is proved old in a cut-off village, so her history is withheld. `kestrel pay` must still work."""
+    with running(binary, "fa-G s-G fa-s") as mesh:
+        a, stall = mesh["fa s"]
+        a.back_up()
+        stall.see_final(a.see_final(a.pay(stall, 700))["id"])
+        time.sleep(5)
+        mesh.cut("fa-G s-G")
+        rig.wait_for(lambda: not stall.status()["route"] or stall.status()["peers"] == 1, START_S, "cut")
+        a.pay(stall, 100)
+        a.restart("old" if trigger else None)
+        rig.wait_for(lambda: a.status()["may_sign"], 2 * START_S, "wallet that may sign")
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, b"y\n")
+        paid = subprocess.run([binary, "pay", stall.address, "200", "--data", a.data], stdin=terminal, capture_output=True, text=True)
+        return paid.returncode and f"she may sign, and is told: {paid.stderr.strip()[-80:]}"
 
 
 def attempt(name, binary, trigger):

@@ -190,9 +190,11 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
 }
 
 fn confirm(api: &Api, to: &str, amount: Amount) -> Result<()> {
-    let ask = || api.get(&format!("history?direction=out&stage=rejected&with={to}"));
-    let rejected = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, ask)?;
-    if words::list(&rejected["payments"]).any(|payment| payment["can_flip"] == true) {
+    let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, || api.get(&format!("payees/{to}")))?;
+    if paid["complete"] != true {
+        eprintln!("Warning: this wallet cannot check all your earlier payments yet. Be sure that this is a new one.");
+    }
+    if !paid["may_flip"].is_null() {
         eprintln!("Warning: a rejected payment to this payee can still flip. If it does, you will have paid twice.");
     }
     ensure!(agrees(&format!("Pay {} to {to}?", words::money(amount.cents())))?, "nothing was paid");

@@ -155,9 +155,11 @@ export function confirm({ key }, { watch, left }) {
   ];
 }
 
+const paidTo = (payee) => call(`payees/${encodeURIComponent(payee)}`);
+
 /** Her latest payment with an order's payee and amount, unless that was rejected. */
 async function lastAlike({ to: payee, amount: cents }) {
-  const { payments } = await call(`history?direction=out&${new URLSearchParams({ with: payee })}`);
+  const { payments } = await paidTo(payee);
   const last = payments.find((payment) => payment.amount === cents);
   return last?.stage === "rejected" ? null : last;
 }
@@ -194,20 +196,19 @@ export function unansweredNotices({ watch, left }) {
 }
 
 async function warnings({ to: payee, amount: cents }) {
-  const made = async (filter) => (await call(`history?direction=out&${new URLSearchParams(filter)}`)).payments;
   // A payee that is not known is refused when she taps Pay.
   const read = call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? {} : Promise.reject(error)));
-  const [[last], rejected, asked] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" }), read]);
+  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), read]);
   // She must see how that ends before she can pay.
   if (asked.checking_payee) throw Object.assign(new Problem({ status: 503, code: "checking-payee" }), { isFailedCall: true });
-  const mayReturn = rejected.find((payment) => payment.can_flip);
   const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
   return [
-    mayReturn && note("care", "warning", t("warn-may-flip", { amount: money(mayReturn.amount) })),
+    !complete && note("care", "warning", t("warn-history-incomplete")),
+    mayFlip && note("care", "warning", t("warn-may-flip", { amount: money(mayFlip) })),
     last?.stage === "sending"
       ? note("care", "warning", t("warn-still-sending", { amount: money(last.amount) }))
       : isRepeat && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
     asked.payee_checked === false && note("care", "warning", t("warn-payee-unchecked")),
-    !last && note("plain", "unknown", t("new-payee")),
+    !last && complete && note("plain", "unknown", t("new-payee")),
   ];
 }

@@ -4,6 +4,7 @@ mod events;
 mod history;
 mod limit;
 mod overrule;
+mod payee;
 mod request;
 pub mod scan;
 mod till;
@@ -53,6 +54,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(history::one))
         .routes(routes!(history::claim))
         .routes(routes!(history::payees))
+        .routes(routes!(payee::paid))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })

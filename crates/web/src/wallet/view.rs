@@ -157,6 +157,15 @@ impl<'a> View<'a> {
         self.device.has_compared()
     }
 
+    pub fn may_sign(&self) -> bool {
+        self.device.may_sign()
+    }
+
+    /// Whether it may say how a payment stands.
+    pub fn may_show(&self, row: &Row) -> bool {
+        row.state.status.is_final || self.device.may_show_provisional(&row.id)
+    }
+
     pub fn summary(&self) -> Summary {
         let (device, account) = (self.device, self.page.summary());
         let destination = device.route().map(|route| route.destination);

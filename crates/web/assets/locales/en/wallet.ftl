@@ -54,6 +54,7 @@ too-much = You have only { $balance }.
 confirm = Is this right?
 pay-amount = Pay { $amount }
 new-payee = New to you. Is this picture on their phone?
+warn-history-incomplete = This phone cannot check all your earlier payments yet. Be sure that you have not made this one already.
 warn-may-flip = Your rejected payment of { $amount } may still go through. Then you will have paid twice.
 warn-still-sending = Your last payment of { $amount } is still sending. This would be a second one.
 warn-repeat = You have just paid them { $amount }. This would be a second payment.
