@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import json
 import os
+import pty
 import random
 import shutil
 import subprocess
@@ -29,12 +30,12 @@ GRANT, START_S, CASES = 100_000, 90, {}
 
 
 class Phone(rig.Node):
-    def ask(self, path, body=None, key=None):
+    def ask(self, path, body=None, key=None, method=None):
         """The status and the answer, whatever they are."""
         try:
             headers = {"Authorization": "Bearer " + (self.data / "api-token").read_text().strip(), "Content-Type": "application/json"}
             url, data = f"http://{rig.HOST}:{self.api_port}/v1/{path}", body and json.dumps(body).encode()
-            with rig.HTTP.open(urllib.request.Request(url, data, headers | ({"Idempotency-Key": key} if key else {})), timeout=20) as answer:
+            with rig.HTTP.open(urllib.request.Request(url, data, headers | ({"Idempotency-Key": key} if key else {}), method=method), timeout=20) as answer:
                 return answer.status, json.load(answer)
         except urllib.error.HTTPError as error:
             return error.code, json.load(error)
@@ -748,6 +749,52 @@ def pages_miss_a_payment_that_is_claimed_between_them(binary, trigger):
             ids += [payment["id"] for payment in page["payments"]]
         if ids.count(sale) != 1:
             return f"the pages list it {ids.count(sale)} times"
+
+
+@case
+def old_write_off_hides_a_new_loss(binary, trigger):
+    """P49. A stall writes off a loss, and becomes a light wallet, whose history lacks that loss. Then it is cheated again."""
+    with running(binary, "fk-G fs-fk fc-fk fd-fk fc'-G fd'-G") as mesh:
+        gateway, kiosk, stall = mesh["G fk fs"]
+
+        def lost_to(cheat):
+            near, far = mesh[f"{cheat} {cheat}'"]
+            mesh.cut("fk-G")
+            gateway.see_final(far.pay(gateway, 5000))
+            bad = near.pay(stall, 5000)
+            rig.wait_for(lambda: (stall.call(f"history/{bad}") or {}).get("claimed"), START_S, "claim")
+            near.kill(), far.kill(), mesh.heal("fk-G")
+            stall.see_final(bad, 2 * START_S)
+            rig.wait_for(lambda: not stall.status()["provisional"] and not kiosk.status()["provisional"], START_S, "settlement")
+            return rig.wait_for(stall.money, START_S, "balance")["lost"]
+
+        rule.require(lost_to("fc") == 5000, "the first loss does not count")
+        rule.require(stall.ask("wallet/limit", {"limit": 6000}, method="PUT")[1]["money"]["lost"] == 0, "no write-off")
+        stall.stop()
+        stall.flags += ["--light"] * trigger
+        stall.start()
+        rig.wait_for(stall.money, START_S, "balance")
+        if (lost := lost_to("fd")) != 5000:
+            return f"a new loss of 5000 counts as {lost}"
+
+
+@case
+def old_disk_may_sign_and_cannot_pay_at_a_terminal(binary, trigger):
+    """P22. Her disk is proved old in a cut-off village, so her history is withheld. `kestrel pay` must still work."""
+    with running(binary, "fa-G s-G fa-s") as mesh:
+        a, stall = mesh["fa s"]
+        a.back_up()
+        stall.see_final(a.see_final(a.pay(stall, 700))["id"])
+        time.sleep(5)
+        mesh.cut("fa-G s-G")
+        rig.wait_for(lambda: not stall.status()["route"] or stall.status()["peers"] == 1, START_S, "cut")
+        a.pay(stall, 100)
+        a.restart("old" if trigger else None)
+        rig.wait_for(lambda: a.status()["may_sign"], 2 * START_S, "wallet that may sign")
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, b"y\n")
+        paid = subprocess.run([binary, "pay", stall.address, "200", "--data", a.data], stdin=terminal, capture_output=True, text=True)
+        return paid.returncode and f"she may sign, and is told: {paid.stderr.strip()[-80:]}"
 
 
 def attempt(name, binary, trigger):

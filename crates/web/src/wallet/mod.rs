@@ -5,6 +5,7 @@ mod events;
 mod history;
 mod limit;
 mod overrule;
+mod payee;
 mod request;
 pub mod scan;
 mod till;
@@ -56,6 +57,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(history::one))
         .routes(routes!(history::claim))
         .routes(routes!(history::payees))
+        .routes(routes!(payee::paid))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
@@ -82,7 +84,7 @@ impl Wallet {
     {
         let limit = self.limit.get();
         let read = move |device: &mut Device<Folder>| {
-            if device.keep_final() { Ok(read(View::of(device, limit))) } else { Err(Problem::not_durable()) }
+            if device.keep_final() { Ok(read(View::of(device, &limit))) } else { Err(Problem::not_durable()) }
         };
         self.reviewed(read).await?
     }

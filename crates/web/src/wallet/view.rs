@@ -13,6 +13,8 @@ use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::limit::Setting;
+
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
     device: &'a Device<Folder>,
@@ -139,7 +141,10 @@ pub struct Payment {
 
 impl<'a> View<'a> {
     /// The history must be up to date.
-    pub fn of(device: &'a Device<Folder>, limit: Limit) -> Self {
+    pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
+        let page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        let written_off = setting.written_off.iter().map(|id| page.final_loss(id)).fold(0, u64::saturating_add);
+        let limit = Limit { cents: setting.cents, written_off };
         Self { page: device.page(limit), device, limit }
     }
 
@@ -150,6 +155,15 @@ impl<'a> View<'a> {
     /// See [`Device::has_compared`].
     pub fn has_compared(&self) -> bool {
         self.device.has_compared()
+    }
+
+    pub fn may_sign(&self) -> bool {
+        self.device.may_sign()
+    }
+
+    /// Whether it may say how a payment stands.
+    pub fn may_show(&self, row: &Row) -> bool {
+        row.state.status.is_final || self.device.may_show_provisional(&row.id)
     }
 
     pub fn summary(&self) -> Summary {
