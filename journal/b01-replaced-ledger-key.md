@@ -86,3 +86,11 @@ Settled blocks reach a restored full node without their signatures. It therefore
 Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
 A restored node that has counted a void checkpoint, or lacks some that stand, still waits for the repeats. A review found that its owner could not overrule that, so in a cut-off village she could never pay.
 She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet log names the block that she has accepted, in a new entry. If that block was a forgery, her next one makes it hers.
+
+## A peer was sent the old key's checkpoints for ever
+The simulation found this, in seed 8200482 at 074adb8. After a new key, the ledger counted every checkpoint but held next to none of a gateway's blocks. The gateway therefore packed it *all* that it held, from the first checkpoint.
+That was too much for one bundle, and a replaced key's checkpoints must go first, so the bundle had only those and the blocks that they anchor. The ledger held all of it, and every later session brought the same bundle. Nothing settled again.
+With the shipped sizes this takes a backlog of over 5.8 million blocks, and under a thirtieth as many anchored.
+
+A missing set is now not widened if it would then be cut by its checkpoints (`MissingSet::widen`). `a_backlog_of_several_bundles_reaches_a_ledger…` in `device/tests/light/ledger_key.rs` failed before.
+The cost is that two wiped phones may be packed different bundles for such a backlog.

@@ -640,3 +640,19 @@ fn an_owner_remembers_a_block_that_she_had_got_back_and_that_a_new_ledger_key_dr
         assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
     }
 }
+
+/// The ledger holds next to nothing of what the gateway does, but all that the old key anchored.
+#[test]
+fn a_backlog_of_several_bundles_reaches_a_ledger_that_holds_only_what_the_old_key_anchored() {
+    let mut mesh = Mesh::new("LGl");
+    replace_ledger(&mut mesh);
+    let last = (0..6000).map(|_| mesh.town.send(PAYER, PAYEE, 1)).max().unwrap();
+    mesh.publish_to(GATEWAY);
+    mesh.configure(GATEWAY, Config { large_blocks: 100, bundle_blocks: 4000, ..Config::DEFAULT });
+    mesh.meddle(|_, _, message| match message {
+        Message::Gossip(gossip::Message::Have(_)) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(120, |mesh| mesh.is_final(LEDGER, &last));
+}

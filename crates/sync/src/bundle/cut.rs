@@ -16,7 +16,10 @@ impl MissingSet {
     ///
     /// A wiped phone has its own chain back, and some live news, before its first reconciliation ends. A bundle that
     /// built on those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
-    pub fn widen(&self, lattice: &Lattice<impl BlockStore>) -> Option<Self> {
+    ///
+    /// If that would be [cut](Self::cut) at `most` blocks by its checkpoints, the peer may hold all of the first part, and
+    /// would be sent it after every reconciliation.
+    pub fn widen(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
         if held > self.blocks.len() / WIDENING || self.most_checkpoints.is_some() {
             return None;
@@ -24,7 +27,9 @@ impl MissingSet {
         let weight = |at: &Ref| if lattice.fields(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
         let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
         let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
-        (all - lacked <= lacked / WIDENING).then(|| Self { checkpoint: 0, ..self.with(blocks) })
+        let wide = Self { checkpoint: 0, ..self.with(blocks) };
+        let is_cut_by_checkpoints = wide.blocks.len() > most && wide.needs_checkpoints(lattice);
+        if all - lacked > lacked / WIDENING || is_cut_by_checkpoints { None } else { Some(wide) }
     }
 
     /// The older part of this missing set, of at most `most` blocks. A later bundle brings the rest.

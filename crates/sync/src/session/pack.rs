@@ -135,7 +135,9 @@ impl Packer {
         offer: &mut Offer,
     ) -> Option<Packed> {
         if offer.key.is_none() {
-            offer.missing = offer.missing.widen(cx.lattice).map_or_else(|| offer.missing.clone(), Arc::new);
+            if let Some(wide) = offer.missing.widen(cx.lattice, cx.config.bundle_blocks) {
+                offer.missing = Arc::new(wide);
+            }
             offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0)));
         }
         let cached = self.cache.iter().position(|cached| Some(cached.key) == offer.key);
