@@ -89,3 +89,14 @@ It woke with every time-out over, and signed. The check was right: nobody had ha
 
 A device that is counting such a time now runs every 5 s. If it finds that it has not run for 30 s, it asks everybody again and the wait begins afresh (`Device::notice_pause`). The tests are `time_for_which_her_phone_was_paused…`
 and `a_pause_of_her_phone…`. The cost is up to two more minutes after such a pause. No check was changed.
+
+## A neighbour got her block after it had answered
+The simulation found this, in seed 8203772 at 074adb8. A gateway on an old disk had paused its neighbour's gossip, since it was catching up. That neighbour had answered truly, and got the forgotten blocks from a light wallet
+three seconds later. Only the gossip would have announced them. The gateway signed over the first of them when its own merge ended, seven seconds after that.
+
+**Invariant.** Until an owner has signed, each neighbour tells her of every later block of hers that it gets, whatever its gossip and its sessions are doing.
+
+A device that gets a later block of a neighbour's than both knew of now answers her question once more, with the proof. If she has not signed since her start, she asks again (`device/src/own_chain.rs`).
+`a_neighbour_that_gets_her_forgotten_blocks_after_its_answer…` in `device/tests/light/late_blocks.rs` failed before.
+
+The cost is at most one more answer and one sync for each link, when the first new block that a neighbour gets of hers does not come in her request for a receipt. No message changed.

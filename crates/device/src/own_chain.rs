@@ -1,5 +1,8 @@
 //! After every start, an owner asks on each link and circuit what the other end holds of her chain. [`kestrel_wallet::Readiness`] says what she
 //! makes of the answers.
+//!
+//! A neighbour that gets a later block of hers answers once more, since its gossip may be paused. She then asks again, unless
+//! she has signed since her start.
 
 use std::time::Duration;
 
@@ -23,12 +26,23 @@ pub(crate) struct HeadExchange {
     pub best_route: Option<Destination>,
     /// The height in the owner's last question. The neighbour proves no block below it.
     asked_from: u32,
+    /// The length of her chain in the neighbour's last answer.
+    answered_height: Option<u32>,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
     question: Option<u32>,
+    /// The length of the neighbour's chain that both ends know of. Its question is answered once more if a longer one comes.
+    known_height: Option<u32>,
     /// The bytes of the answers so far. Once they would fill a message, a further question gets no evidence.
     supplied: usize,
     /// A block of the owner's that the neighbour claims to have, until it is held here, and when it was last asked for.
     lacking: Option<(BlockId, Option<Duration>)>,
+}
+
+impl HeadExchange {
+    /// The neighbour has itself shown this block of its owner's, so she need not be told of it.
+    pub fn note_shown(&mut self, id: &BlockId) {
+        self.known_height = self.known_height.map(|known| known.max(id.seq.saturating_add(1)));
+    }
 }
 
 /// The owner's side.
@@ -78,12 +92,19 @@ impl<D: Disk> Device<D> {
         let admitted = self.take_head_proofs(peer, reply);
         let Some(Account { owner, .. }) = &mut self.account else { return admitted };
         let lacking = owner.hear_head_reply(&self.cx.clock, &*self.role.view(), peer, is_caught_up, head);
-        let Some(lacking) = lacking else { return admitted };
         let exchange = &mut self.cx.neighbour(peer).head_exchange;
-        exchange.lacking = Some((lacking, None));
-        // It is on another branch than her head, and has come with no proof. That branch may yet win.
-        if lacking.seq < exchange.asked_from {
-            self.send_head_request(peer, lacking.seq);
+        let height = head.map_or(0, |head| head.seq.saturating_add(1));
+        let has_grown = exchange.answered_height.is_some_and(|earlier| height > earlier.max(exchange.asked_from));
+        exchange.answered_height = Some(height);
+        if let Some(lacking) = lacking {
+            exchange.lacking = Some((lacking, None));
+            // It is on another branch than her head, and has come with no proof. That branch may yet win.
+            if lacking.seq < exchange.asked_from {
+                self.send_head_request(peer, lacking.seq);
+            }
+        }
+        if has_grown && !self.owner().is_some_and(|owner| owner.has_signed()) {
+            self.send_head_request(peer, self.own_height());
         }
         admitted
     }
@@ -108,6 +129,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn poll_head_requests(&mut self) {
+        self.reopen_questions();
         let is_open = |exchange: &HeadExchange| exchange.question.is_some() || exchange.lacking.is_some();
         let peers = self.cx.neighbours.iter().filter(|(_, it)| is_open(&it.head_exchange)).map(|(peer, _)| *peer);
         for peer in Vec::from_iter(peers) {
@@ -138,7 +160,23 @@ impl<D: Disk> Device<D> {
     pub(crate) fn hear_head_request(&mut self, peer: Peer, height: u32) {
         // An honest neighbour asks once, and its answer proves what it says even if the question has come twice.
         let has_budget = self.cx.neighbour(peer).head_exchange.supplied < Evidence::MOST_BYTES;
-        self.answer_head_request(peer, if has_budget { height } else { u32::MAX });
+        let height = if has_budget { height } else { u32::MAX };
+        let known_height = self.role.height_of(&self.cx.address_of(peer)).max(height);
+        self.cx.neighbour(peer).head_exchange.known_height = Some(known_height);
+        self.answer_head_request(peer, height);
+    }
+
+    /// Owes another answer to each neighbour of whom a later block has come since her question.
+    fn reopen_questions(&mut self) {
+        for neighbour in self.cx.neighbours.values_mut() {
+            let exchange = &mut neighbour.head_exchange;
+            if let Some(known) = exchange.known_height
+                && self.role.height_of(&neighbour.address) > known
+            {
+                exchange.known_height = None;
+                exchange.question.get_or_insert(known);
+            }
+        }
     }
 
     fn answer_head_request(&mut self, peer: Peer, height: u32) {

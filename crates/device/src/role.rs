@@ -141,6 +141,9 @@ pub(crate) trait Role<D: Disk> {
     /// Whether neighbours can take it that what it lacks of their accounts, it was never given.
     fn can_report_heads(&self) -> bool;
 
+    /// The length of the longest branch that it holds of an account.
+    fn height_of(&self, address: &Address) -> u32;
+
     /// What it holds of a neighbour's account, whose owner has a chain this long.
     fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply;
 

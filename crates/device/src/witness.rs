@@ -101,6 +101,7 @@ impl<D: Disk> Device<D> {
         }
         let neighbour = self.cx.neighbours.get_mut(&peer).expect("only a neighbour is heard");
         neighbour.witnessing.add(&self.cx.clock, keep.id);
+        neighbour.head_exchange.note_shown(&keep.id);
         let verified = self.role.admit_keep(&mut self.cx, peer, keep)?;
         self.note_own_blocks(&verified);
         Ok(())

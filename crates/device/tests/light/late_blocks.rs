@@ -144,3 +144,35 @@ fn time_for_which_her_phone_was_paused_does_not_count_as_waiting_for_answers() {
         assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, last.seq + 1);
     }
 }
+
+/// Nothing else passes between the two, as when a merge has paused their gossip.
+#[test]
+fn a_neighbour_that_gets_her_forgotten_blocks_after_its_answer_tells_her_of_each() {
+    for kinds in ["LGFlF", "LGFll", "LGllF", "LGlll"] {
+        println!("{kinds}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.cut_power(OWNER);
+        mesh.join(KIOSK, OWNER);
+        mesh.within(20, |mesh| mesh[OWNER].may_sign());
+        mesh.meddle(|from, to, message| match message {
+            Message::Owner(_) => vec![message],
+            _ if from == OWNER || to == OWNER => Vec::new(),
+            _ => vec![message],
+        });
+        let mut forgotten = None;
+        for _ in 0..3 {
+            let block = mesh.town.send(OWNER, KIOSK, 1);
+            mesh.publish_to(GATEWAY);
+            mesh.join(GATEWAY, KIOSK);
+            mesh.within(60, |mesh| mesh.is_applied(KIOSK, &block));
+            mesh.cut(GATEWAY, KIOSK);
+            mesh.wait(1);
+            let holds = mesh[OWNER].view().unwrap().holds(&block);
+            assert!(holds || !mesh[OWNER].may_sign(), "she would sign over {block:?}");
+            forgotten = Some(block);
+        }
+        mesh.stop_meddling();
+        mesh.within(60, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, forgotten.unwrap().seq + 1);
+    }
+}
