@@ -39,11 +39,15 @@ The cost is that a forged block stays until the merge ends. No format changed.
 
 **A merge left blocks that nothing proved.** A bundle's checkpoints go in after its blocks. A handover between two slices refused them, so the settled blocks that were in already had no proof until the repeats
 counted, and were then dropped unless they had come again (seed 32). Now a device inserts all the rest of such a bundle before it follows a handover, whether gossip, an answer or its network file brings that
-(`Sessions::admit_rest`). The log then reads as if the handover had come just after the merge, so a replay needs nothing new. We rejected making the handover wait for the slices, since a power cut would forget it,
+(`Full::end_merge_before`). The log then reads as if the handover had come just after the merge, so a replay needs nothing new. We rejected making the handover wait for the slices, since a power cut would forget it,
 and dropping those blocks, since they may have been shown. `keep_only_signed` stays for logs that earlier builds wrote, and for a node that voids its checkpoints again after a handover.
 The tests are `a_handover_in_the_middle_of_a_merge…` and `a_forged_bundle_that_a_handover_brings_to_its_end…`.
 The cost is that the node does nothing else while the rest goes in, once for each new key; that was not measured. A thief's bundle that is partly in goes in whole, and is dropped when the repeats count.
-A phone whose disk is full in the middle of a merge ignores a handover in an answer, as it does one in gossip, until it is told again. No format changed.
+No format changed.
+
+**The rest of that merge filled the memory.** A review found that it went in as one piece, and stayed on the heap if the disk had no room, also at a start. Now each slice is written before the next goes in.
+If the disk fills, the key is postponed until there is room. The node meanwhile takes no block, signs none and shows no verdict. A restart forgets a postponed key that is not in the network file, until a neighbour tells it again.
+The ledger still ends its merge in memory, since it cannot start without its key. The tests are in `device/tests/merge/full_disk.rs`.
 
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
 its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.

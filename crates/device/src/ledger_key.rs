@@ -42,7 +42,14 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    fn follow_postponed_key(&mut self) {
+        let Some(carrier) = self.full_mut().and_then(|full| full.postponed_key.take()) else { return };
+        self.sync_signed();
+        self.role.follow_key_rotation(&mut self.cx, &carrier);
+    }
+
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
+        self.follow_postponed_key();
         let equivocation = self.role.equivocation();
         if let Some(number) = equivocation
             && !self.alarm.is_raised

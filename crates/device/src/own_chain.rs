@@ -53,7 +53,7 @@ impl<D: Disk> Device<D> {
     pub(crate) fn take_head_proofs(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
         let HeadReply { evidence, mut checkpoints, .. } = reply;
         if checkpoints.first().is_some_and(|first| first.handover.is_some()) {
-            self.role.follow_key_rotation(&self.cx, &checkpoints.remove(0));
+            self.role.follow_key_rotation(&mut self.cx, &checkpoints.remove(0));
         }
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.note_own_anchors(self.role.network(), &checkpoints);

@@ -41,8 +41,8 @@ pub(crate) trait Role<D: Disk> {
     /// Changes whenever it has followed the agency to a new ledger key.
     fn ledger_keys(&self) -> u32;
 
-    /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it does.
-    fn follow_key_rotation(&mut self, cx: &Context<D>, checkpoint: &Checkpoint) -> bool;
+    /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it has. It may write its log.
+    fn follow_key_rotation(&mut self, cx: &mut Context<D>, checkpoint: &Checkpoint) -> bool;
 
     /// The number that the ledger is known to have signed twice.
     fn equivocation(&self) -> Option<u64>;

@@ -192,7 +192,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn compare_checkpoints(&mut self, tip: u64, checkpoints: &[Checkpoint]) {
-        if checkpoints.iter().any(|checkpoint| self.role.follow_key_rotation(&self.cx, checkpoint)) {
+        if checkpoints.iter().any(|checkpoint| self.role.follow_key_rotation(&mut self.cx, checkpoint)) {
             self.tip_check.stage = Stage::Over;
             return;
         }

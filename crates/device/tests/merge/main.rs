@@ -6,6 +6,7 @@ mod carried;
 mod carried_attacks;
 mod flood_attacks;
 mod floods;
+mod full_disk;
 mod rig;
 mod stale_bundles;
 mod uplinks;

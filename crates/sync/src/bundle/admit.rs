@@ -156,6 +156,11 @@ impl Admission {
         Ok(admission)
     }
 
+    /// Whether nothing is left to insert.
+    pub fn has_ended(&self) -> bool {
+        self.end.is_some()
+    }
+
     /// Inserts all that is left, and settles.
     pub fn complete(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admitted, Error> {
         Ok(self.advance(lattice, usize::MAX)?.expect("that slice has room for everything"))
