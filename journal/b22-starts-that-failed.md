@@ -17,4 +17,7 @@ By hand: the build before the caps died of the flood of B27 under a limit of 500
 A start that is killed while it finishes or unpacks a bundle looks the same as one that ran out of memory. At first a single killed start gave up an honest merge, and it now takes three in a row
 (`two_killed_starts_in_a_row…`). A bundle that is given up is fetched again. Until then the heads that it left have no proof, are not passed on, and count as untraced.
 
+A review found that a start which had no room to write the bundle's last slice counted as a killed one, so the fourth such start gave the merge up. Now the markers stay only if the merge has been given up
+(`starts_on_a_full_disk_do_not_count_as_killed_ones`).
+
 **What remains.** A start still finishes a merge before it opens the API if the disk has room. A phone that has too little memory for an honest bundle fails three more starts before it gives that up, and dies again when it next fetches it.

@@ -76,3 +76,13 @@ fn a_new_ledger_key_does_not_put_the_rest_of_a_bundle_in_memory() {
 fn nor_does_a_start_with_one() {
     new_key_waits_for_room(start_with_new_key);
 }
+
+/// Each start pushes the last slice, and cannot write it.
+#[test]
+fn starts_on_a_full_disk_do_not_count_as_killed_ones() {
+    for start in [start_with_new_key, |mesh: &mut Mesh| mesh.restart(0)] {
+        let mut mesh = out_of_room(&crate::VALLEYS[0]);
+        (0..4).for_each(|_| start(&mut mesh));
+        assert!(has_all(&mesh, &crate::VALLEYS[0]), "the merge was given up");
+    }
+}

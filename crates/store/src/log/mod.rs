@@ -150,16 +150,15 @@ impl<F: File> Log<F> {
     }
 
     /// The start has survived the bundle. If it has given that up, so must every start until the log says so.
-    pub fn end_resuming(&mut self, disk: &mut impl Disk) -> io::Result<()> {
+    pub fn end_resuming(&mut self, disk: &mut impl Disk, has_given_up: bool) -> io::Result<()> {
         if !pending::is_resuming(disk) {
             return Ok(());
         }
-        if !self.is_in_parts {
-            if self.commit().is_err() {
-                return Ok(());
-            }
+        if !self.is_in_parts && self.commit().is_ok() {
             self.sync()?;
             self.forget_rest(disk);
+        } else if has_given_up {
+            return Ok(());
         }
         pending::end_resuming(disk);
         Ok(())
