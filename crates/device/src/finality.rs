@@ -8,11 +8,11 @@
 
 use kestrel_lattice::{BlockId, Ref};
 use kestrel_store::Disk;
+use kestrel_wallet::View;
 
 use crate::Device;
 use crate::full::Full;
 use crate::paying::Account;
-use crate::role::AnyRole;
 
 /// What a device has learnt, since its start, of what it may have shown before.
 #[derive(Default)]
@@ -44,6 +44,11 @@ struct AtReady {
 }
 
 impl EarlierFinality {
+    /// Any other device may have had its newest root from a walker, and what that settles may be weeks away.
+    fn awaits_any_root(&self) -> bool {
+        self.is_old_disk && !self.has_overruled
+    }
+
     /// The numbers that the old ledger key signed may never count.
     pub fn follow_key_rotation(&mut self) {
         (self.certified_root, self.claimed_root) = (0, 0);
@@ -72,11 +77,10 @@ impl<D: Disk> Device<D> {
     pub(crate) fn poll_earlier_finality(&mut self) {
         let (may_sign, Some(account)) = (self.may_sign(), &self.account) else { return };
         let mut at_ready = account.earlier_finality.at_ready;
-        if !may_sign && !account.owner.has_signed() {
+        if !may_sign && !account.owner.has_signed() || self.is_restoring_stand_in() {
             at_ready = None;
         } else if at_ready.is_none() {
-            let first_new = self.full().map_or_else(|| self.role.view().next_number(), |full| full.lattice.len());
-            at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new });
+            at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new: self.next_new() });
         }
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
         earlier.at_ready = at_ready;
@@ -85,34 +89,67 @@ impl<D: Disk> Device<D> {
         {
             earlier.is_old_disk |= head.seq > at_start.seq;
         }
-        if let (AnyRole::Light(light), Some(at_ready), false) = (&self.role, at_ready, earlier.has_verdicts) {
-            earlier.has_verdicts = light.wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+        if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
+            earlier.has_verdicts = wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
         }
+    }
+
+    /// The owner has gone over to another store, which numbers payments in its own way.
+    pub(crate) fn renumber_new_payments(&mut self) {
+        let (first_new, has_stand_in) = (self.next_new(), self.has_stand_in());
+        if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
+            earlier.at_ready = earlier.at_ready.map(|at_ready| AtReady { first_new, ..at_ready });
+            // A stand-in has had its first verdicts before it serves her.
+            earlier.has_verdicts = has_stand_in;
+        }
+    }
+
+    /// Whether it is a full node whose lattice has caught up, and lacks no checkpoint that it may have counted before.
+    pub(crate) fn is_level(&self) -> bool {
+        self.full().is_some_and(|full| self.role.is_caught_up() && !self.lacks_earlier_checkpoints(full))
+    }
+
+    /// See [`AtReady::first_new`].
+    fn next_new(&self) -> u32 {
+        match (self.role.wallet(), self.full()) {
+            (None, Some(full)) => full.lattice.len(),
+            _ => self.role.view().next_number(),
+        }
+    }
+
+    fn is_restoring_stand_in(&self) -> bool {
+        self.has_stand_in() && !self.role.view().is_caught_up()
     }
 
     /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
     /// later block of hers.
     fn has_compared_chain(&self) -> bool {
-        self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule()
+        self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule() && !self.is_restoring_stand_in()
     }
 
     fn lacks_earlier_finality(&self) -> bool {
         let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
-        let signed = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
-        // Any other device may have had its newest root from a walker, and what that settles may be weeks away.
-        let awaits_any_root = earlier.is_old_disk && !earlier.has_overruled;
-        match &self.role {
-            AnyRole::Light(_) => {
-                let has_news = earlier.certified_root > 0 || awaits_any_root && signed > earlier.root_at_start;
-                has_news && !earlier.has_verdicts
-            }
-            // No checkpoint counts after an equivocation, and nothing is sure then in any case.
-            AnyRole::Full(full) if full.lattice.equivocation().is_some() => false,
-            AnyRole::Full(full) => {
-                let awaited = if awaits_any_root { signed } else { signed.min(self.highest_offered(full, earlier)) };
-                full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
-            }
+        if let (None, Some(full)) = (self.role.wallet(), self.full()) {
+            return self.lacks_earlier_checkpoints(full);
         }
+        let has_newer_root = earlier.awaits_any_root() && self.highest_signed(earlier) > earlier.root_at_start;
+        let has_news = earlier.certified_root > 0 || has_newer_root;
+        has_news && !earlier.has_verdicts
+    }
+
+    fn lacks_earlier_checkpoints(&self, full: &Full<D>) -> bool {
+        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        // No checkpoint counts after an equivocation, and nothing is sure then in any case.
+        if full.lattice.equivocation().is_some() {
+            return false;
+        }
+        let signed = self.highest_signed(earlier);
+        let awaited = if earlier.awaits_any_root() { signed } else { signed.min(self.highest_offered(full, earlier)) };
+        full.lattice.last_checkpoint().0 < awaited.max(earlier.certified_root)
+    }
+
+    fn highest_signed(&self, earlier: &EarlierFinality) -> u64 {
+        earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held())
     }
 
     /// The highest checkpoint that some node in reach says that it has.
@@ -130,18 +167,13 @@ impl<D: Disk> Device<D> {
         let Some(at_ready) = self.account.as_ref().and_then(|account| account.earlier_finality.at_ready) else {
             return false;
         };
-        match &self.role {
-            AnyRole::Light(light) => {
-                let is_later = self.role.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
-                is_later && !light.wallet.is_called_final(send)
-            }
-            AnyRole::Full(full) => {
-                // Settled blocks travel without their signatures, and go in before their checkpoints.
-                let is_signed = |at: Ref| {
-                    full.lattice.stored_proof(at).is_some() || !self.is_admitting() && full.lattice.is_provable(at)
-                };
-                full.lattice.find(send).is_some_and(|at| at.0 >= at_ready.first_new && is_signed(at))
-            }
+        if let Some(wallet) = self.role.wallet() {
+            let is_later = wallet.view().number_of(send).is_some_and(|number| number >= at_ready.first_new);
+            return is_later && !wallet.is_called_final(send);
         }
+        let lattice = self.lattice();
+        // Settled blocks travel without their signatures, and go in before their checkpoints.
+        let is_signed = |at: Ref| lattice.stored_proof(at).is_some() || !self.is_admitting() && lattice.is_provable(at);
+        lattice.find(send).is_some_and(|at| at.0 >= at_ready.first_new && is_signed(at))
     }
 }

@@ -30,8 +30,8 @@ impl<D: Disk> Device<D> {
         self.check_handover(&mut report);
         let minute = self.ledger_minute();
         let is_hers = key.asker == self.cx.identity.address();
-        if is_hers && let AnyRole::Light(light) = &mut self.role {
-            light.wallet.overhear_report(&self.cx.clock, &report);
+        if is_hers && let Some(wallet) = self.role.asking_wallet() {
+            wallet.overhear_report(&self.cx.clock, &report);
             self.take_received(Default::default());
         }
         let Some(by) = self.cx.floor.check_answer(self.role.network(), Some(peer), key, &report, minute) else {
@@ -44,14 +44,15 @@ impl<D: Disk> Device<D> {
         let from = if report.signed.key == signer { Some(peer) } else { None };
         self.cx.floor.pass_back(&self.cx.clock, from, key, by, &report);
 
+        if is_hers && let AnyRole::Full(full) = &mut self.role {
+            full.hear_flooded_report(&self.cx, &report);
+        }
         if is_hers && key.purpose == Purpose::Head {
             self.hear_head_report(peer, &report);
-        } else if is_hers && let AnyRole::Light(light) = &mut self.role {
+        } else if is_hers && let Some(wallet) = self.role.asking_wallet() {
             let answer = Answer { report, destination: by };
-            let received = light.wallet.hear_flooded_report(&self.cx.clock, self.cx.address_of(peer), answer);
+            let received = wallet.hear_flooded_report(&self.cx.clock, self.cx.address_of(peer), answer);
             self.take_received(received);
-        } else if is_hers && let AnyRole::Full(full) = &mut self.role {
-            full.hear_flooded_report(&self.cx, &report);
         }
     }
 }

@@ -71,7 +71,7 @@ impl<D: Disk> Device<D> {
         // A full node may have dropped blocks too, which the owner's history must then forget.
         let has_dropped_blocks = match &mut self.role {
             AnyRole::Light(_) => true,
-            AnyRole::Full(full) => full.forget_void_blocks(),
+            AnyRole::Full(full) => full.forget_void_blocks() || full.serving_stand_in().is_some(),
         };
         if has_dropped_blocks {
             self.open_account()?;

@@ -3,7 +3,7 @@
 use std::io;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
-use kestrel_light::Lookup;
+use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
@@ -13,7 +13,7 @@ use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Vi
 use crate::finality::EarlierFinality;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
-use crate::role::{AnyRole, NewPayments};
+use crate::role::NewPayments;
 use crate::{Action, Context, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
@@ -82,8 +82,8 @@ impl<D: Disk> Device<D> {
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         let id = self.sign(self.propose(|owner, view| owner.pay(view, order))?)?;
-        if let AnyRole::Light(light) = &mut self.role {
-            light.wallet.end_look_up(&order.to);
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.end_look_up(&order.to);
         }
         Ok(id)
     }
@@ -96,12 +96,10 @@ impl<D: Disk> Device<D> {
 
     /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.
     pub fn is_payee_checked(&self, payee: &Address) -> bool {
-        match &self.role {
-            AnyRole::Full(_) => self.lattice().enrolled(payee).is_some(),
-            AnyRole::Light(light) => {
-                self.cx.is_enrolled_neighbour(self.network(), payee) || light.wallet.knows_payee(payee)
-            }
-        }
+        let is_known =
+            |wallet: &LightWallet| self.cx.is_enrolled_neighbour(self.network(), payee) || wallet.knows_payee(payee);
+        self.lattice_if_full().is_some_and(|lattice| lattice.enrolled(payee).is_some())
+            || self.role.wallet().is_some_and(is_known)
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
@@ -147,20 +145,26 @@ impl<D: Disk> Device<D> {
 
     /// How a send stands, if a full node holds it, or it is from or to a light wallet's owner.
     pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
-        match &self.role {
-            AnyRole::Full(full) => full.payment(id),
-            AnyRole::Light(light) => Some(light.wallet.view().payment(id)?.judgement),
+        let in_lattice = self.full().and_then(|full| full.payment(id));
+        let Some(wallet) = self.role.wallet() else { return in_lattice };
+        match wallet.view().payment(id) {
+            Some(payment) if !in_lattice.is_some_and(|it| it.is_final) => Some(payment.judgement),
+            _ => in_lattice.filter(|it| it.is_final || self.is_level()),
         }
     }
 
     /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
     pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
-        let AnyRole::Light(light) = &mut self.role else {
-            return self.payment(id).map_or(Lookup::Absent, Lookup::Found);
-        };
-        let lookup = light.wallet.look_up_payment(&self.cx.clock, *id);
+        if self.full().is_some()
+            && let Some(judgement) = self.payment(id)
+        {
+            return Lookup::Found(judgement);
+        }
+        let Some(wallet) = self.role.wallet_mut() else { return Lookup::Absent };
+        let lookup = wallet.look_up_payment(&self.cx.clock, *id);
         self.sleep.has_news |= lookup == Lookup::Pending;
-        lookup
+        // A full node answers for every send, and not only for its owner's.
+        if lookup == Lookup::Absent && self.has_stand_in() && !self.is_level() { Lookup::Pending } else { lookup }
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
@@ -197,11 +201,12 @@ impl<D: Disk> Device<D> {
         // The last run may have stopped between writing a block and syncing it.
         log.sync()?;
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
-        let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
+        let is_caught_up = self.role.view().is_caught_up();
+        let mut owner = Owner::open(key, self.role.network(), entries, is_caught_up, now);
         if let Some(earlier) = &mut earlier {
-            owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
+            owner.inherit_chain_state(earlier, is_caught_up, now);
             // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
-            if matches!(self.role, AnyRole::Light(_)) {
+            if self.role.wallet().is_some() {
                 owner.inherit_history(earlier);
             }
         }
@@ -223,6 +228,26 @@ impl<D: Disk> Device<D> {
         self.insert_own_blocks(None);
         self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Gives the owner's blocks to the store that she now reads, and begins her history again. Her comparison goes on.
+    pub(crate) fn change_store(&mut self) -> io::Result<()> {
+        let entries = self.read_wallet_log()?;
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
+        account.requests = Requests::default();
+        self.insert_own_blocks(None);
+        self.renumber_new_payments();
+        self.sleep.has_news = true;
+        Ok(())
+    }
+
+    pub(crate) fn read_wallet_log(&mut self) -> io::Result<Vec<LogEntry>> {
+        let Some(account) = &mut self.account else { return Ok(Vec::new()) };
+        account.sync()?;
+        let (log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
+        account.log = log;
+        Ok(entries)
     }
 
     pub(crate) fn poll_owner(&mut self) {

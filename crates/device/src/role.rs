@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
-use kestrel_light::{Ability, Arrival, Hello, Item, Query};
+use kestrel_light::{Ability, Arrival, Hello, Item, LightWallet, Query};
 use kestrel_proof::{Evidence, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
@@ -162,6 +162,31 @@ pub(crate) trait Role<D: Disk> {
 
     /// Forgets the query that it took on under this label, if it did.
     fn cancel_query(&mut self, _peer: Peer, _label: u32) {}
+}
+
+impl<D: Disk> AnyRole<D> {
+    /// The light wallet that the owner reads her account from: the role's own, or a full node's stand-in.
+    pub fn wallet(&self) -> Option<&LightWallet> {
+        match self {
+            Self::Full(full) => Some(&full.serving_stand_in()?.wallet),
+            Self::Light(light) => Some(&light.wallet),
+        }
+    }
+
+    pub fn wallet_mut(&mut self) -> Option<&mut LightWallet> {
+        match self {
+            Self::Full(full) => Some(&mut full.serving_stand_in_mut()?.wallet),
+            Self::Light(light) => Some(&mut light.wallet),
+        }
+    }
+
+    /// The light wallet that sends queries. A stand-in does so before it serves the owner.
+    pub fn asking_wallet(&mut self) -> Option<&mut LightWallet> {
+        match self {
+            Self::Full(full) => Some(&mut full.stand_in.as_mut()?.light.wallet),
+            Self::Light(light) => Some(&mut light.wallet),
+        }
+    }
 }
 
 impl<D: Disk> Deref for AnyRole<D> {

@@ -17,7 +17,7 @@ pub(crate) fn check_light_log(
     let (network, Some(enrolment)) = (lattice.network().with_handover(None), &identity.enrolment) else {
         return Ok(());
     };
-    let records = match light::read_log(disk, &network, &identity.address()) {
+    let records = match light::read_log(disk, &network, &light::log_name(&identity.address())) {
         Ok(log) if !log.records.is_empty() => log.records,
         Ok(_) | Err(Error::OtherNetwork) => return Ok(()),
         Err(error) => return Err(error),

@@ -7,7 +7,6 @@ use kestrel_sync::Timer;
 use kestrel_wallet::Readiness;
 
 use crate::Device;
-use crate::role::AnyRole;
 
 /// What a client can ask for.
 impl<D: Disk> Device<D> {
@@ -39,8 +38,8 @@ impl<D: Disk> Device<D> {
             tracing::warn!("the owner has overruled the wait for the ledger");
         } else {
             tracing::warn!(block = ?later, "the owner has overruled the wait for a later block of hers");
-            if let AnyRole::Light(light) = &mut self.role {
-                light.wallet.abandon_own_block();
+            if let Some(wallet) = self.role.asking_wallet() {
+                wallet.abandon_own_block();
             }
         }
         self.sleep.has_news = true;
@@ -54,8 +53,8 @@ impl<D: Disk> Device<D> {
         self.keep_returned_blocks();
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
-        if let (Some(later), AnyRole::Light(light)) = (account.owner.later_block(), &mut self.role) {
-            light.wallet.seek_own_block(&self.cx.clock, later);
+        if let (Some(later), Some(wallet)) = (account.owner.later_block(), self.role.wallet_mut()) {
+            wallet.seek_own_block(&self.cx.clock, later);
         }
         if account.reported == readiness {
             return;

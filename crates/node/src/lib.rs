@@ -10,6 +10,6 @@ pub mod unused_key;
 
 pub use kestrel_device::{
     Action, Device, GATEWAYS_FILE, GatewayAnswer, GatewayList, GatewayMessage, Lane, Message, ROOTS_FILE,
-    SettlementReport, SettlementState, Uplink,
+    SettlementReport, SettlementState, Uplink, stand_in_log,
 };
 pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

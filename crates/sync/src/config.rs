@@ -1,6 +1,8 @@
 //! All that makes one device's protocol differ from another's: the sizes that it chooses, and the role that its key
 //! gives it. The times are in [`crate::Timer`].
 
+use std::time::Duration;
+
 use kestrel_lattice::{Address, Network};
 
 use crate::Timer;
@@ -36,6 +38,8 @@ pub struct Config {
     /// The latest so many blocks are not archived even if they are settled, so that a peer that has been away for a day
     /// or two is served at full speed.
     pub recent_blocks: u32,
+    /// A full node that has been behind for this long starts a light wallet for its owner.
+    pub stand_in_after: Duration,
     /// A light wallet compacts once it has taken on this much heap, or written this many bytes, since it last did.
     pub light_slack_bytes: usize,
     /// It then keeps this many bytes of the blocks that it only carries for others.
@@ -69,6 +73,7 @@ impl Config {
         segment_blocks: 4_000_000 / 3,
         snapshot_blocks: 4_000_000 / 3,
         recent_blocks: 8_000_000,
+        stand_in_after: Timer::StandIn.period(),
         light_slack_bytes: 3 << 20,
         light_carried_bytes: 1 << 20,
         light_witnessed_bytes: 2 << 20,

@@ -141,6 +141,7 @@ kinds! {
     LightRejected: "those of them that were rejected",
     LightCompacted: "compactions in which a light wallet let blocks go",
     NewKey: "first blocks signed by light wallets with new keys",
+    StandIn: "flushes of full nodes whose owners were served by a stand-in",
     LightRestored: "blocks signed by light wallets that a certified node has restored",
     Confirmed: "provisional payments that passed a certified node's check",
     CheckFailed: "provisional payments that failed it",

@@ -146,6 +146,10 @@ impl Plan {
             let recent_blocks = 10 * random.within(0..=2) as u32;
             plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
         }
+        // Here a backlog takes seconds, and not hours.
+        if plan.faults % 2 == 0 {
+            plan.config.stand_in_after = Duration::from_millis(50 * plan.faults);
+        }
         if plan.returns > 0 {
             // A wallet that has forgotten blocks listens for a long time, and should get to sign before all is healed.
             plan.fault_phase += Duration::from_secs(15);

@@ -1,11 +1,15 @@
 //! An owner should not have to wait for her full node's download of everybody else's history (B28).
 
-use kestrel_device::Message;
+use kestrel_device::{Lookup, Message, stand_in_log};
+use kestrel_lattice::BlockId;
+use kestrel_store::Disk;
+use kestrel_wallet::{Readiness, Refusal};
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const OWNER: usize = 2;
+const OTHER: usize = 3;
 
 /// The owner starts with an empty disk beside a gateway. Other people's blocks are slow to come, as a month of them is.
 fn pays(kinds: &str, is_download_held_up: bool) -> bool {
@@ -22,7 +26,6 @@ fn pays(kinds: &str, is_download_held_up: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the owner cannot pay")]
 fn a_full_node_that_is_far_behind_serves_its_owner() {
     assert!(pays("LGF", true), "the owner cannot pay");
 }
@@ -35,4 +38,216 @@ fn control_a_light_wallet_does() {
 #[test]
 fn control_a_full_node_does_once_it_has_the_blocks() {
     assert!(pays("LGF", false));
+}
+
+fn hold_up_download(mesh: &mut Mesh) {
+    mesh.meddle(|_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == OWNER => Vec::new(),
+        _ => vec![message],
+    });
+}
+
+/// The link must start again, since its messages were lost.
+fn finish_download(mesh: &mut Mesh) {
+    mesh.stop_meddling();
+    mesh.cut(GATEWAY, OWNER);
+    mesh.join(GATEWAY, OWNER);
+}
+
+fn is_served(mesh: &mut Mesh) -> bool {
+    mesh[OWNER].may_sign() && mesh[OWNER].has_compared()
+}
+
+fn has_log(mesh: &Mesh) -> bool {
+    mesh.disk(OWNER).copy().names().unwrap().contains(&stand_in_log(&mesh.address(OWNER)))
+}
+
+/// A new node beside a gateway, whose owner is served by a stand-in.
+fn new_node(kinds: &str) -> Mesh {
+    let mut mesh = Mesh::new(kinds);
+    mesh.lose_disk(OWNER);
+    hold_up_download(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(90, is_served);
+    assert!(mesh[OWNER].has_stand_in());
+    mesh
+}
+
+/// She pays 7 and is paid 20, and sees both final.
+fn trade(mesh: &mut Mesh) -> [BlockId; 2] {
+    let before = mesh.balance(OWNER);
+    let sends = [mesh.pay(OWNER, GATEWAY, 7), mesh.pay(GATEWAY, OWNER, 20)];
+    mesh.within(10, |mesh| sends.iter().all(|it| mesh.is_final(OWNER, it)) && mesh.is_claimed(OWNER, &sends[1]));
+    assert!(mesh.is_saved(OWNER, &sends[0]));
+    assert_eq!(mesh.balance(OWNER), before + 13);
+    sends
+}
+
+/// The download ends, and at no moment is anything taken back.
+fn go_back(mesh: &mut Mesh, sends: &[BlockId]) {
+    let balance = mesh.balance(OWNER);
+    finish_download(mesh);
+    mesh.throughout(20, |mesh| {
+        is_served(mesh) && mesh.balance(OWNER) == balance && sends.iter().all(|send| mesh.is_final(OWNER, send))
+    });
+    assert!(!mesh[OWNER].has_stand_in() && !has_log(mesh));
+    trade(mesh);
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn the_owner_of_a_new_node_pays_is_paid_and_sees_finality_and_then_goes_back_to_the_lattice() {
+    let mut mesh = new_node("LGF");
+    let sends = trade(&mut mesh);
+    assert!(!mesh[OWNER].is_caught_up());
+    go_back(&mut mesh, &sends);
+}
+
+#[test]
+fn so_does_the_owner_of_a_node_that_has_been_switched_off_for_long() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[OTHER, LEDGER, GATEWAY, OWNER]);
+    let earlier = trade(&mut mesh);
+    mesh.cut_power(OWNER);
+    let missed = mesh.pay(OTHER, OWNER, 100);
+    mesh.wait(60);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(90, |mesh| is_served(mesh) && mesh.is_claimed(OWNER, &missed));
+    assert_eq!(mesh.balance(OWNER), BALANCE + 113);
+    let sends = trade(&mut mesh);
+    go_back(&mut mesh, &[earlier, sends].concat());
+}
+
+#[test]
+fn so_does_the_owner_of_a_new_gateway() {
+    let mut mesh = Mesh::new("LGG");
+    mesh.lose_disk(OWNER);
+    hold_up_download(&mut mesh);
+    mesh.chain(&[GATEWAY, LEDGER, OWNER]);
+    mesh.within(90, is_served);
+    trade(&mut mesh);
+}
+
+#[test]
+fn a_power_cut_during_the_download_takes_back_nothing() {
+    let mut mesh = new_node("LGF");
+    let sends = trade(&mut mesh);
+    assert!(mesh[OWNER].keep_final());
+    mesh.cut_power(OWNER);
+    mesh.throughout(30, |mesh| sends.iter().all(|send| mesh.is_final(OWNER, send)) && !mesh[OWNER].may_sign());
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(15, is_served);
+    go_back(&mut mesh, &sends);
+}
+
+#[test]
+fn catching_up_with_a_node_that_is_itself_behind_takes_back_nothing() {
+    let mut mesh = new_node("LGFF");
+    let sends = trade(&mut mesh);
+    assert!(mesh[OWNER].keep_final());
+    mesh.cut_power(OWNER);
+    mesh.stop_meddling();
+    mesh.join(OWNER, OTHER);
+    mesh.throughout(200, |mesh| sends.iter().all(|send| mesh.is_final(OWNER, send)));
+    assert!(mesh[OWNER].is_caught_up() && mesh[OWNER].has_stand_in());
+
+    // They can trade with no route to the ledger.
+    let (paid, got) = (mesh.pay(OWNER, OTHER, 1), mesh.pay(OTHER, OWNER, 2));
+    mesh.within(10, |mesh| mesh.is_applied(OWNER, &got) && mesh.is_applied(OWNER, &paid));
+    finish_download(&mut mesh);
+    mesh.within(60, |mesh| !mesh[OWNER].has_stand_in() && mesh.is_final(OWNER, &paid));
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_stand_in_still_waits_for_the_ledger_after_a_lost_disk() {
+    let mut mesh = Mesh::new("LGF");
+    mesh.lose_disk(OWNER);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(600, |mesh| mesh[OWNER].readiness() == Some(Readiness::AwaitingLedger));
+    assert!(mesh[OWNER].has_stand_in());
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(130, is_served);
+}
+
+#[test]
+fn a_stand_in_does_not_sign_over_a_block_that_only_a_neighbour_holds() {
+    for kinds in ["LGFF", "LGFl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(OWNER, OTHER);
+        let first = mesh.pay(OWNER, OTHER, 5);
+        mesh.within(5, |mesh| mesh.is_saved(OWNER, &first));
+        mesh.lose_disk(OWNER);
+        mesh.meddle(|from, to, message| match message {
+            Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == OWNER => Vec::new(),
+            Message::Light(kestrel_light::Message::Query { .. } | kestrel_light::Message::FloodedQuery(_))
+                if from == OTHER =>
+            {
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, OTHER]);
+        mesh.within(300, is_served);
+        assert_eq!(mesh.pay(OWNER, GATEWAY, 7).seq, first.seq + 1);
+    }
+}
+
+#[test]
+fn nor_over_one_that_only_its_own_lattice_holds() {
+    let mut mesh = new_node("LGF");
+    mesh.town.pay(OWNER, GATEWAY, 5);
+    let later = mesh.town.heads[OWNER];
+    mesh.publish_to(OWNER);
+    mesh.wait(1);
+    assert_eq!(mesh.pay(OWNER, GATEWAY, 7).seq, later.seq + 1);
+}
+
+#[test]
+fn a_retry_is_not_paid_twice_across_either_change_of_store() {
+    let mut mesh = Mesh::new("LGF");
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    let (old, new) = (mesh.order(GATEWAY, 5), mesh.order(GATEWAY, 6));
+    let forgotten = mesh.submit(OWNER, &old).unwrap();
+    mesh.within(5, |mesh| mesh.is_final(OWNER, &forgotten));
+    mesh.lose_disk(OWNER);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(90, is_served);
+    let paid = mesh.submit(OWNER, &new).unwrap();
+    for has_stand_in in [true, false] {
+        mesh.within(20, |mesh| mesh[OWNER].has_stand_in() == has_stand_in);
+        assert_eq!(mesh.submit(OWNER, &old), Err(Refusal::MaybePaid(forgotten)));
+        assert_eq!(mesh.submit(OWNER, &new), Ok(paid));
+        finish_download(&mut mesh);
+    }
+}
+
+#[test]
+fn it_does_not_deny_another_s_payment_or_vouch_meanwhile() {
+    let mut mesh = new_node("LGFF");
+    mesh.join(LEDGER, OTHER);
+    let theirs = mesh.pay(OTHER, GATEWAY, 1);
+    mesh.throughout(60, |mesh| mesh[OWNER].look_up_payment(&theirs) == Lookup::Pending);
+    mesh.cut_power(OTHER);
+    mesh.cut(GATEWAY, OWNER);
+    mesh.join(OWNER, OTHER);
+    mesh.throughout(60, |mesh| !mesh[OTHER].may_sign());
+}
+
+#[test]
+fn the_owner_of_a_node_that_has_traded_while_cut_off_sees_finality_during_its_download() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.join(OWNER, OTHER);
+    let got = mesh.pay(OTHER, OWNER, 5);
+    mesh.within(5, |mesh| mesh.is_claimed(OWNER, &got));
+    mesh.chain(&[LEDGER, GATEWAY, OTHER]);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(90, |mesh| mesh.is_applied(OWNER, &got) && mesh.balance(OWNER) == BALANCE + 5 && is_served(mesh));
+    assert!(mesh.is_final(OWNER, &got), "the owner sees no finality");
+    let sends = trade(&mut mesh);
+    go_back(&mut mesh, &sends);
 }

@@ -229,15 +229,18 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
         let is_owners = address == device.identity().address();
         let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
         let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
-        if !may_answer {
+        // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
+        let is_beyond_stand_in =
+            !is_owners && !is_known || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());
+        if !may_answer || device.has_stand_in() && is_beyond_stand_in {
             return Err(Problem::not_caught_up());
         }
         if !device.keep_final() {
             return Err(Problem::not_durable());
         }
-        match device.light_wallet() {
-            Some(light) => own_account(&light.view(), is_owners),
-            None => any_account(device.lattice(), &address),
+        match device.owners_wallet() {
+            Some(light) if is_owners || !device.has_stand_in() => own_account(&light.view(), is_owners),
+            _ => any_account(device.lattice(), &address),
         }
     });
     account.await?.map(Json)

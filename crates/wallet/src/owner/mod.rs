@@ -79,6 +79,13 @@ impl Owner {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
     }
 
+    /// She reads her account from another store from now on. `entries` are her wallet log's, whose blocks that store is
+    /// offered. What she knows of her chain and of her neighbours stays.
+    pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>, now: Duration) {
+        let earlier = std::mem::replace(self, Self::open(self.key.clone(), network, entries, true, now));
+        (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
+    }
+
     /// Her address.
     pub fn address(&self) -> Address {
         self.address

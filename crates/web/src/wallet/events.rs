@@ -104,10 +104,11 @@ impl Wallet {
 impl Changes {
     fn since(view: &View<'_>, run: u128, cursor: &str) -> Self {
         let (wallet, version) = (view.summary(), view.history().version());
-        // A device that restarts, or changes its kind, starts a new history.
+        // A device that restarts, or changes its kind or its owner's store, starts a new history.
         // So does the owner's first comparison, since what is not final has been left out until then.
         let kind = if wallet.light.is_some() { "light" } else { "full" };
-        let history = format!("{run:x}-{kind}-{}-", if view.has_compared() { "compared" } else { "early" });
+        let stage = if view.has_compared() { "compared" } else { "early" };
+        let history = format!("{run:x}-{kind}{}-{stage}-", view.store_changes());
         let since = cursor.strip_prefix(&history).and_then(|since| since.parse::<u64>().ok());
         let mut changes = Self { cursor: format!("{history}{version}"), reset: true, wallet, changed: Vec::new() };
         let Some(since) = since else { return changes };

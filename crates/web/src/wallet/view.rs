@@ -147,6 +147,11 @@ impl<'a> View<'a> {
         self.device.has_compared()
     }
 
+    /// See [`Device::store_changes`].
+    pub fn store_changes(&self) -> u32 {
+        self.device.store_changes()
+    }
+
     pub fn summary(&self) -> Summary {
         let (device, account) = (self.device, self.page.summary());
         let destination = device.route().map(|route| route.destination);
@@ -158,7 +163,7 @@ impl<'a> View<'a> {
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
-            light: if device.light_wallet().is_some() { Some(light) } else { None },
+            light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
                 balance: money.balance,
@@ -196,7 +201,7 @@ impl<'a> View<'a> {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();
-        let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
+        let light_trace = if self.device.owners_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(Payment {

@@ -68,7 +68,7 @@ impl World {
         }
 
         self.coverage.note(Event::Accepted);
-        ensure!(self.is_durable(host, &send.hash), "which a power cut would take from it");
+        ensure!(self.is_durable_for_owner(host, &send.hash), "which a power cut would take from it");
         ensure!(!cheats.contains(&send.account), "though it holds proof that the payer has cheated");
         ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
         let now = self.hosts[host].clock(self.now);

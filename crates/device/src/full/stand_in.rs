@@ -1,0 +1,439 @@
+//! The light wallet that serves a full node's owner while the node takes in everybody else's history.
+//!
+//! The owner reads her account from one store at a time. Once the lattice has been behind for a minute, the node starts a
+//! *stand-in*: an ordinary [`LightWallet`] with a log of its own, which asks along the node's route. She goes over to it
+//! when it has been restored and says all that the lattice has said of her account. She goes back on the same terms, when
+//! the lattice is level. So neither change takes back a block of hers, a verdict or finality.
+//!
+//! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
+//! device stays a full node: only the lattice witnesses, answers and vouches.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
+use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
+use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
+use kestrel_store::{Disk, Error, File};
+use kestrel_sync::{Clock, Timer, gossip};
+use kestrel_wallet::full::FullAccount;
+use kestrel_wallet::{Identity, LogEntry, RunSource, View};
+
+use super::Full;
+use crate::light::Light;
+use crate::role::{AnyRole, Role};
+use crate::{Context, Device};
+
+pub(crate) struct StandIn<D: Disk> {
+    pub light: Light<D>,
+    /// Whether the owner reads her account from it yet.
+    is_serving: bool,
+    /// Until she does: the runs of her wallet log that it has yet to take.
+    pending: Vec<Run>,
+    /// It has no links, since the lattice exchanges evidence with the neighbours.
+    exchange: Exchange,
+    /// The cheats that it has been shown from the lattice.
+    cheats: BTreeSet<Address>,
+    /// The owner's last block in the lattice that it has been shown, and when.
+    shown_head: Option<(BlockId, Duration)>,
+    /// When it may next be compared with the lattice.
+    compare_at: Duration,
+}
+
+/// What a node knows of its stand-ins in this run.
+#[derive(Default)]
+pub(super) struct StandIns {
+    /// Since when the lattice has been behind, and the number of the newest state root then.
+    behind: Option<(Duration, u64)>,
+    /// How often the owner has changed her store.
+    changes: u32,
+    /// How many new ledger keys they have followed while they served her.
+    pub ledger_keys: u32,
+}
+
+/// The name of a stand-in's log.
+pub fn stand_in_log(owner: &Address) -> String {
+    format!("stand-in-{owner}.log")
+}
+
+/// While this file exists, the owner may have been shown what only the stand-in's log has.
+fn marker(owner: &Address) -> String {
+    format!("stand-in-{owner}.serving")
+}
+
+/// The marker goes first, so that a crash leaves a log which the next start deletes.
+fn remove_files(disk: &mut impl Disk, owner: &Address) {
+    disk.remove(&marker(owner));
+    disk.remove(&stand_in_log(owner));
+}
+
+/// Whether a store that says `new` of a payment takes back nothing, after one that has said `old`.
+fn keeps_word(old: Judgement, new: Option<Judgement>) -> bool {
+    match new {
+        Some(new) if new.is_final || old.is_final => new.is_final,
+        Some(new) => old.verdict == Verdict::Waiting || new == old,
+        // The other store may never hold such a send.
+        None => old.moved == 0,
+    }
+}
+
+impl<D: Disk> StandIn<D> {
+    /// The stand-in that was serving when the node last stopped, if one was.
+    pub(super) fn resume(
+        disk: &mut D,
+        lattice: &mut Lattice<impl BlockStore>,
+        identity: &Identity,
+        seed: &[u8; 32],
+    ) -> Result<Option<Box<Self>>, Error> {
+        let (names, owner) = (disk.names()?, identity.address());
+        if !names.contains(&marker(&owner)) {
+            if names.contains(&stand_in_log(&owner)) {
+                remove_files(disk, &owner);
+            }
+            return Ok(None);
+        }
+        let mut stand_in = Self::open(disk, lattice, identity, seed)?;
+        stand_in.is_serving = true;
+        // A power cut may have left a new ledger key in only one of the two logs.
+        if let Some(checkpoint) = stand_in.light.network().handover()
+            && checkpoint.handover.as_ref().is_some_and(|it| it.replaces(lattice.network()))
+        {
+            lattice.insert_checkpoint(checkpoint);
+            lattice.update();
+        }
+        Ok(Some(stand_in))
+    }
+
+    fn open(
+        disk: &mut D,
+        lattice: &Lattice<impl BlockStore>,
+        identity: &Identity,
+        seed: &[u8; 32],
+    ) -> Result<Box<Self>, Error> {
+        let (network, name) = (lattice.network().with_handover(None), stand_in_log(&identity.address()));
+        let mut light = Light::open_log(disk, &network, identity, name, blake3::keyed_hash(seed, b"stand-in").into())?;
+        if let Some(checkpoint) = lattice.network().handover() {
+            light.wallet.follow_key_rotation(&Clock::default(), checkpoint);
+        }
+        let (is_serving, pending, exchange, cheats, shown_head, compare_at) = Default::default();
+        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at }))
+    }
+
+    /// Offers it a run of the owner's. Says whether it is done with that, or None if she does not wait for it.
+    pub(super) fn insert_own_run(&mut self, cx: &Context<D>, run: &Run, source: RunSource) -> Option<bool> {
+        if self.is_serving {
+            return Some(self.light.insert_own_run(cx, run, source));
+        }
+        if source == RunSource::WalletLog && !self.pending.contains(run) {
+            self.pending.push(run.clone());
+        }
+        None
+    }
+
+    /// Runs one of the light role's steps, with the stand-in's own exchange.
+    pub(super) fn step<T>(&mut self, cx: &mut Context<D>, step: impl FnOnce(&mut Light<D>, &mut Context<D>) -> T) -> T {
+        std::mem::swap(&mut self.exchange, &mut cx.exchange);
+        let result = step(&mut self.light, cx);
+        std::mem::swap(&mut self.exchange, &mut cx.exchange);
+        result
+    }
+
+    fn show(&mut self, clock: &Clock, evidence: Evidence) {
+        // What it cannot check, it asks for on the route.
+        _ = self.light.wallet.admit_unmetered(clock, evidence);
+    }
+}
+
+/// What the lattice tells the stand-in.
+impl<D: Disk> Full<D> {
+    pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
+        let Some(stand_in) = &mut self.stand_in else { return };
+        let wallet = &mut stand_in.light.wallet;
+        if let Some(checkpoint) = self.lattice.network().handover()
+            && wallet.follow_key_rotation(clock, checkpoint)
+        {
+            self.stand_ins.ledger_keys += u32::from(stand_in.is_serving);
+            // It may have dropped blocks of hers. One that does not serve her yet is simply begun again.
+            if !stand_in.is_serving {
+                self.stand_in = None;
+                return;
+            }
+        }
+        if self.lattice.equivocation().is_some() && wallet.equivocation().is_none() {
+            wallet.note_equivocation(&Vec::from_iter(gossip::rival_checkpoints(&self.lattice).take(3).flatten()));
+        }
+    }
+
+    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, and payments to the owner.
+    pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
+        self.share_ledger_key(&cx.clock);
+        let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
+            return;
+        };
+        stand_in.pending.retain(|run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
+        if let Some(root) = self.roots.newest()
+            && stand_in.light.wallet.root().is_none_or(|known| known.minute < root.minute)
+        {
+            stand_in.light.wallet.hear_root(root);
+        }
+        // Blocks have no proofs while a bundle is partly in.
+        if self.sessions.is_admitting() {
+            return;
+        }
+        if lattice.cheats().len() != stand_in.cheats.len() {
+            let prover = FullProver::new(lattice, None);
+            for cheat in lattice.cheats().map(|account| lattice.address(account)) {
+                if stand_in.cheats.insert(cheat)
+                    && let Some(blocks) = prover.cheating(&cheat)
+                {
+                    stand_in.show(&cx.clock, cheat_evidence(&prover, &blocks));
+                }
+            }
+        }
+        if stand_in.is_serving && lattice.store().is_caught_up() && !self.roots.is_busy(lattice) {
+            account.take_claimable(lattice).iter().for_each(|send| self.share_payment(cx, send));
+        }
+    }
+
+    /// The owner's last block in the lattice, if the stand-in lacks it even after being shown it.
+    fn share_own_chain(&mut self, clock: &Clock) -> Option<BlockId> {
+        let (stand_in, lattice) = (self.stand_in.as_mut()?, &self.lattice);
+        let at = lattice.winners(self.account.as_ref()?.account()).last()?;
+        let head = lattice.id(at);
+        if stand_in.light.view().holds(&head) || lattice.may_become_void(at) {
+            return None;
+        }
+        // Her settled blocks come with her leaf, when the stand-in is restored.
+        let known = stand_in.light.wallet.held().newest(&head.account).map_or(0, |base| base.head.seq);
+        let is_due = |(shown, at)| shown != head || clock.expired(Timer::OwnBlockRefetch, at);
+        if stand_in.light.is_caught_up() && head.seq > known && stand_in.shown_head.is_none_or(is_due) {
+            stand_in.shown_head = Some((head, clock.now()));
+            let prover = FullProver::new(lattice, None);
+            let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&head, head.seq - known));
+            stand_in.show(clock, builder.finish_message());
+        }
+        if stand_in.light.view().holds(&head) { None } else { Some(head) }
+    }
+
+    fn share_payment(&mut self, cx: &Context<D>, send: &BlockId) {
+        let Some(stand_in) = &mut self.stand_in else { return };
+        let (prover, owner) = (self.roots.prover(&self.lattice), cx.identity.address());
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        _ = builder.whole(cx.config.proof_bytes, |builder| builder.add_payment(&owner, send, Sources::Fewest));
+        stand_in.show(&cx.clock, builder.finish_message());
+    }
+}
+
+/// Comparing the two stores.
+impl<D: Disk> Full<D> {
+    /// The stand-in, if the owner reads her account from it.
+    pub fn serving_stand_in(&self) -> Option<&Light<D>> {
+        self.stand_in.as_ref().filter(|it| it.is_serving).map(|it| &it.light)
+    }
+
+    pub fn serving_stand_in_mut(&mut self) -> Option<&mut Light<D>> {
+        self.stand_in.as_mut().filter(|it| it.is_serving).map(|it| &mut it.light)
+    }
+
+    /// Whether going over to the stand-in would gain her something, and take back nothing.
+    fn stand_in_can_serve(&mut self, cx: &Context<D>) -> bool {
+        if self.share_own_chain(&cx.clock).is_some() {
+            return false;
+        }
+        let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &self.account, &self.lattice) else {
+            return false;
+        };
+        let (wallet, account) = (&stand_in.light.wallet, account.account());
+        let is_restored = wallet.view().is_balance_known() && wallet.view().head().is_some();
+        if !is_restored || !stand_in.pending.is_empty() || !wallet.has_first_verdicts(&cx.clock, u32::MAX) {
+            return false;
+        }
+        let is_caught_up = lattice.store().is_caught_up();
+        let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
+        let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
+        if is_caught_up && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
+            return false;
+        }
+        // The search below reads every provisional block.
+        stand_in.compare_at = cx.clock.now() + Timer::OwnBlockRefetch.period();
+        cx.clock.wake_after(Timer::OwnBlockRefetch);
+        let settled = wallet.held().newest(&cx.identity.address()).map_or(0, |base| base.head.seq);
+        let is_final_here = |send: &BlockId| lattice.find(send).is_some_and(|at| lattice.status(at).is_final);
+        let lacks_finality =
+            wallet.open_entries().any(|(send, entry)| !entry.judgement.is_final && is_final_here(send));
+        if settled + 1 < lattice.anchored(account) || lacks_finality {
+            return false;
+        }
+        // A lattice that has not caught up has shown nothing but what is final.
+        if !is_caught_up {
+            return true;
+        }
+        let is_hers = |at: &Ref| {
+            let fields = lattice.fields(*at);
+            matches!(fields.body, LocalBody::Send { to, .. } if to == account || fields.account == account)
+        };
+        let recent = lattice.refs(lattice.evicted()..lattice.len());
+        let provisional = recent.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
+        let mut sends = Vec::from_iter(provisional.filter(is_hers).map(|at| lattice.id(at)));
+        sends.retain(|send| !self.stand_in_keeps_word(send));
+        sends.iter().for_each(|send| self.share_payment(cx, send));
+        sends.iter().all(|send| self.stand_in_keeps_word(send))
+    }
+
+    fn stand_in_keeps_word(&self, send: &BlockId) -> bool {
+        let theirs = self.stand_in.as_ref().and_then(|it| it.light.wallet.view().payment(send));
+        self.payment(send).is_none_or(|ours| keeps_word(ours, theirs.map(|payment| payment.judgement)))
+    }
+
+    /// Whether going back to the lattice would take back nothing.
+    fn lattice_can_serve(&mut self, cx: &Context<D>) -> bool {
+        let (Some(stand_in), lattice) = (&mut self.stand_in, &self.lattice) else { return false };
+        let held = stand_in.light.wallet.held();
+        let has_chain = held.head(&cx.identity.address()).is_none_or(|head| lattice.find(&head).is_some());
+        let has_checkpoints = lattice.last_checkpoint().0 >= held.last_root();
+        if !has_chain || !has_checkpoints || self.sessions.is_admitting() || !cx.clock.reached(stand_in.compare_at) {
+            return false;
+        }
+        stand_in.compare_at = cx.clock.now() + Timer::Retry.period();
+        cx.clock.wake_after(Timer::Retry);
+        let mut entries = self.serving_stand_in().into_iter().flat_map(|light| light.wallet.entries());
+        entries.all(|(send, entry)| keeps_word(entry.judgement, self.payment(send)))
+    }
+}
+
+/// Starting and ending.
+impl<D: Disk> Device<D> {
+    /// The light wallet that its owner reads her account from: the device's own, or a full node's stand-in.
+    pub fn owners_wallet(&self) -> Option<&LightWallet> {
+        self.role.wallet()
+    }
+
+    /// Whether it is a full node whose owner reads her account from a stand-in.
+    pub fn has_stand_in(&self) -> bool {
+        self.full().is_some_and(|full| full.serving_stand_in().is_some())
+    }
+
+    /// Whether it runs one, even if that does not serve her yet.
+    pub fn runs_stand_in(&self) -> bool {
+        self.full().is_some_and(|full| full.stand_in.is_some())
+    }
+
+    /// Changes whenever the owner's history begins again from another store.
+    pub fn store_changes(&self) -> u32 {
+        self.full().map_or(0, |full| full.stand_ins.changes)
+    }
+
+    /// Call it before the owner may sign in a flush.
+    pub(crate) fn poll_stand_in(&mut self) -> io::Result<()> {
+        // The agency mints, which takes a lattice.
+        if self.account.is_none() || self.cx.identity.key.public() == *self.role.network().agency() {
+            return Ok(());
+        }
+        let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
+        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        let Some(stand_in) = &full.stand_in else {
+            return if is_long_behind && can_ask && self.cx.is_sound() { self.start_stand_in() } else { Ok(()) };
+        };
+        if stand_in.is_serving {
+            // A new ledger key or a damaged log has set the stand-in back, and it may find nobody to restore it.
+            let is_set_back = !stand_in.light.is_caught_up() && full.is_caught_up();
+            if (is_level || is_set_back) && full.lattice_can_serve(&self.cx) {
+                self.go_back_to_lattice()?;
+            }
+        } else if !is_long_behind {
+            full.stand_in = None;
+            remove_files(&mut self.cx.disk, &self.cx.identity.address());
+        } else if full.stand_in_can_serve(&self.cx) {
+            self.go_over_to_stand_in()?;
+        }
+        self.note_lattice_head();
+        Ok(())
+    }
+
+    /// A block of hers in the lattice stops her as one from a neighbour does, until the stand-in holds it too.
+    pub(crate) fn note_lattice_head(&mut self) {
+        if let (AnyRole::Full(full), Some(account)) = (&mut self.role, &mut self.account)
+            && full.serving_stand_in().is_some()
+            && let Some(head) = full.share_own_chain(&self.cx.clock)
+        {
+            account.owner.note_certified_block(&*full.view(), head);
+        }
+    }
+
+    /// Whether the lattice has long not been level, or has long lacked the checkpoint of a state root.
+    fn is_long_behind(&mut self) -> bool {
+        let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
+        let (AnyRole::Full(full), clock) = (&mut self.role, &self.cx.clock) else { return false };
+        let (counted, behind) = (full.lattice.last_checkpoint().0, &mut full.stand_ins.behind);
+        // A new ledger key may have voided the earlier root.
+        if behind.is_none_or(|(_, awaited)| is_level && counted >= awaited.min(root)) {
+            *behind = if is_level && counted >= root { None } else { Some((clock.now(), root)) };
+        }
+        behind.is_some_and(|(since, _)| clock.reached(since + self.cx.config.stand_in_after))
+    }
+
+    /// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
+    fn can_ask_for_more(&self) -> bool {
+        let route = self.cx.router.route().filter(|_| self.cx.router.next_hop().is_some());
+        route.is_some_and(|it| it.destination == Destination::Ledger || it.destination.is_trusted() && !self.is_level())
+    }
+
+    fn start_stand_in(&mut self) -> io::Result<()> {
+        let (entries, mut seed) = (self.read_wallet_log()?, [0; 32]);
+        self.challenges.fill(&mut seed);
+        let (AnyRole::Full(full), cx) = (&mut self.role, &mut self.cx) else { return Ok(()) };
+        remove_files(&mut cx.disk, &cx.identity.address());
+        let mut stand_in = match StandIn::open(&mut cx.disk, &full.lattice, &cx.identity, &seed) {
+            Ok(stand_in) => stand_in,
+            Err(error) => {
+                tracing::error!("cannot begin the log of a light wallet for the owner: {error}");
+                full.stand_ins.behind = None;
+                return Ok(());
+            }
+        };
+        stand_in.light.wallet.set_config(cx.config);
+        for entry in entries {
+            if let LogEntry::Signed { block, signature, .. } = entry {
+                stand_in.pending.push(Run::of_block(block, signature));
+            }
+        }
+        stand_in.pending.sort_by_key(|run| run.prev_id());
+        full.stand_in = Some(stand_in);
+        full.inform_stand_in(cx);
+        self.sleep.has_news = true;
+        Ok(())
+    }
+
+    fn go_over_to_stand_in(&mut self) -> io::Result<()> {
+        if !self.keep_all() {
+            return Ok(());
+        }
+        let name = marker(&self.cx.identity.address());
+        let written = self.cx.disk.open(&name).and_then(|mut file| file.append(b"1").map(|()| file));
+        let Ok(mut file) = written else {
+            self.cx.disk.remove(&name);
+            return Ok(());
+        };
+        file.sync()?;
+        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        tracing::info!("this node is far behind, so a light wallet serves its owner until it has caught up");
+        full.stand_in.as_mut().expect("it was just compared").is_serving = true;
+        full.stand_ins.changes += 1;
+        self.change_store()
+    }
+
+    fn go_back_to_lattice(&mut self) -> io::Result<()> {
+        if !self.keep_all() {
+            return Ok(());
+        }
+        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        tracing::info!("this node serves its owner from its own blocks again");
+        (full.stand_in, full.stand_ins.behind) = (None, None);
+        full.stand_ins.changes += 1;
+        full.account = full.account.as_ref().map(|account| FullAccount::new(account.account()));
+        remove_files(&mut self.cx.disk, &self.cx.identity.address());
+        self.change_store()
+    }
+}
