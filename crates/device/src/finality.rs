@@ -24,6 +24,8 @@ pub(crate) struct EarlierFinality {
     /// The owner's last block, and the number of the newest state root, that the disk had.
     head_at_start: Option<BlockId>,
     root_at_start: u64,
+    /// Whether a light wallet's disk had no leaf of hers that takes the place of the void ones.
+    is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one.
     is_old_disk: bool,
     /// Whether she has chosen to go on with what the devices in reach know.
@@ -63,13 +65,26 @@ impl<D: Disk> Device<D> {
 
     /// Whether it may say that this payment, which it holds, is not final.
     pub fn may_show_provisional(&self, send: &BlockId) -> bool {
-        self.has_compared_chain() && (!self.lacks_earlier_finality() || self.is_new_payment(send))
+        let is_level = !self.lacks_earlier_finality() && !self.may_have_been_reopened(send);
+        self.has_compared_chain() && (is_level || self.is_new_payment(send))
+    }
+
+    /// Whether a light wallet may have shown a payment as final under a void checkpoint: it had that payment when it became
+    /// ready, and no node that has counted the repeats has since called it anything but final.
+    fn may_have_been_reopened(&self, send: &BlockId) -> bool {
+        let (Some(account), Some(wallet)) = (&self.account, self.role.wallet()) else { return false };
+        let EarlierFinality { is_judging_again, at_ready, .. } = account.earlier_finality;
+        let number = self.role.view().number_of(send);
+        let is_earlier = at_ready.zip(number).is_none_or(|(at_ready, number)| number < at_ready.first_new);
+        is_judging_again && is_earlier && !wallet.is_called_provisional(send, self.last_repeat())
     }
 
     /// Call it once the role has the blocks of the wallet log.
     pub(crate) fn note_what_disk_had(&mut self) {
         let (head, root) = (self.role.view().head(), self.state_root().map_or(0, |root| root.number));
+        let is_judging_again = self.lacks_repeated_leaf();
         if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
+            earlier.is_judging_again = is_judging_again;
             (earlier.head_at_start, earlier.root_at_start) = (head, root);
         }
     }
@@ -82,6 +97,7 @@ impl<D: Disk> Device<D> {
         } else if at_ready.is_none() {
             at_ready = Some(AtReady { highest_signed: self.highest_held(), first_new: self.next_new() });
         }
+        let last_repeat = self.last_repeat();
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
         earlier.at_ready = at_ready;
         if !owner.has_signed()
@@ -90,17 +106,30 @@ impl<D: Disk> Device<D> {
             earlier.is_old_disk |= head.seq > at_start.seq;
         }
         if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
-            earlier.has_verdicts = wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+            let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
+            earlier.has_verdicts = has_repeats && wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
         }
+    }
+
+    /// See [`EarlierFinality::is_judging_again`].
+    fn lacks_repeated_leaf(&self) -> bool {
+        self.role.wallet().is_some_and(|wallet| wallet.own_leaf_number() < self.last_repeat())
+    }
+
+    /// If the ledger's key has voided checkpoints, the number of the last one that it repeats, and otherwise zero. A light
+    /// wallet judges again all that those had made final, and only a state root from that number on can make it so again.
+    fn last_repeat(&self) -> u64 {
+        let voiding = self.role.network().successors().iter().filter(|it| it.repeats_to > it.after + 1);
+        voiding.map(|it| it.repeats_to).max().unwrap_or(0)
     }
 
     /// The owner has gone over to another store, which numbers payments in its own way.
     pub(crate) fn renumber_new_payments(&mut self) {
-        let (first_new, has_stand_in) = (self.next_new(), self.has_stand_in());
+        let (first_new, is_judging_again) = (self.next_new(), self.lacks_repeated_leaf());
         if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
             earlier.at_ready = earlier.at_ready.map(|at_ready| AtReady { first_new, ..at_ready });
             // A stand-in has had its first verdicts before it serves her.
-            earlier.has_verdicts = has_stand_in;
+            (earlier.is_judging_again, earlier.has_verdicts) = (is_judging_again, !is_judging_again);
         }
     }
 
@@ -134,7 +163,7 @@ impl<D: Disk> Device<D> {
         }
         let has_newer_root = earlier.awaits_any_root() && self.highest_signed(earlier) > earlier.root_at_start;
         let has_news = earlier.certified_root > 0 || has_newer_root;
-        has_news && !earlier.has_verdicts
+        (has_news || earlier.is_judging_again) && !earlier.has_verdicts
     }
 
     fn lacks_earlier_checkpoints(&self, full: &Full<D>) -> bool {

@@ -60,11 +60,39 @@ pub struct Plan {
     pub duplication: u64,
     pub reordering: u64,
     pub database_failure: u64,
+    /// Most starts skip the time for which a wallet listens, if it has nothing to learn. Otherwise none does.
+    pub skips_listening: bool,
+    /// How many in a hundred cells a relay alters in the fault phase.
+    pub tampering: u64,
+    /// How often a host's calendar is set back.
+    pub calendar_faults: u64,
+    /// The ledger's key is replaced because it has signed a number twice, so the new one voids checkpoints.
+    pub has_equivocation: bool,
     pub edges: Vec<[usize; 2]>,
 }
 
 impl Plan {
-    pub fn draw(random: &mut Random) -> Self {
+    /// Draws a seed's plan, and returns it with the source of all later draws.
+    pub fn of(seed: u64) -> (Self, Random) {
+        let mut random = Random::new(seed);
+        let mut plan = Self::draw(&mut random);
+        // These have a source of their own, so that adding one leaves the other seeds as they were.
+        let mut rare = Random::new(!seed);
+        if rare.percent(12) {
+            plan.skips_listening = false;
+            plan.fault_phase += Duration::from_secs(15);
+        }
+        if rare.percent(30) {
+            plan.tampering = rare.skewed(1..=30);
+        }
+        if rare.percent(8) {
+            plan.calendar_faults = rare.within(1..=8);
+        }
+        plan.has_equivocation = plan.key_rotations > 0 && rare.percent(50);
+        (plan, random)
+    }
+
+    fn draw(random: &mut Random) -> Self {
         // A large mesh costs as much as a dozen small ones.
         let is_large = random.percent(3);
         let wallets = if is_large { random.within(9..=30) } else { 2 + random.skewed(0..=6) } as usize;
@@ -138,6 +166,10 @@ impl Plan {
             duplication: random.sometimes(1..=20),
             reordering: random.sometimes(1..=40),
             database_failure: random.sometimes(1..=20),
+            skips_listening: true,
+            tampering: 0,
+            calendar_faults: 0,
+            has_equivocation: false,
             edges: Vec::new(),
         };
         if random.percent(50) {

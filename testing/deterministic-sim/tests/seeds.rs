@@ -40,7 +40,6 @@ fn replay(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "which had lost when a send was rejected")]
 fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_back() {
     replay(32742);
 }
@@ -48,4 +47,11 @@ fn a_loser_stays_lost_though_the_ledger_loses_its_disk_and_its_database_goes_bac
 #[test]
 fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
+}
+
+/// B26: a lying full node draws the wallet's route, and each query of its look-up then takes up to a minute.
+#[test]
+#[should_panic(expected = "has not found")]
+fn a_look_up_ends_in_five_minutes_though_a_full_node_lies_about_its_route() {
+    replay(4505);
 }

@@ -239,6 +239,7 @@ impl<D: Disk> Full<D> {
 
     /// Whether going over to the stand-in would gain her something, and take back nothing.
     fn stand_in_can_serve(&mut self, cx: &Context<D>) -> bool {
+        let has_served = self.serves_owner();
         if self.share_own_chain(&cx.clock).is_some() {
             return false;
         }
@@ -250,10 +251,9 @@ impl<D: Disk> Full<D> {
         if !is_restored || !stand_in.pending.is_empty() || !wallet.has_first_verdicts(&cx.clock, u32::MAX) {
             return false;
         }
-        let is_caught_up = lattice.store().is_caught_up();
         let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
         let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
-        if is_caught_up && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
+        if has_served && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
         // The search below reads every provisional block.
@@ -266,8 +266,8 @@ impl<D: Disk> Full<D> {
         if settled + 1 < lattice.anchored(account) || lacks_finality {
             return false;
         }
-        // A lattice that has not caught up has shown nothing but what is final.
-        if !is_caught_up {
+        // A lattice that has not served her has shown nothing but what is final.
+        if !has_served {
             return true;
         }
         let is_hers = |at: &Ref| {
@@ -377,7 +377,8 @@ impl<D: Disk> Device<D> {
     /// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
     fn can_ask_for_more(&self) -> bool {
         let route = self.cx.router.route().filter(|_| self.cx.router.next_hop().is_some());
-        route.is_some_and(|it| it.destination == Destination::Ledger || it.destination.is_trusted() && !self.is_level())
+        let best = route.map(|route| route.destination).into_iter().chain(self.cx.floor.better_node()).min();
+        best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !self.is_level())
     }
 
     fn start_stand_in(&mut self) -> io::Result<()> {

@@ -251,3 +251,23 @@ fn the_owner_of_a_node_that_has_traded_while_cut_off_sees_finality_during_its_do
     let sends = trade(&mut mesh);
     go_back(&mut mesh, &sends);
 }
+
+/// The disk has a megabyte for the owner's own logs, which the download of a backlog takes first.
+#[test]
+#[should_panic(expected = "the owner cannot pay")]
+fn a_full_node_that_is_out_of_room_serves_its_owner() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.wait(10);
+    mesh.disk(OWNER).set_room(Some(1 << 20));
+    for _ in 0..20_000 {
+        mesh.town.send(0, OTHER, 1);
+    }
+    mesh.publish_to(GATEWAY);
+    mesh.cut(GATEWAY, OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(300, |mesh| mesh[OWNER].is_storage_full());
+    mesh.wait(600);
+    let order = mesh.order(GATEWAY, 7);
+    assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}

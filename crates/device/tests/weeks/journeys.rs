@@ -8,7 +8,7 @@ use kestrel_lattice::BlockId;
 use kestrel_sync::transfer::{self, PieceStore};
 use kestrel_sync::{Config, session};
 
-use crate::rig::{BALANCE, LEDGER};
+use crate::rig::{BALANCE, Dice, LEDGER};
 use crate::valley::{GATEWAY, Valley, WALKER};
 
 const STALL: usize = 3;
@@ -212,7 +212,6 @@ fn two_accounts_have_paid_each_other(deliveries: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a send has reached the ledger before its source")]
 fn a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other() {
     assert_eq!(two_accounts_have_paid_each_other(1), 0, "a send has reached the ledger before its source");
 }
@@ -220,6 +219,67 @@ fn a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_oth
 #[test]
 fn control_a_long_contact_delivers_both_of_two_accounts_that_have_paid_each_other() {
     assert_eq!(two_accounts_have_paid_each_other(usize::MAX), 0);
+}
+
+/// So many wallets hand all their money round a ring, so many times, and each signs `padding` other blocks in its turn.
+fn a_ring(wallets: usize, laps: usize, padding: usize) -> (Valley, Vec<BlockId>) {
+    let mut valley = Valley::new(&"l".repeat(wallets));
+    let ring = Vec::from_iter((STALL..STALL + wallets).chain([STALL]));
+    valley.mesh.chain(&ring);
+    valley.mesh.wait(10);
+    let mut sends = Vec::new();
+    for pair in ring.windows(2).cycle().take(wallets * laps) {
+        (0..padding).for_each(|_| _ = valley.mesh.pay(pair[0], GATEWAY, 1));
+        let send = valley.mesh.pay(pair[0], pair[1], valley.mesh.balance(pair[0]));
+        valley.mesh.within(20, |mesh| mesh.is_claimed(pair[1], &send));
+        sends.push(send);
+    }
+    valley.mesh.wait(60);
+    (valley, sends)
+}
+
+/// A contact with the gateway, during which no send may ever wait there.
+#[track_caller]
+fn deliver_in_order(valley: &mut Valley, carrier: usize) {
+    valley.mesh.join(carrier, GATEWAY);
+    valley.mesh.throughout(40, |mesh| mesh[GATEWAY].lattice().waiting_sends().count() == 0);
+    valley.mesh.cut(carrier, GATEWAY);
+}
+
+#[test]
+fn no_send_waits_at_any_moment_while_a_walker_delivers_money_that_has_gone_round_a_ring() {
+    // The last is more than one message can take.
+    for (wallets, laps, padding) in [(2, 3, 0), (5, 4, 0), (3, 3, 200), (3, 6, 200)] {
+        let (mut valley, sends) = a_ring(wallets, laps, padding);
+        valley.meet(WALKER, STALL);
+        valley.restart(WALKER);
+        deliver_in_order(&mut valley, WALKER);
+        assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)));
+    }
+}
+
+#[test]
+fn no_send_waits_while_one_of_the_ring_delivers_it_herself() {
+    for is_restarted in [false, true] {
+        let (mut valley, sends) = a_ring(3, 3, 200);
+        valley.mesh.cut_off(ALICE);
+        if is_restarted {
+            valley.restart(ALICE);
+        }
+        deliver_in_order(&mut valley, ALICE);
+        assert!(sends.iter().all(|send| valley.mesh.is_final(LEDGER, send)));
+    }
+}
+
+#[test]
+fn a_walker_whose_visit_to_the_ring_is_cut_short_has_no_send_without_its_source() {
+    for supplies in 1..9 {
+        let (mut valley, _) = a_ring(3, 3, 0);
+        allow_messages_with_blocks(&mut valley, supplies);
+        valley.meet(WALKER, STALL);
+        valley.mesh.stop_meddling();
+        deliver_in_order(&mut valley, WALKER);
+    }
 }
 
 /// The walker gets only the first piece of the stall's bundle, and the stall then loses the rest.
@@ -264,7 +324,62 @@ fn a_walker_brings_a_grant_in_one_round_trip_though_her_battery_dies() {
 }
 
 #[test]
-#[should_panic(expected = "the payee has not heard of the grant")]
 fn a_walker_brings_a_grant_to_a_payee_whom_she_never_meets() {
     a_grant_arrives(STALL);
+}
+
+#[test]
+fn a_grant_comes_by_two_walkers_in_a_row_to_the_far_end_of_a_village() {
+    let (mut valley, first, payee) = (Valley::new("lllllll"), 9, 8);
+    valley.mesh.chain(&Vec::from_iter(STALL..=payee));
+    valley.mesh.wait(60);
+    let grant = valley.mesh.pay(GATEWAY, payee, 6000);
+    for (one, other) in [(first, STALL), (first, WALKER), (WALKER, GATEWAY), (WALKER, first), (first, STALL)] {
+        valley.meet(one, other);
+        [one, other].into_iter().for_each(|phone| valley.cut_power(phone));
+        valley.pass_hours(12);
+    }
+    assert!(valley.mesh.is_final(payee, &grant) && valley.mesh.is_claimed(payee, &grant));
+}
+
+#[test]
+fn a_village_that_comes_in_reach_of_the_ledger_together_runs_no_errands() {
+    let mut valley = Valley::new("llllll");
+    valley.mesh.chain(&Vec::from_iter(STALL..=8));
+    valley.pass_hours(1);
+    let asked = Rc::new(Cell::new(0));
+    let counter = asked.clone();
+    valley.mesh.meddle(move |_, to, message| {
+        if let Message::Light(kestrel_light::Message::Query { query, .. }) = &message {
+            counter.set(counter.get() + if to == GATEWAY { query.question.wants.len() } else { 0 });
+        }
+        vec![message]
+    });
+    valley.mesh.join(STALL, GATEWAY);
+    valley.mesh.wait(120);
+    assert_eq!(asked.get(), 0);
+}
+
+/// Twenty people have traded at random for long, so everybody has spent everybody's money. The walker takes only part of it.
+#[test]
+fn a_walker_who_takes_part_of_a_hamlet_s_trade_leaves_no_send_waiting() {
+    const PEOPLE: std::ops::Range<usize> = 3..23;
+    let (mut valley, mut dice) = (Valley::new(&"l".repeat(PEOPLE.len())), Dice::new(1));
+    PEOPLE.skip(1).for_each(|person| valley.mesh.join(STALL, person));
+    valley.mesh.wait(10);
+    for _ in 0..400 {
+        let (payer, payee) = (dice.roll(PEOPLE), dice.roll(PEOPLE));
+        let cents = valley.mesh.balance(payer).min(dice.roll(1..6000) as u64);
+        if payer != payee && cents > 0 {
+            let send = valley.mesh.pay(payer, payee, cents);
+            valley.mesh.within(20, |mesh| mesh.is_claimed(payee, &send));
+        }
+    }
+    for _ in 0..4 {
+        let left = allow_messages_with_blocks(&mut valley, 15);
+        valley.meet(WALKER, STALL);
+        assert_eq!(left.get(), 0, "the contacts are meant to be too short for all");
+        valley.mesh.stop_meddling();
+        deliver_in_order(&mut valley, WALKER);
+    }
 }

@@ -46,15 +46,18 @@ impl<S: BlockStore> Lattice<S> {
             payees: _,
             statuses,
             others,
+            other_counts: _,
             orphans,
             claims,
             to_review,
             unsettled_receives,
+            unsettled_of_held: _,
             liens,
             withheld,
             rewound,
             unanchored: _,
             cheats,
+            refused: _,
             checkpoints,
             void: _,
             minted,
@@ -113,8 +116,11 @@ impl<S: BlockStore> Lattice<S> {
             *accounts.get_mut(number.0 as usize)? = account;
         }
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
+        self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
+        let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
+        self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();
         if self.checkpoints.handover.is_some() {
             self.void = self.statuses.void();
         }

@@ -107,6 +107,8 @@ impl LightWallet {
         let changes = self.hold(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
         self.note_unrooted_own(clock, verified);
+        self.note_signed_own(verified);
+        self.note_unrooted_payments(clock, verified);
         if changes.accounts.is_empty() {
             return changes;
         }
@@ -136,6 +138,7 @@ impl LightWallet {
             self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         }
         self.spreading.note_changes(&self.holdings.held, &changes);
+        self.errand_lists.note_changes(&changes);
         changes
     }
 
