@@ -27,7 +27,7 @@ likewise have the answer to its head query before its proofs. Now a device that 
 ([the rule](../docs/wallet.md#when-the-wallet-will-not-sign)). Signing and vouching are unchanged, and new payments are shown, so no village stops trading.
 The tests are `old_full_phone_answers_before_its_checkpoints` and `device/tests/light/earlier_finality.rs`.
 
-The cost: a phone that is far behind shows only its last known balance, and none of its earlier provisional payments, until it is level. That includes a phone that has signed nothing since its start
+The cost: a phone that is far behind shows only its last known balance, and none of its earlier provisional payments, until it is level or [a stand-in](b28-far-behind.md) serves its owner. That includes a phone that has signed nothing since its start
 and meets the ledger days later. If its contact ends first, that lasts until the next contact or restart. No format changed.
 
 ## What no rule can cure

@@ -49,5 +49,5 @@ What went wrong on the way:
 
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added no delay. More were tried only on the prototype, where 64 held a check for 16 s.
-- A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.
+- A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). Its owner has one, through [a stand-in](b28-far-behind.md).
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

@@ -8,7 +8,7 @@
 //! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
 //! device stays a full node: only the lattice witnesses, answers and vouches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub(crate) struct StandIn<D: Disk> {
     /// Whether the owner reads her account from it yet.
     is_serving: bool,
     /// Until she does: the runs of her wallet log that it has yet to take.
-    pending: Vec<Run>,
+    pending: BTreeMap<BlockId, Run>,
     /// It has no links, since the lattice exchanges evidence with the neighbours.
     exchange: Exchange,
     /// The cheats that it has been shown from the lattice.
@@ -125,8 +125,10 @@ impl<D: Disk> StandIn<D> {
         if self.is_serving {
             return Some(self.light.insert_own_run(cx, run, source));
         }
-        if source == RunSource::WalletLog && !self.pending.contains(run) {
-            self.pending.push(run.clone());
+        if source == RunSource::WalletLog
+            && let Ok(id) = run.last_id(self.light.network())
+        {
+            self.pending.insert(id, run.clone());
         }
         None
     }
@@ -171,7 +173,7 @@ impl<D: Disk> Full<D> {
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
-        stand_in.pending.retain(|run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
+        stand_in.pending.retain(|_, run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
         if let Some(root) = self.roots.newest()
             && stand_in.light.wallet.root().is_none_or(|known| known.minute < root.minute)
         {
@@ -366,6 +368,10 @@ impl<D: Disk> Device<D> {
     fn is_long_behind(&mut self) -> bool {
         let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
         let (AnyRole::Full(full), clock) = (&mut self.role, &self.cx.clock) else { return false };
+        // After an equivocation it counts no checkpoint on purpose, and must not show their verdicts in another way.
+        if full.lattice.equivocation().is_some() {
+            return false;
+        }
         let (counted, behind) = (full.lattice.last_checkpoint().0, &mut full.stand_ins.behind);
         // A new ledger key may have voided the earlier root.
         if behind.is_none_or(|(_, awaited)| is_level && counted >= awaited.min(root)) {
@@ -397,10 +403,9 @@ impl<D: Disk> Device<D> {
         stand_in.light.wallet.set_config(cx.config);
         for entry in entries {
             if let LogEntry::Signed { block, signature, .. } = entry {
-                stand_in.pending.push(Run::of_block(block, signature));
+                stand_in.pending.insert(full.lattice.network().id(&block), Run::of_block(block, signature));
             }
         }
-        stand_in.pending.sort_by_key(|run| run.prev_id());
         full.stand_in = Some(stand_in);
         full.inform_stand_in(cx);
         self.sleep.has_news = true;
