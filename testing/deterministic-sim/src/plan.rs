@@ -179,7 +179,7 @@ impl Plan {
             plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
         }
         // Here a backlog takes seconds, and not hours.
-        if plan.faults % 2 == 0 {
+        if plan.faults.is_multiple_of(2) {
             plan.config.stand_in_after = Duration::from_millis(50 * plan.faults);
         }
         if plan.returns > 0 {
