@@ -376,3 +376,75 @@ fn a_wallet_that_may_sign_again_after_a_new_ledger_key_can_pay_a_stranger_offlin
     let send = mesh.pay(PAYER, PAYEE, 700);
     mesh.within(30, |mesh| mesh.is_saved(PAYER, &send) && mesh.is_applied(PAYEE, &send));
 }
+
+/// The payer has gone, and her payment's proof rests on a leaf that a new key voids. No checkpoint settles it. Says whether the
+/// payee, who ends with its proof again, is shown it as anything but applied meanwhile.
+fn waits_again(has_new_key: bool, has_reached_gateway: bool) -> bool {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
+    let earlier = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.wait(5);
+    mesh.is_settling = false;
+    if !has_reached_gateway {
+        mesh.cut(GATEWAY, PAYER);
+    }
+    let send = mesh.pay(PAYER, PAYEE, 700);
+    mesh.within(10, |mesh| mesh.is_applied(PAYEE, &send) && mesh.is_applied(GATEWAY, &send) == has_reached_gateway);
+    mesh.cut_off(PAYER);
+    if has_new_key {
+        replace_ledger(&mut mesh);
+        mesh.join(LEDGER, GATEWAY);
+    }
+    mesh.join(GATEWAY, PAYEE);
+    let mut has_waited = false;
+    mesh.throughout(30, |mesh| {
+        has_waited |= mesh[PAYEE].may_show_provisional(&send) && !mesh.is_applied(PAYEE, &send);
+        true
+    });
+    assert!(mesh[PAYEE].may_show_provisional(&send) && mesh.is_applied(PAYEE, &send), "she has no new proof");
+    has_waited
+}
+
+#[test]
+fn a_payee_fetches_a_new_proof_of_a_payment_that_rested_on_a_void_leaf() {
+    for has_reached_gateway in [true, false] {
+        assert!(!waits_again(false, has_reached_gateway), "the control");
+        assert!(!waits_again(true, has_reached_gateway));
+    }
+}
+
+/// A neighbour has given it back to an old disk, so her wallet log lacks it. It rests on a leaf that the new key voids.
+#[test]
+fn an_owner_remembers_a_block_that_she_had_got_back_and_that_a_new_ledger_key_drops() {
+    for has_new_key in [false, true] {
+        let mut mesh = Mesh::new("LGlll");
+        mesh.configure(PAYER, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        for cents in [1, 2] {
+            let earlier = mesh.pay(PAYER, GATEWAY, cents);
+            mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+        }
+        mesh.wait(5);
+        mesh.cut_off(PAYER);
+        let old = mesh.backup(PAYER);
+        mesh.join(PAYER, RELAY);
+        let saved = mesh.pay(PAYER, GATEWAY, 2);
+        mesh.within(5, |mesh| mesh.is_saved(PAYER, &saved));
+        mesh.start_from(PAYER, old);
+        mesh.join(PAYER, RELAY);
+        mesh.within(30, |mesh| mesh[PAYER].may_sign() && mesh[PAYER].view().unwrap().holds(&saved));
+        mesh.cut_off(PAYER);
+
+        if has_new_key {
+            replace_ledger(&mut mesh);
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(10);
+        }
+        mesh.join(GATEWAY, PAYER);
+        mesh.throughout(150, |mesh| !mesh[PAYER].may_sign() || mesh[PAYER].view().unwrap().holds(&saved));
+        mesh.join(RELAY, GATEWAY);
+        mesh.within(130, |mesh| mesh[PAYER].may_sign());
+        assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, saved.seq + 1);
+    }
+}
