@@ -19,7 +19,20 @@ signing to it, and compares her payments before and after each change of store. 
 **The cost.** A node that is a minute behind has a light wallet's heap, log and queries as well. None of that was measured. Each change of store reads the wallet log
 again, and closes her open requests. There are two new files in the data folder, which older versions ignore.
 
+## What was tried against it
+`device/tests/light/stand_in_attacks.rs` found these, which are fixed:
+- The stand-in was shown a cheat's two blocks, and dropped them unless it held their past. It then advised accepting his money. It now takes the lattice's word.
+- Going over forgot her settled losses, and so reset her limit. She now stays with the lattice unless the stand-in counts each.
+- A new ledger key reopened the stand-in's final payments, and she then went back to a lattice that lacked them. She now waits for the repeats, and may overrule the
+  wait for a certified node, as on a light wallet.
+- An overrule was spent only once the lattice had caught up, so an old one ended the wait that a new ledger key begins.
+- A start with `--light` stranded a saved payment to her that only the stand-in's log had. It is now refused.
+
+A lost or damaged stand-in log, and a lost marker, did not make her sign over a block that only the stand-in had held.
+
 ## What remains
+- **A settled loss** keeps her with the lattice (`an_owner_with_a_settled_loss…`). The stand-in's history would have to carry the sum over.
+- **After void checkpoints** a stand-in has no proof of her money until a certified node answers (`her_stand_in_then_has_proof…`). The lattice could give it her last sound leaf.
 - **A full disk** still stops her (`a_full_node_that_is_out_of_room…`). The design: keep a file of about 16 MB as a reserve. When the block log cannot grow, delete that, and let the
   block log grow again only after the reserve has been written back. Split `storage_full` in two, so that the lattice's refuses others' blocks and only that of the wallet log
   and the stand-in's log refuses hers. `keep_all` and `keep_final` must then ask only the store that she reads, and the lattice's unwritten blocks must count for nothing in going over.

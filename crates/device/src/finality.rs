@@ -146,7 +146,7 @@ impl<D: Disk> Device<D> {
 
     /// If the ledger's key has voided checkpoints, the number of the last one that it repeats, and otherwise zero. A light
     /// wallet judges again all that those had made final, and only a state root from that number on can make it so again.
-    fn last_repeat(&self) -> u64 {
+    pub(crate) fn last_repeat(&self) -> u64 {
         let voiding = self.role.network().successors().iter().filter(|it| it.repeats_to > it.after + 1);
         voiding.map(|it| it.repeats_to).max().unwrap_or(0)
     }

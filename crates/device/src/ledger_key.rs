@@ -42,6 +42,10 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    pub(crate) fn has_unheeded_ledger_key(&self) -> bool {
+        self.alarm.ledger_keys != self.role.ledger_keys()
+    }
+
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
         let equivocation = self.role.equivocation();
         if let Some(number) = equivocation
@@ -57,7 +61,7 @@ impl<D: Disk> Device<D> {
         }
         self.alarm.is_raised = equivocation.is_some();
 
-        if self.alarm.ledger_keys == self.role.ledger_keys() {
+        if !self.has_unheeded_ledger_key() {
             return Ok(());
         }
         self.alarm.ledger_keys = self.role.ledger_keys();

@@ -28,14 +28,20 @@ impl<D: Disk> Device<D> {
     /// Whether a light wallet has not lost its owner's chain, and must yet hear of it from a certified node. That is so after
     /// a new ledger key, and after the loss of its own log. No such node may ever come to her village.
     fn awaits_certified_node(&self) -> bool {
-        let (Some(owner), Some(_)) = (self.owner(), self.light_wallet()) else { return false };
+        let (Some(owner), Some(_)) = (self.owner(), self.role.wallet()) else { return false };
         let is_set_back = owner.has_logged_block() || self.role.network().handover().is_some();
-        is_set_back && !self.role.is_caught_up() && !owner.has_lost_chain() && !owner.has_overruled()
+        is_set_back && !self.is_store_caught_up() && !owner.has_lost_chain() && !owner.has_overruled()
+    }
+
+    /// Whether the store that she reads has caught up: a stand-in if one serves her, and otherwise the role's own.
+    fn is_store_caught_up(&self) -> bool {
+        if self.has_stand_in() { self.role.view().is_caught_up() } else { self.role.is_caught_up() }
     }
 
     /// Durably ends the first of those waits, and says whether there was one. If she has signed a block that no device in
     /// reach holds, her next block then forks her account. So only she may decide this, after seeing her last known payment.
     pub fn overrule_wait(&mut self) -> io::Result<bool> {
+        let is_caught_up = self.is_store_caught_up();
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
             return Ok(false);
         };
@@ -47,7 +53,7 @@ impl<D: Disk> Device<D> {
             return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
         }
         let (had_lost_chain, later) = (account.owner.has_lost_chain(), account.owner.later_block());
-        if had_lost_chain && !self.role.is_caught_up() {
+        if had_lost_chain && !is_caught_up {
             account.write(self.role.network(), LogEntry::Overruled(true))?;
         }
         if !account.owner.overrule(&*self.role.view()) {
@@ -126,7 +132,7 @@ impl<D: Disk> Device<D> {
 
     /// An overrule is spent once her store has caught up. It must not end the wait that a new ledger key begins.
     fn end_overrule(&mut self) {
-        if self.owner().is_some_and(|owner| owner.has_overruled()) && self.role.is_caught_up() && self.keep_all() {
+        if self.owner().is_some_and(|owner| owner.has_overruled()) && self.is_store_caught_up() && self.keep_all() {
             let account = self.account.as_mut().expect("it was just read");
             if account.write(self.role.network(), LogEntry::Overruled(false)).is_ok() {
                 self.cx.note_sync(account.sync());

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
 use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
 use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
 use kestrel_store::{Disk, Error, File};
@@ -180,20 +180,21 @@ impl<D: Disk> Full<D> {
             stand_in.light.wallet.hear_root(root);
         }
         // Blocks have no proofs while a bundle is partly in.
-        if self.sessions.is_admitting() {
-            return;
-        }
+        let has_proofs = !self.sessions.is_admitting();
         if lattice.cheats().len() != stand_in.cheats.len() {
             let prover = FullProver::new(lattice, None);
             for cheat in lattice.cheats().map(|account| lattice.address(account)) {
-                if stand_in.cheats.insert(cheat)
+                // It holds the two blocks only if it holds their past. One of them may then beat a payment to her.
+                stand_in.light.wallet.note_known_cheat(cheat);
+                if has_proofs
+                    && stand_in.cheats.insert(cheat)
                     && let Some(blocks) = prover.cheating(&cheat)
                 {
                     stand_in.show(&cx.clock, cheat_evidence(&prover, &blocks));
                 }
             }
         }
-        if stand_in.is_serving && lattice.store().is_caught_up() && !self.roots.is_busy(lattice) {
+        if has_proofs && stand_in.is_serving && lattice.store().is_caught_up() && !self.roots.is_busy(lattice) {
             account.take_claimable(lattice).iter().for_each(|send| self.share_payment(cx, send));
         }
     }
@@ -280,8 +281,28 @@ impl<D: Disk> Full<D> {
         let provisional = recent.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
         let mut sends = Vec::from_iter(provisional.filter(is_hers).map(|at| lattice.id(at)));
         sends.retain(|send| !self.stand_in_keeps_word(send));
-        sends.iter().for_each(|send| self.share_payment(cx, send));
+        let mut losses = self.rejected_claims(account);
+        losses.retain(|send| !self.stand_in_counts_loss(send));
+        sends.iter().chain(&losses).for_each(|send| self.share_payment(cx, send));
         sends.iter().all(|send| self.stand_in_keeps_word(send))
+            && losses.iter().all(|send| self.stand_in_counts_loss(send))
+    }
+
+    /// The sends that she has claimed, and that are rejected. What she has lost by them counts against her limit.
+    fn rejected_claims(&self, account: Acct) -> Vec<BlockId> {
+        let lattice = &self.lattice;
+        let chain = (0..).map_while(|seq| lattice.winner(account, seq));
+        let mut sends = Vec::from_iter(chain.filter_map(|at| lattice.block(at).source_id()));
+        sends.retain(|send| {
+            let verdict = lattice.find(send).map(|at| lattice.status(at).verdict);
+            !matches!(verdict, None | Some(Verdict::Applied | Verdict::Waiting))
+        });
+        sends
+    }
+
+    fn stand_in_counts_loss(&self, send: &BlockId) -> bool {
+        let theirs = self.stand_in.as_ref().and_then(|it| it.light.wallet.view().payment(send));
+        theirs.is_some_and(|theirs| theirs.claimed_at.is_some() && Some(theirs.judgement) == self.payment(send))
     }
 
     fn stand_in_keeps_word(&self, send: &BlockId) -> bool {
@@ -289,12 +310,13 @@ impl<D: Disk> Full<D> {
         self.payment(send).is_none_or(|ours| keeps_word(ours, theirs.map(|payment| payment.judgement)))
     }
 
-    /// Whether going back to the lattice would take back nothing.
-    fn lattice_can_serve(&mut self, cx: &Context<D>) -> bool {
+    /// Whether going back to the lattice would take back nothing. What void checkpoints had made final in the stand-in is so
+    /// again at `last_repeat`.
+    fn lattice_can_serve(&mut self, cx: &Context<D>, last_repeat: u64) -> bool {
         let (Some(stand_in), lattice) = (&mut self.stand_in, &self.lattice) else { return false };
         let held = stand_in.light.wallet.held();
         let has_chain = held.head(&cx.identity.address()).is_none_or(|head| lattice.find(&head).is_some());
-        let has_checkpoints = lattice.last_checkpoint().0 >= held.last_root();
+        let has_checkpoints = lattice.last_checkpoint().0 >= held.last_root().max(last_repeat);
         if !has_chain || !has_checkpoints || self.sessions.is_admitting() || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
@@ -333,7 +355,13 @@ impl<D: Disk> Device<D> {
         if self.account.is_none() || self.cx.identity.key.public() == *self.role.network().agency() {
             return Ok(());
         }
+        // A new ledger key has come in this flush. The next one notes what that has dropped from the store that she reads.
+        if self.has_unheeded_ledger_key() {
+            self.cx.clock.wake_after(Timer::NextSlice);
+            return Ok(());
+        }
         let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
+        let last_repeat = self.last_repeat();
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
         let Some(stand_in) = &full.stand_in else {
             return if is_long_behind && can_ask && self.cx.is_sound() { self.start_stand_in() } else { Ok(()) };
@@ -341,7 +369,7 @@ impl<D: Disk> Device<D> {
         if stand_in.is_serving {
             // A new ledger key or a damaged log has set the stand-in back, and it may find nobody to restore it.
             let is_set_back = !stand_in.light.is_caught_up() && full.is_caught_up();
-            if (is_level || is_set_back) && full.lattice_can_serve(&self.cx) {
+            if (is_level || is_set_back) && full.lattice_can_serve(&self.cx, last_repeat) {
                 self.go_back_to_lattice()?;
             }
         } else if !is_long_behind {

@@ -40,7 +40,7 @@ fn control_a_full_node_does_once_it_has_the_blocks() {
     assert!(pays("LGF", false));
 }
 
-fn hold_up_download(mesh: &mut Mesh) {
+pub fn hold_up_download(mesh: &mut Mesh) {
     mesh.meddle(|_, to, message| match message {
         Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == OWNER => Vec::new(),
         _ => vec![message],
@@ -48,13 +48,13 @@ fn hold_up_download(mesh: &mut Mesh) {
 }
 
 /// The link must start again, since its messages were lost.
-fn finish_download(mesh: &mut Mesh) {
+pub fn finish_download(mesh: &mut Mesh) {
     mesh.stop_meddling();
     mesh.cut(GATEWAY, OWNER);
     mesh.join(GATEWAY, OWNER);
 }
 
-fn is_served(mesh: &mut Mesh) -> bool {
+pub fn is_served(mesh: &mut Mesh) -> bool {
     mesh[OWNER].may_sign() && mesh[OWNER].has_compared()
 }
 
@@ -63,7 +63,7 @@ fn has_log(mesh: &Mesh) -> bool {
 }
 
 /// A new node beside a gateway, whose owner is served by a stand-in.
-fn new_node(kinds: &str) -> Mesh {
+pub fn new_node(kinds: &str) -> Mesh {
     let mut mesh = Mesh::new(kinds);
     mesh.lose_disk(OWNER);
     hold_up_download(&mut mesh);
@@ -74,7 +74,7 @@ fn new_node(kinds: &str) -> Mesh {
 }
 
 /// She pays 7 and is paid 20, and sees both final.
-fn trade(mesh: &mut Mesh) -> [BlockId; 2] {
+pub fn trade(mesh: &mut Mesh) -> [BlockId; 2] {
     let before = mesh.balance(OWNER);
     let sends = [mesh.pay(OWNER, GATEWAY, 7), mesh.pay(GATEWAY, OWNER, 20)];
     mesh.within(10, |mesh| sends.iter().all(|it| mesh.is_final(OWNER, it)) && mesh.is_claimed(OWNER, &sends[1]));

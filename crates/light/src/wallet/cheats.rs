@@ -105,6 +105,11 @@ impl LightWallet {
         }
     }
 
+    /// Takes the word of the device's own lattice that an account has cheated.
+    pub fn note_known_cheat(&mut self, account: Address) {
+        self.add_cheat(account, Evidence::default());
+    }
+
     pub(super) fn add_cheat(&mut self, account: Address, proof: Evidence) {
         if let Some(record) = self.cheats.add(account, proof) {
             self.records.push(record);

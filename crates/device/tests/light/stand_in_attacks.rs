@@ -1,0 +1,265 @@
+//! What a full node's owner must not lose when she changes store (B28).
+
+use kestrel_device::{Device, Lookup, stand_in_log};
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_store::{Disk, Error};
+use kestrel_wallet::Readiness;
+use kestrel_wallet::history::{Advice, Money};
+use kestrel_wallet::page::Limit;
+
+use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
+use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const OWNER: usize = 2;
+const OTHER: usize = 3;
+/// In a mesh of four, this account has no device.
+const STRANGER: usize = 4;
+const LIMIT: Limit = Limit { cents: 10_000, written_off: 0 };
+
+fn advice(mesh: &mut Mesh, send: &BlockId) -> Option<Advice> {
+    while !mesh[OWNER].review_history() {}
+    let page = mesh[OWNER].page(LIMIT);
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+fn money(mesh: &mut Mesh) -> Money {
+    while !mesh[OWNER].review_history() {}
+    mesh[OWNER].page(LIMIT).summary().money.unwrap()
+}
+
+/// The ledger settles something that her lattice does not get.
+fn fall_behind(mesh: &mut Mesh) {
+    mesh.cut_off(OWNER);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(5);
+    mesh.pay(GATEWAY, OTHER, 1);
+    mesh.wait(5);
+    hold_up_download(mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.wait(120);
+}
+
+/// Only her lattice has the two blocks of the fork, and the blocks before them.
+#[test]
+fn no_money_is_accepted_from_a_cheat_whom_the_lattice_knows() {
+    for (has_stand_in, depth) in [(false, 3), (true, 0), (true, 3)] {
+        println!("stand-in: {has_stand_in}, depth: {depth}");
+        let mut mesh = Mesh::new("LGFF");
+        for _ in 0..depth {
+            mesh.town.send(STRANGER, GATEWAY, 1);
+        }
+        if has_stand_in {
+            fall_behind(&mut mesh);
+        }
+        assert_eq!(mesh[OWNER].has_stand_in(), has_stand_in);
+        mesh.cut_off(OWNER);
+        let first = mesh.town.send(STRANGER, GATEWAY, 5);
+        mesh.town.fork(STRANGER, &first, true);
+        mesh.publish_to(OWNER);
+        mesh.wait(10);
+        let send = mesh.town.send(STRANGER, OWNER, 50);
+        mesh.publish_to(OWNER);
+        mesh.throughout(30, |mesh| advice(mesh, &send) != Some(Advice::Accept));
+        assert_eq!(advice(&mut mesh, &send), Some(Advice::Risky));
+    }
+}
+
+/// The fork is settled, and the cheat's new payment rests on a later leaf.
+#[test]
+fn nor_from_one_whose_fork_has_been_settled() {
+    for has_stand_in in [false, true] {
+        println!("stand-in: {has_stand_in}");
+        let mut mesh = Mesh::new("LGFF");
+        for _ in 0..3 {
+            mesh.town.send(STRANGER, GATEWAY, 1);
+        }
+        let first = mesh.town.send(STRANGER, GATEWAY, 5);
+        mesh.town.fork(STRANGER, &first, true);
+        mesh.town.send(STRANGER, GATEWAY, 1);
+        mesh.publish_to(LEDGER);
+        mesh.chain(&[GATEWAY, LEDGER, OWNER]);
+        mesh.wait(100);
+        if has_stand_in {
+            fall_behind(&mut mesh);
+        }
+        assert_eq!(mesh[OWNER].has_stand_in(), has_stand_in);
+        mesh.cut_off(OWNER);
+        mesh.wait(30);
+        let send = mesh.town.send(STRANGER, OWNER, 50);
+        mesh.publish_to(OWNER);
+        mesh.throughout(30, |mesh| advice(mesh, &send) != Some(Advice::Accept));
+        assert_eq!(advice(&mut mesh, &send), Some(Advice::Risky));
+    }
+}
+
+/// She claims 500, a fork takes them, and her node falls behind.
+fn fall_behind_after_loss(is_settled: bool) -> Mesh {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.town.send(STRANGER, GATEWAY, 1);
+    let send = mesh.town.send(STRANGER, OWNER, 500);
+    mesh.publish_to(OWNER);
+    mesh.within(5, |mesh| mesh.is_claimed(OWNER, &send));
+    mesh.town.fork(STRANGER, &send, true);
+    mesh.publish_to(OWNER);
+    mesh.within(5, |mesh| mesh.verdict(OWNER, &send) == Some(Verdict::Lost));
+    if is_settled {
+        mesh.join(LEDGER, OWNER);
+        mesh.wait(100);
+    }
+    assert_eq!(money(&mut mesh).at_risk, 500);
+    fall_behind(&mut mesh);
+    mesh
+}
+
+#[test]
+fn her_losses_still_count_against_her_limit() {
+    for is_settled in [true, false] {
+        assert_eq!(money(&mut fall_behind_after_loss(is_settled)).at_risk, 500);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no stand-in serves her")]
+fn an_owner_with_a_settled_loss_is_served_too() {
+    assert!(fall_behind_after_loss(false)[OWNER].has_stand_in(), "the control has failed");
+    assert!(fall_behind_after_loss(true)[OWNER].has_stand_in(), "no stand-in serves her");
+}
+
+#[test]
+fn a_start_as_a_light_wallet_does_not_strand_a_payment_that_only_the_stand_in_holds() {
+    let mut mesh = new_node("LGFl");
+    mesh.cut_off(OWNER);
+    mesh.join(OWNER, OTHER);
+    mesh.wait(10);
+    let send = mesh.pay(OTHER, OWNER, 50);
+    mesh.within(20, |mesh| advice(mesh, &send) == Some(Advice::Accept));
+    assert!(mesh[OWNER].lattice().find(&send).is_none());
+    let start = |mesh: &Mesh| {
+        let identity = mesh[OWNER].identity().clone();
+        Device::open_light(mesh.backup(OWNER), &mesh.town.fixture.network, identity, [0; 32]).map(drop)
+    };
+    assert!(matches!(start(&mesh), Err(Error::UnsettledInBlockLog(1))));
+
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(60, |mesh| mesh.is_final(OWNER, &send));
+    assert!(mesh[OWNER].keep_all() && start(&mesh).is_ok());
+}
+
+/// The owner may not be told that a payment is unknown or provisional.
+fn takes_nothing_back(mesh: &mut Mesh, send: &BlockId) -> bool {
+    match mesh[OWNER].look_up_payment(send) {
+        Lookup::Found(judgement) => judgement.is_final || !mesh[OWNER].may_show_provisional(send),
+        Lookup::Absent => !mesh[OWNER].has_compared(),
+        _ => true,
+    }
+}
+
+/// The ledger's key is replaced, and a neighbour that is as far behind as she is brings the news.
+fn hear_of_new_key(mesh: &mut Mesh) {
+    mesh.cut_off(OWNER);
+    mesh.cut_off(GATEWAY);
+    mesh.stop_meddling();
+    mesh.publish_to(OTHER);
+    mesh.join(OWNER, OTHER);
+    mesh.within(30, |mesh| mesh[OWNER].network().handover().is_some());
+}
+
+#[test]
+fn a_new_ledger_key_does_not_send_her_back_to_a_lattice_that_lacks_what_was_final() {
+    let mut mesh = Mesh::new("LGFF");
+    fall_behind(&mut mesh);
+    let sends = trade(&mut mesh);
+    assert!(mesh[OWNER].has_stand_in());
+    replace_ledger_with_repeats(&mut mesh, 5);
+    hear_of_new_key(&mut mesh);
+    mesh.throughout(300, |mesh| sends.iter().all(|send| takes_nothing_back(mesh, send)));
+}
+
+/// A new ledger key voids her leaf, and no certified node is in reach.
+fn overrule_after_new_key(kinds: &str) -> Mesh {
+    let mut mesh = Mesh::new(kinds);
+    fall_behind(&mut mesh);
+    trade(&mut mesh);
+    replace_ledger_with_repeats(&mut mesh, 5);
+    hear_of_new_key(&mut mesh);
+    mesh.wait(300);
+    assert!(!mesh[OWNER].may_sign());
+    assert!(mesh[OWNER].overrule_wait().unwrap());
+    mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    mesh
+}
+
+#[test]
+fn she_can_overrule_the_wait_for_a_certified_node_after_a_new_ledger_key() {
+    overrule_after_new_key("LGFF");
+}
+
+#[test]
+#[should_panic(expected = "the owner cannot pay")]
+fn her_stand_in_then_has_proof_of_her_money() {
+    overrule_after_new_key("LGlF").pay(OWNER, OTHER, 1);
+    let mut mesh = overrule_after_new_key("LGFF");
+    let order = mesh.order(OTHER, 1);
+    assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}
+
+#[test]
+fn an_old_overrule_does_not_end_the_wait_that_a_new_ledger_key_begins() {
+    for kinds in ["LGll", "LGFl"] {
+        println!("{kinds}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.lose_disk(OWNER);
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        hold_up_download(&mut mesh);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        mesh.within(200, is_served);
+        trade(&mut mesh);
+        mesh.cut_off(OWNER);
+        replace_ledger(&mut mesh);
+        mesh.join(LEDGER, OTHER);
+        mesh.wait(10);
+        mesh.cut_off(OTHER);
+        mesh.stop_meddling();
+        mesh.join(OWNER, OTHER);
+        mesh.within(30, |mesh| mesh[OWNER].network().handover().is_some());
+        mesh.throughout(300, |mesh| mesh[OWNER].readiness() == Some(Readiness::Asking));
+    }
+}
+
+/// Only the stand-in has had her last block back, and then one of its files is lost or damaged.
+#[test]
+fn she_does_not_sign_over_a_block_that_only_a_lost_stand_in_held() {
+    for fault in ["log", "marker", "damage"] {
+        println!("{fault}");
+        let mut mesh = Mesh::new("LGFF");
+        let old = mesh.backup(OWNER);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        trade(&mut mesh);
+        let last = mesh.pay(OWNER, GATEWAY, 5);
+        mesh.wait(100);
+        mesh.start_from(OWNER, old);
+        hold_up_download(&mut mesh);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(200, is_served);
+        assert!(mesh[OWNER].has_stand_in() && mesh[OWNER].lattice().find(&last).is_none());
+        let (mut disk, log) = (mesh.backup(OWNER), stand_in_log(&mesh.address(OWNER)));
+        match fault {
+            "log" => disk.remove(&log),
+            "marker" => disk.remove(&log.replace(".log", ".serving")),
+            _ => disk.tamper(|name, bytes, _| {
+                if name == log {
+                    bytes[100] ^= 1;
+                }
+            }),
+        }
+        mesh.start_from(OWNER, disk);
+        mesh.stop_meddling();
+        mesh.join(OWNER, OTHER);
+        mesh.throughout(300, |mesh| !mesh[OWNER].may_sign());
+        finish_download(&mut mesh);
+        mesh.within(200, is_served);
+        assert_eq!(mesh.pay(OWNER, GATEWAY, 8).seq, last.seq + 1);
+    }
+}
