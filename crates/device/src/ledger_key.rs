@@ -48,6 +48,10 @@ impl<D: Disk> Device<D> {
         self.role.follow_key_rotation(&mut self.cx, &carrier);
     }
 
+    pub(crate) fn has_unheeded_ledger_key(&self) -> bool {
+        self.alarm.ledger_keys != self.role.ledger_keys()
+    }
+
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
         self.follow_postponed_key();
         let equivocation = self.role.equivocation();
@@ -64,7 +68,7 @@ impl<D: Disk> Device<D> {
         }
         self.alarm.is_raised = equivocation.is_some();
 
-        if self.alarm.ledger_keys == self.role.ledger_keys() {
+        if !self.has_unheeded_ledger_key() {
             return Ok(());
         }
         self.alarm.ledger_keys = self.role.ledger_keys();
@@ -78,7 +82,7 @@ impl<D: Disk> Device<D> {
         // A full node may have dropped blocks too, which the owner's history must then forget.
         let has_dropped_blocks = match &mut self.role {
             AnyRole::Light(_) => true,
-            AnyRole::Full(full) => full.forget_void_blocks(),
+            AnyRole::Full(full) => full.forget_void_blocks() || full.serving_stand_in().is_some(),
         };
         if has_dropped_blocks {
             self.open_account()?;

@@ -94,7 +94,7 @@ impl<D: Disk> Device<D> {
             Room::IsLow(is_low) => self.cx.neighbour(peer).room.is_theirs_low = is_low,
             Room::Question(cents, spans) => {
                 let payer = self.cx.address_of(peer);
-                let has_room = self.light_wallet().is_none_or(|wallet| wallet.has_room_for(&payer, &spans));
+                let has_room = self.role.wallet().is_none_or(|wallet| wallet.has_room_for(&payer, &spans));
                 self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
             }
             Room::Answer(cents, has_room) => {

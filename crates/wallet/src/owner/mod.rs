@@ -85,6 +85,13 @@ impl Owner {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
     }
 
+    /// She reads her account from another store from now on. `entries` are her wallet log's, whose blocks that store is
+    /// offered. What she knows of her chain and of her neighbours stays.
+    pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>, now: Duration) {
+        let earlier = std::mem::replace(self, Self::open(self.key.clone(), network, entries, true, now));
+        (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
+    }
+
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
     /// void leaf. One that only a leaf vouched for may be a forgery, and is forgotten.
     pub fn inherit_unlogged_head(&mut self, earlier: &Self) {

@@ -147,6 +147,11 @@ impl<'a> View<'a> {
         self.device.has_compared()
     }
 
+    /// See [`Device::store_changes`].
+    pub fn store_changes(&self) -> u32 {
+        self.device.store_changes()
+    }
+
     pub fn summary(&self) -> Summary {
         let (device, account) = (self.device, self.page.summary());
         let destination = device.route().map(|route| route.destination);
@@ -158,7 +163,7 @@ impl<'a> View<'a> {
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
-            light: if device.light_wallet().is_some() { Some(light) } else { None },
+            light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
                 balance: money.balance,
@@ -191,7 +196,7 @@ impl<'a> View<'a> {
     /// Whether a list leaves this payment out: it is to the owner, and a new ledger key has voided its proof. That proof may
     /// never come back, so the list must not wait for it. A send of her own is always decided in the end.
     pub fn is_left_out(&self, number: u32) -> bool {
-        self.device.light_wallet().is_some_and(|wallet| wallet.is_voided_income(number))
+        self.device.owners_wallet().is_some_and(|wallet| wallet.is_voided_income(number))
     }
 
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
@@ -202,7 +207,7 @@ impl<'a> View<'a> {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();
-        let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
+        let light_trace = if self.device.owners_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(Payment {
