@@ -12,6 +12,7 @@ use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
 use crate::finality::EarlierFinality;
+use crate::full::Full;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
 use crate::role::NewPayments;
@@ -218,6 +219,9 @@ impl<D: Disk> Device<D> {
                 owner.inherit_unlogged_head(earlier);
             }
         }
+        if let (Some(full), true) = (self.full(), self.has_stand_in()) {
+            owner.note_losses(full.settled_losses());
+        }
         let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
         let synced_head = self.role.view().head();
         self.account = Some(Account {
@@ -242,9 +246,10 @@ impl<D: Disk> Device<D> {
 
     /// Gives the owner's blocks to the store that she now reads, and begins her history again. Her comparison goes on.
     pub(crate) fn change_store(&mut self) -> io::Result<()> {
-        let entries = self.read_wallet_log()?;
+        let (entries, losses) = (self.read_wallet_log()?, self.full().map(Full::settled_losses).unwrap_or_default());
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
+        account.owner.note_losses(losses);
         account.requests = Requests::default();
         self.insert_own_blocks(None);
         self.renumber_new_payments();

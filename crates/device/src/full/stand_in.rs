@@ -12,13 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
 use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
 use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
-use kestrel_wallet::{Identity, LogEntry, RunSource, View};
+use kestrel_wallet::{Identity, LogEntry, Payment, RunSource, View};
 
 use super::Full;
 use crate::light::Light;
@@ -73,8 +73,7 @@ fn keeps_word(old: Judgement, new: Option<Judgement>) -> bool {
     match new {
         Some(new) if new.is_final || old.is_final => new.is_final,
         Some(new) => old.verdict == Verdict::Waiting || new == old,
-        // The other store may never hold such a send.
-        None => old.moved == 0,
+        None => old.verdict == Verdict::Waiting,
     }
 }
 
@@ -249,7 +248,9 @@ impl<D: Disk> Full<D> {
         }
         let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
         let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
-        if has_served && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
+        // The lattice calls an account's money untraced if it has refused some of its blocks, and a stand-in would not.
+        let has_refused = lattice.refused().next().is_some();
+        if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
         // The search below reads every provisional block.
@@ -274,28 +275,20 @@ impl<D: Disk> Full<D> {
         let provisional = recent.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
         let mut sends = Vec::from_iter(provisional.filter(is_hers).map(|at| lattice.id(at)));
         sends.retain(|send| !self.stand_in_keeps_word(send));
-        let mut losses = self.rejected_claims(account);
-        losses.retain(|send| !self.stand_in_counts_loss(send));
-        sends.iter().chain(&losses).for_each(|send| self.share_payment(cx, send));
+        sends.iter().for_each(|send| self.share_payment(cx, send));
         sends.iter().all(|send| self.stand_in_keeps_word(send))
-            && losses.iter().all(|send| self.stand_in_counts_loss(send))
     }
 
-    /// The sends that she has claimed, and that are rejected. What she has lost by them counts against her limit.
-    fn rejected_claims(&self, account: Acct) -> Vec<BlockId> {
-        let lattice = &self.lattice;
-        let chain = (0..).map_while(|seq| lattice.winner(account, seq));
-        let mut sends = Vec::from_iter(chain.filter_map(|at| lattice.block(at).source_id()));
-        sends.retain(|send| {
-            let verdict = lattice.find(send).map(|at| lattice.status(at).verdict);
-            !matches!(verdict, None | Some(Verdict::Applied | Verdict::Waiting))
-        });
-        sends
-    }
-
-    fn stand_in_counts_loss(&self, send: &BlockId) -> bool {
-        let theirs = self.stand_in.as_ref().and_then(|it| it.light.wallet.view().payment(send));
-        theirs.is_some_and(|theirs| theirs.claimed_at.is_some() && Some(theirs.judgement) == self.payment(send))
+    /// The payments that she has claimed, and that the lattice has rejected for good. What she has lost by them counts against
+    /// her limit. A stand-in may never list them, and the lattice does not link a claim that came after its send had lost.
+    pub fn settled_losses(&self) -> BTreeMap<BlockId, Payment> {
+        let (Some(account), lattice) = (&self.account, &self.lattice) else { return BTreeMap::new() };
+        let (view, owner) = (account.view(lattice, true), lattice.address(account.account()));
+        let chain = (0..).map_while(|seq| lattice.winner(account.account(), seq));
+        let claimed = chain.filter_map(|at| lattice.block(at).source_id());
+        let is_loss =
+            |it: &Payment| it.payee == owner && it.judgement.is_final && it.judgement.verdict != Verdict::Applied;
+        claimed.filter_map(|send| Some((send, view.payment(&send).filter(is_loss)?))).collect()
     }
 
     fn stand_in_keeps_word(&self, send: &BlockId) -> bool {

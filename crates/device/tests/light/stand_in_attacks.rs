@@ -1,7 +1,8 @@
 //! What a full node's owner must not lose when she changes store (B28).
 
-use kestrel_device::{Device, Lookup, stand_in_log};
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_device::{Device, Lookup, Message, stand_in_log};
+use kestrel_lattice::{Block, BlockId, StoredProof, Verdict, fixture};
+use kestrel_light::Message as Light;
 use kestrel_store::{Disk, Error};
 use kestrel_wallet::Readiness;
 use kestrel_wallet::history::{Advice, Money};
@@ -121,10 +122,15 @@ fn her_losses_still_count_against_her_limit() {
 }
 
 #[test]
-#[should_panic(expected = "no stand-in serves her")]
 fn an_owner_with_a_settled_loss_is_served_too() {
     assert!(fall_behind_after_loss(false)[OWNER].has_stand_in(), "the control has failed");
-    assert!(fall_behind_after_loss(true)[OWNER].has_stand_in(), "no stand-in serves her");
+    let mut mesh = fall_behind_after_loss(true);
+    assert!(mesh[OWNER].has_stand_in(), "no stand-in serves her");
+    mesh.cut_power(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, is_served);
+    assert!(mesh[OWNER].has_stand_in());
+    assert_eq!(money(&mut mesh).at_risk, 500);
 }
 
 #[test]
@@ -262,4 +268,76 @@ fn she_does_not_sign_over_a_block_that_only_a_lost_stand_in_held() {
         mesh.within(200, is_served);
         assert_eq!(mesh.pay(OWNER, GATEWAY, 8).seq, last.seq + 1);
     }
+}
+
+/// Her lattice has refused some account's blocks. It then calls that account's money untraced, and a stand-in would not.
+fn fall_behind_after_refusal() -> Mesh {
+    let mut mesh = Mesh::new("LGFF");
+    let stranger = mesh.address(STRANGER);
+    mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    trade(&mut mesh);
+    fall_behind(&mut mesh);
+    assert!(mesh[OWNER].runs_stand_in());
+    mesh
+}
+
+#[test]
+fn she_stays_with_a_lattice_that_has_refused_blocks() {
+    assert!(!fall_behind_after_refusal()[OWNER].has_stand_in());
+}
+
+/// Another phone with her key has paid, and the gateway tells the stand-in of that with a leaf.
+#[test]
+fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
+    let mut mesh = fall_behind_after_refusal();
+    let head = mesh[OWNER].view().unwrap().head().unwrap();
+    let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));
+    let later = mesh[OWNER].network().id(&block);
+    let proof = StoredProof::Signed(mesh.town.keys[OWNER].sign_block(&later));
+    mesh.cut_off(OWNER);
+    mesh[LEDGER].admit(|lattice| lattice.insert(&later, &block, Some(&proof)));
+    mesh.wait(100);
+    mesh.join(GATEWAY, OWNER);
+    mesh.wait(300);
+    let order = mesh.order(GATEWAY, 7);
+    assert!(mesh.submit(OWNER, &order).ok().is_none_or(|send| send.seq > later.seq), "she has forked");
+}
+
+/// A payment to her has lost, and no full node has it.
+#[test]
+fn she_does_not_go_back_to_a_lattice_that_lacks_a_rejected_payment() {
+    let mut mesh = new_node("LGFl");
+    mesh.cut_off(OWNER);
+    let old = mesh.backup(OTHER);
+    mesh.join(OWNER, OTHER);
+    mesh.wait(10);
+    let send = mesh.pay(OTHER, OWNER, 50);
+    mesh.within(20, |mesh| mesh.is_claimed(OWNER, &send));
+    mesh.start_from(OTHER, old);
+    mesh.join(OTHER, GATEWAY);
+    mesh.within(130, |mesh| mesh[OTHER].may_sign());
+    let rival = mesh.pay(OTHER, GATEWAY, 1);
+    mesh.within(10, |mesh| mesh.is_final(OTHER, &rival));
+    mesh.cut_off(OTHER);
+
+    // The cheat's own newer leaf shows her the loss, and none of her queries then gets out.
+    mesh.join(OWNER, OTHER);
+    mesh.within(20, |mesh| mesh[OTHER].may_sign());
+    let next = mesh.pay(OTHER, OWNER, 1);
+    mesh.within(20, |mesh| mesh.verdict(OWNER, &send) == Some(Verdict::Lost));
+    mesh.cut_off(OTHER);
+    mesh.join(OTHER, GATEWAY);
+    mesh.within(20, |mesh| mesh.is_final(GATEWAY, &next));
+    mesh.cut_off(OTHER);
+    mesh.meddle(|_, _, message| match message {
+        Message::Light(Light::Query { .. } | Light::FloodedQuery(_)) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(120, |mesh| mesh.verdict(OWNER, &send) == Some(Verdict::Lost));
+    assert!(mesh[OWNER].is_caught_up());
+    finish_download(&mut mesh);
+    mesh.within(300, |mesh| !mesh[OWNER].has_stand_in());
+    assert_eq!(money(&mut mesh).lost, 50);
 }

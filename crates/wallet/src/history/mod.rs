@@ -163,7 +163,13 @@ impl History {
     }
 
     /// Brings the payments that can change up to date, and with them the parts of the owner's balance.
-    pub(crate) fn review(&mut self, view: &dyn View, mut observe: impl FnMut(u32, &Entry) -> Observation) {
+    /// `unlisted_losses` are cents that she has lost for good in payments that are not listed.
+    pub(crate) fn review(
+        &mut self,
+        view: &dyn View,
+        unlisted_losses: u64,
+        mut observe: impl FnMut(u32, &Entry) -> Observation,
+    ) {
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
@@ -186,7 +192,7 @@ impl History {
             is_open
         });
         money.count_unlisted(view.unlisted_provisional());
-        self.money = money.complete(view.balance().cents, self.lost_in_closed);
+        self.money = money.complete(view.balance().cents, self.lost_in_closed.saturating_add(unlisted_losses));
     }
 
     /// The payments that come before a turn and a number, latest first, with their numbers.

@@ -14,7 +14,7 @@ use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Listing, LogEntry, View};
+use crate::{ChainState, Listing, LogEntry, Payment, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -38,6 +38,8 @@ pub struct Owner {
     has_overruled: bool,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
+    /// The payments that she has claimed and lost for good, which her store may not list as claimed.
+    losses: BTreeMap<BlockId, Payment>,
     history: History,
 }
 
@@ -68,6 +70,7 @@ impl Owner {
             logged_state: None,
             has_overruled: false,
             unlogged_head: None,
+            losses: BTreeMap::new(),
             history: History::default(),
         };
         for entry in entries {
@@ -186,8 +189,26 @@ impl Owner {
     pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
-        history.review(view, |number, entry| observe(self, view, number, entry, is_durable));
+        let losses = self.unlisted_losses(view);
+        history.review(view, losses, |number, entry| observe(self, view, number, entry, is_durable));
         self.history = history;
+    }
+
+    /// Tells her of the payments that she has claimed and lost for good.
+    pub fn note_losses(&mut self, losses: BTreeMap<BlockId, Payment>) {
+        self.losses = losses;
+    }
+
+    /// The cents of those that her history does not count.
+    fn unlisted_losses(&self, view: &dyn View) -> u64 {
+        let mut cents: u64 = 0;
+        for (send, loss) in &self.losses {
+            if view.payment(send).is_none_or(|listed| listed.claimed_at.is_none()) {
+                let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.amount.cents());
+                cents = cents.saturating_add(relied_on.saturating_sub(loss.judgement.moved));
+            }
+        }
+        cents
     }
 
     /// Whether she is about to claim this send.
