@@ -212,6 +212,15 @@ impl<D: Disk> Full<D> {
         if stand_in.light.view().holds(&head) { None } else { Some(head) }
     }
 
+    /// A new ledger key may void every later leaf of hers, and this one can be checked only until that key is known.
+    fn share_own_leaf(&mut self, cx: &Context<D>) {
+        let prover = self.roots.prover(&self.lattice);
+        let (Some(stand_in), Some(base)) = (&mut self.stand_in, prover.newest(&cx.identity.address())) else { return };
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        _ = builder.add_base(base.id(), &[], 0);
+        stand_in.show(&cx.clock, builder.finish_message());
+    }
+
     fn share_payment(&mut self, cx: &Context<D>, send: &BlockId) {
         let Some(stand_in) = &mut self.stand_in else { return };
         let (prover, owner) = (self.roots.prover(&self.lattice), cx.identity.address());
@@ -362,6 +371,7 @@ impl<D: Disk> Device<D> {
             full.stand_in = None;
             remove_files(&mut self.cx.disk, &self.cx.identity.address());
         } else if full.stand_in_can_serve(&self.cx) {
+            full.share_own_leaf(&self.cx);
             self.go_over_to_stand_in()?;
         }
         self.note_lattice_head();

@@ -187,13 +187,19 @@ fn a_new_ledger_key_does_not_send_her_back_to_a_lattice_that_lacks_what_was_fina
 fn overrule_after_new_key(kinds: &str) -> Mesh {
     let mut mesh = Mesh::new(kinds);
     fall_behind(&mut mesh);
+    trade_and_overrule_after_new_key(mesh)
+}
+
+fn trade_and_overrule_after_new_key(mut mesh: Mesh) -> Mesh {
     trade(&mut mesh);
+    let balance = mesh.balance(OWNER);
     replace_ledger_with_repeats(&mut mesh, 5);
     hear_of_new_key(&mut mesh);
     mesh.wait(300);
     assert!(!mesh[OWNER].may_sign());
     assert!(mesh[OWNER].overrule_wait().unwrap());
     mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    assert!(mesh.balance(OWNER) == balance || !mesh[OWNER].has_compared(), "she is told a wrong balance");
     mesh
 }
 
@@ -203,10 +209,21 @@ fn she_can_overrule_the_wait_for_a_certified_node_after_a_new_ledger_key() {
 }
 
 #[test]
-#[should_panic(expected = "the owner cannot pay")]
 fn her_stand_in_then_has_proof_of_her_money() {
     overrule_after_new_key("LGlF").pay(OWNER, OTHER, 1);
     let mut mesh = overrule_after_new_key("LGFF");
+    let order = mesh.order(OTHER, 1);
+    assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}
+
+/// A new node's lattice has no leaf to give it, so all that it has had are void.
+#[test]
+#[should_panic(expected = "the owner cannot pay")]
+fn so_has_that_of_a_new_node() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.lose_disk(OWNER);
+    fall_behind(&mut mesh);
+    let mut mesh = trade_and_overrule_after_new_key(mesh);
     let order = mesh.order(OTHER, 1);
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
 }
