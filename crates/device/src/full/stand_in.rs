@@ -20,7 +20,7 @@ use kestrel_sync::{Clock, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Payment, RunSource, View};
 
-use super::Full;
+use super::{Full, Intake};
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device};
@@ -62,6 +62,10 @@ fn marker(owner: &Address) -> String {
     format!("stand-in-{owner}.serving")
 }
 
+pub(super) fn was_serving(disk: &impl Disk, owner: &Address) -> io::Result<bool> {
+    Ok(disk.names()?.contains(&marker(owner)))
+}
+
 /// The marker goes first, so that a crash leaves a log which the next start deletes.
 fn remove_files(disk: &mut impl Disk, owner: &Address) {
     disk.remove(&marker(owner));
@@ -85,11 +89,8 @@ impl<D: Disk> StandIn<D> {
         identity: &Identity,
         seed: &[u8; 32],
     ) -> Result<Option<Box<Self>>, Error> {
-        let (names, owner) = (disk.names()?, identity.address());
-        if !names.contains(&marker(&owner)) {
-            if names.contains(&stand_in_log(&owner)) {
-                remove_files(disk, &owner);
-            }
+        if !was_serving(disk, &identity.address())? {
+            remove_files(disk, &identity.address());
             return Ok(None);
         }
         let mut stand_in = Self::open(disk, lattice, identity, seed)?;
@@ -232,6 +233,11 @@ impl<D: Disk> Full<D> {
 
 /// Comparing the two stores.
 impl<D: Disk> Full<D> {
+    /// The agency mints, which takes a lattice.
+    pub(super) fn may_have_stand_in(&self, cx: &Context<D>) -> bool {
+        self.account.is_some() && cx.identity.key.public() != *self.lattice.network().agency()
+    }
+
     /// The stand-in, if the owner reads her account from it.
     pub fn serving_stand_in(&self) -> Option<&Light<D>> {
         self.stand_in.as_ref().filter(|it| it.is_serving).map(|it| &it.light)
@@ -255,8 +261,10 @@ impl<D: Disk> Full<D> {
         if !is_restored || !stand_in.pending.is_empty() || !wallet.has_first_verdicts(&cx.clock, u32::MAX) {
             return false;
         }
-        let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
-        let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
+        // A lattice that is short of room is about to fall behind, and a merge that it has stopped may never end.
+        let is_short = self.intake != Intake::All;
+        let is_busy = self.sessions.is_admitting() && !is_short || self.roots.is_busy(lattice);
+        let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0 || is_short;
         // The lattice calls an account's money untraced if it has refused some of its blocks, and a stand-in would not.
         let has_refused = lattice.refused().next().is_some();
         if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
@@ -284,7 +292,9 @@ impl<D: Disk> Full<D> {
         let provisional = recent.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
         let mut sends = Vec::from_iter(provisional.filter(is_hers).map(|at| lattice.id(at)));
         sends.retain(|send| !self.stand_in_keeps_word(send));
-        sends.iter().for_each(|send| self.share_payment(cx, send));
+        if !self.sessions.is_admitting() {
+            sends.iter().for_each(|send| self.share_payment(cx, send));
+        }
         sends.iter().all(|send| self.stand_in_keeps_word(send))
     }
 
@@ -346,8 +356,7 @@ impl<D: Disk> Device<D> {
 
     /// Call it before the owner may sign in a flush.
     pub(crate) fn poll_stand_in(&mut self) -> io::Result<()> {
-        // The agency mints, which takes a lattice.
-        if self.account.is_none() || self.cx.identity.key.public() == *self.role.network().agency() {
+        if !self.full().is_some_and(|full| full.may_have_stand_in(&self.cx)) {
             return Ok(());
         }
         // A new ledger key has come in this flush. The next one notes what that has dropped from the store that she reads.
@@ -355,7 +364,7 @@ impl<D: Disk> Device<D> {
             self.cx.clock.wake_after(Timer::NextSlice);
             return Ok(());
         }
-        let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
+        let (is_level, is_long_behind, can_ask) = (self.stays_level(), self.is_long_behind(), self.can_ask_for_more());
         let last_repeat = self.last_repeat();
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
         let Some(stand_in) = &full.stand_in else {
@@ -388,9 +397,14 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// Whether the lattice is level, and has room to stay so.
+    fn stays_level(&self) -> bool {
+        self.is_level() && self.full().is_some_and(|full| full.intake == Intake::All)
+    }
+
     /// Whether the lattice has long not been level, or has long lacked the checkpoint of a state root.
     fn is_long_behind(&mut self) -> bool {
-        let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
+        let (is_level, root) = (self.stays_level(), self.state_root().map_or(0, |root| root.number));
         let (AnyRole::Full(full), clock) = (&mut self.role, &self.cx.clock) else { return false };
         // After an equivocation it counts no checkpoint on purpose, and must not show their verdicts in another way.
         if full.lattice.equivocation().is_some() {
@@ -406,8 +420,7 @@ impl<D: Disk> Device<D> {
 
     /// A node that is level has nothing to learn from a certified node that is cut off, though a walker has brought a root.
     fn can_ask_for_more(&self) -> bool {
-        let route = self.cx.router.route().filter(|_| self.cx.router.next_hop().is_some());
-        let best = route.map(|route| route.destination).into_iter().chain(self.cx.floor.better_node()).min();
+        let best = self.cx.best_node_in_reach();
         best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !self.is_level())
     }
 

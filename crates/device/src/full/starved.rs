@@ -12,7 +12,7 @@ use kestrel_proof::{Builder, Evidence};
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 
-use super::Full;
+use super::{Full, Intake};
 use crate::Context;
 use crate::circuits::Progress;
 
@@ -84,6 +84,7 @@ impl<D: Disk> Full<D> {
         has_need
             && lattice.store().is_caught_up()
             && !cx.storage_full
+            && self.intake == Intake::All
             && cx.floor.better_node() == Some(Destination::Ledger)
             && cx.neighbours.values().any(|neighbour| neighbour.is_light)
             && cx.neighbours.values().all(|neighbour| neighbour.key != *ledger)

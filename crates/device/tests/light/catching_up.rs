@@ -254,7 +254,6 @@ fn the_owner_of_a_node_that_has_traded_while_cut_off_sees_finality_during_its_do
 
 /// The disk has a megabyte for the owner's own logs, which the download of a backlog takes first.
 #[test]
-#[should_panic(expected = "the owner cannot pay")]
 fn a_full_node_that_is_out_of_room_serves_its_owner() {
     let mut mesh = Mesh::new("LGFF");
     mesh.chain(&[LEDGER, GATEWAY, OWNER]);
@@ -266,8 +265,84 @@ fn a_full_node_that_is_out_of_room_serves_its_owner() {
     mesh.publish_to(GATEWAY);
     mesh.cut(GATEWAY, OWNER);
     mesh.join(GATEWAY, OWNER);
-    mesh.within(300, |mesh| mesh[OWNER].is_storage_full());
-    mesh.wait(600);
+    mesh.wait(900);
     let order = mesh.order(GATEWAY, 7);
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}
+
+/// The disk has a little more than the reserve, and a bundle of several slices uses that up.
+fn run_out_of_room_in_mid_merge() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    trade(&mut mesh);
+    mesh.cut_off(OWNER);
+    let last = (0..100_000).map(|_| mesh.town.send(0, OTHER, 1)).last().unwrap();
+    mesh.publish_to(GATEWAY);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(300, |mesh| mesh[OWNER].is_admitting());
+    mesh.disk(OWNER).set_room(Some(4 << 20));
+    mesh.within(200, |mesh| mesh[OWNER].has_stand_in());
+    (mesh, last)
+}
+
+#[test]
+fn so_does_one_that_runs_short_in_mid_merge_and_is_restarted_and_it_catches_up_once_it_has_room() {
+    let (mut mesh, last) = run_out_of_room_in_mid_merge();
+    let mut sends = trade(&mut mesh).to_vec();
+    assert!(mesh[OWNER].keep_final());
+    mesh.cut_power(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, is_served);
+    sends.extend(trade(&mut mesh));
+    assert!(mesh[OWNER].lattice().find(&last).is_none() && !mesh[OWNER].is_storage_full());
+
+    mesh.disk(OWNER).set_room(None);
+    mesh.throughout(120, |mesh| sends.iter().all(|send| mesh.is_final(OWNER, send)));
+    assert!(mesh[OWNER].lattice().find(&last).is_some() && !mesh[OWNER].has_stand_in());
+    trade(&mut mesh);
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn the_feed_does_not_use_up_the_reserve() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[OTHER, LEDGER, GATEWAY, OWNER]);
+    mesh.disk(OWNER).set_room(Some(400_000));
+    for _ in 0..900 {
+        (0..5).for_each(|_| _ = mesh.pay(OTHER, GATEWAY, 1));
+        mesh.wait(1);
+    }
+    trade(&mut mesh);
+}
+
+#[test]
+fn a_node_that_others_depend_on_or_that_is_cut_off_uses_all_its_room() {
+    for (kinds, has_ledger) in [("LGGF", true), ("LGFF", false)] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.disk(OWNER).set_room(Some(8 << 20));
+        mesh.join(GATEWAY, OWNER);
+        if has_ledger {
+            mesh.join(LEDGER, GATEWAY);
+        }
+        mesh.wait(200);
+        let last = (0..20_000).map(|_| mesh.town.send(0, OTHER, 1)).last().unwrap();
+        mesh.publish_to(GATEWAY);
+        mesh.within(300, |mesh| mesh[OWNER].lattice().find(&last).is_some());
+    }
+}
+
+/// Another program has taken the reserve too. A light wallet cannot pay then either.
+#[test]
+fn with_no_room_at_all_a_stand_in_signs_nothing_and_loses_nothing() {
+    let mut mesh = new_node("LGF");
+    let sends = trade(&mut mesh);
+    assert!(mesh[OWNER].keep_final());
+    mesh.disk(OWNER).set_room(Some(0));
+    let order = mesh.order(GATEWAY, 7);
+    assert_eq!(mesh.submit(OWNER, &order), Err(Refusal::StorageFull));
+    mesh.cut_power(OWNER);
+    mesh.disk(OWNER).set_room(None);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(15, is_served);
+    go_back(&mut mesh, &sends);
 }
