@@ -3,7 +3,10 @@
 //! A node is *starved* if the distance to the ledger is finite, it has long had something to settle or to learn, and it has made
 //! no [`Progress`]. It then floods a query with its owner's blocks, and asks those who answer for a carried bundle. Wallets
 //! take that request as far as the query has gone.
+//!
+//! A node that has never caught up does so with a gateway's bundle, if that reaches the state root in the gateway's answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Hash};
@@ -26,6 +29,16 @@ pub(super) struct Starvation {
     answerers: Vec<(Address, Duration)>,
     /// Those that have been asked.
     asked: Vec<Address>,
+    /// The number of the state root that each gateway has named in its first answer.
+    gateway_roots: BTreeMap<Address, u64>,
+    /// Secret, and fresh at each start.
+    seed: [u8; 32],
+}
+
+impl Starvation {
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self { seed: blake3::derive_key("kestrel 2027 starved challenges", seed), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -75,14 +88,12 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// Whether it has something to settle or to learn, and only light wallets may join it to the ledger. A carried bundle
-    /// cannot make a node caught up.
+    /// Whether it has something to settle or to learn, and only light wallets may join it to the ledger.
     fn awaits_ledger(&self, cx: &Context<D>, newest_root: u64) -> bool {
         let (lattice, ledger) = (&self.lattice, self.lattice.network().ledger());
         let has_need =
             lattice.provisional() as usize > lattice.waiting().len() || newest_root > lattice.last_checkpoint().0;
-        has_need
-            && lattice.store().is_caught_up()
+        (has_need || !lattice.store().is_caught_up())
             && !cx.storage_full
             && self.intake == Intake::All
             && cx.floor.better_node() == Some(Destination::Ledger)
@@ -97,9 +108,8 @@ impl<D: Disk> Full<D> {
         let mut builder = Builder::new(&prover, Evidence::MOST_BYTES * 3 / 4);
         _ = builder.whole(usize::MAX, |builder| builder.add_chain_page(&head));
 
-        // Nothing in the answer is believed but who signed it, so the challenge need only be new.
-        let mut challenge = [0; 16];
-        challenge.copy_from_slice(&cx.clock.now().as_nanos().to_le_bytes());
+        let (now, mut challenge) = (cx.clock.now().as_nanos().to_le_bytes(), [0; 16]);
+        challenge.copy_from_slice(&blake3::keyed_hash(&self.starvation.seed, &now).as_bytes()[..16]);
         let question = Question { pause_seconds: 0, ..Question::for_head(challenge, head) };
         let query = Query::sign(network, &cx.identity.key, question, builder.finish_message().for_full_node());
         let repeats = self.starvation.flooded.map_or(0, |last| last.repeats + 1);
@@ -115,6 +125,15 @@ impl<D: Disk> Full<D> {
             confirmation.destination == Destination::Ledger || confirmation.root > self.lattice.last_checkpoint().0;
         if is_awaited && may_be_ahead && signer != *self.lattice.network().ledger() {
             self.starvation.answerers.push((signer.address(), cx.clock.now()));
+            if confirmation.destination == Destination::Ledger {
+                self.starvation.gateway_roots.entry(signer.address()).or_insert(confirmation.root);
+            }
         }
+    }
+
+    /// Whether the packer of a bundle that has just gone in is a gateway, and all that it had settled when it answered counts
+    /// here. Otherwise the bundle may be an old one, or only the first part of its history.
+    pub(super) fn has_all_of_gateway(&self, packer: &Address) -> bool {
+        self.starvation.gateway_roots.get(packer).is_some_and(|root| *root <= self.lattice.last_checkpoint().0)
     }
 }
