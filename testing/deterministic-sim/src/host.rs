@@ -40,6 +40,8 @@ pub struct Host {
     pub page: LightHistory,
     /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
     pub shown_final: Vec<BlockId>,
+    /// The same of its owner's payments, while a stand-in served her.
+    pub shown_final_by_stand_in: Vec<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -94,6 +96,7 @@ impl Host {
             witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             shown_final: Vec::new(),
+            shown_final_by_stand_in: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -167,7 +170,11 @@ impl World {
         if let Some(lattice) = device.lattice_if_full() {
             self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
-            let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id));
+            let is_taken_back = |id: &&BlockId| !device.payment(id).is_some_and(|it| it.is_final);
+            // A new ledger key may void what was final, as on a light wallet.
+            let mut hers =
+                self.hosts[host].shown_final_by_stand_in.iter().filter(|_| device.network().handover().is_none());
+            let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id)).or(hers.find(is_taken_back));
             ensure!(
                 undone.is_none(),
                 "{} has shown {undone:?} as final, and starts without that",

@@ -70,6 +70,8 @@ pub struct Plan {
     pub has_equivocation: bool,
     /// In the fault phase no light wallet's receipt reaches a full node, and two of those are left with one between them.
     pub withholds_receipts: bool,
+    /// How often a disk has less room than the reserve for a stand-in, and is not full.
+    pub shortages: u64,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -95,6 +97,12 @@ impl Plan {
         if plan.light_wallets > 0 && has_two_full_wallets && rare.percent(25) {
             plan.withholds_receipts = true;
             plan.fault_phase += Duration::from_secs(15);
+        }
+        if plan.config.stand_in_after < Config::DEFAULT.stand_in_after && rare.percent(25) {
+            plan.shortages = rare.within(1..=6);
+        } else {
+            // A disk that is nearly full should fill up, at any write.
+            plan.config.reserve_bytes = 0;
         }
         (plan, random)
     }
@@ -178,6 +186,7 @@ impl Plan {
             calendar_faults: 0,
             has_equivocation: false,
             withholds_receipts: false,
+            shortages: 0,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -31,6 +31,10 @@ impl World {
                 let finals = held.filter(|at| lattice.status(*at).is_final);
                 self.hosts[host].shown_final = finals.map(|at| lattice.id(at)).collect();
             }
+            if self.hosts[host].process().device.has_stand_in() {
+                let finals = rows.iter().filter(|row| row.state.status.is_final);
+                self.hosts[host].shown_final_by_stand_in = finals.map(|row| row.id).collect();
+            }
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
         }
 
