@@ -121,7 +121,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
 | B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
-| B28 | [A full node that was new or far behind did not serve its owner](b28-far-behind.md) |
+| B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

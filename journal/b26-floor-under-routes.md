@@ -98,8 +98,12 @@ Nothing was changed: a faster lane for look-ups could be filled by anybody.
   That costs one more flooded answer for most such queries, since her own first payment causes it too. A second late block can still be missed until her new query is out.
 - With 200 others' head queries in the air, which one key can replay, the back-off outlasted an old disk's 120 s, and she signed over her last block. That time no longer counts, so she may wait 10 minutes longer.
 
+## A new full node
+A node that had never caught up had no floor, since only a session could make it caught up (`a_new_full_node_catches_up…`). It now counts as starved, and has caught up once it has taken a bundle that it
+requested of a gateway, and counts the state root that the gateway named in answer to its query. That answer is now believed, so the query's challenge is secret. The root rules out an old bundle, and the first
+part of a long history (`it_says_so_only_once…`). No message changed. The cost is that gateways pack their history for such a node, within the packer's budget. Its owner has [a stand-in](b28-far-behind.md) meanwhile.
+
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added under 2 s. More were tried only on the prototype, where 64 held a check for 16 s.
-- A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). Its owner has one, through [a stand-in](b28-far-behind.md).
 - Replayed floods take their askers' turns on a link. Those of 600 people, played back on one link, held a check up until it ended unchecked (`replayed_floods_do_not_crowd_out_a_check`).
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

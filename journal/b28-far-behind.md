@@ -1,4 +1,4 @@
-# B28: a full node that was new or far behind did not serve its owner
+# B28: a full node that was new, far behind or out of room did not serve its owner
 
 **How it showed.** On a new full node the owner could not pay until all of everybody's history had come. On one that was far behind she saw no balance after
 a restart, and nothing became final, until the backlog had come. A gateway's owner saw no finality during its download.
@@ -14,15 +14,16 @@ out whenever she held provisional money. So the stand-in is now restored in the 
 **The tests.** `device/tests/light/catching_up.rs` has a new node, a new gateway, a node that was switched off, and one that traded while cut off. It also has a power cut,
 catching up with a stale node, retries across both changes, and her later block on a neighbour or only in the lattice. `regressions/behind.py` does it over a slow link.
 In half of its seeds the deterministic simulation starts a stand-in within 1.2 s. It holds the stand-in's blocks, final verdicts and balances to the oracle, applies the rules on
-signing to it, and compares her payments before and after each change of store. It does not compare them across a restart.
+signing to it, and compares her payments before and after each change of store. What her page has shown as final must be so after a restart. The checks of a light wallet's
+advice that rest on its queries and its history are not applied to a stand-in.
 
 **The cost.** A node that is a minute behind has a light wallet's heap, log and queries as well. None of that was measured. Each change of store reads the wallet log
-again, and closes her open requests. There are two new files in the data folder, which older versions ignore.
+again, and closes her open requests. An owner who has gone over has a light wallet's limits until the lattice is level, even if her village is cut off meanwhile. There are two new files in the data folder, which older versions ignore.
 
 ## What was tried against it
 `device/tests/light/stand_in_attacks.rs` found these, which are fixed:
 - The stand-in was shown a cheat's two blocks, and dropped them unless it held their past. It then advised accepting his money. It now takes the lattice's word.
-- Going over forgot her settled losses, and so reset her limit. She now stays with the lattice unless the stand-in counts each.
+- Going over forgot her settled losses, and so reset her limit. The lattice now tells her of them, at each change of store and at each start with a stand-in.
 - A new ledger key reopened the stand-in's final payments, and she then went back to a lattice that lacked them. She now waits for the repeats, and may overrule the
   wait for a certified node, as on a light wallet.
 - An overrule was spent only once the lattice had caught up, so an old one ended the wait that a new ledger key begins.
@@ -30,12 +31,25 @@ again, and closes her open requests. There are two new files in the data folder,
 
 A lost or damaged stand-in log, and a lost marker, did not make her sign over a block that only the stand-in had held.
 
+A second review found these:
+- She went back to a lattice that lacked a rejected payment, which was then unknown, and no longer counted against her limit. The other store must now hold every payment that has a verdict (`she_does_not_go_back_to_a_lattice_that_lacks…`).
+- She left a lattice that had refused some account's blocks, and so called its money untraced, for a stand-in that knew nothing of that. She now stays (`she_stays_with_a_lattice…`).
+- A certified node's word on her last block was compared with the stand-in's blocks even while she read the lattice. It is now compared with the store that she reads. No fork was reproduced: the blocks in the same report stopped her.
+
+## A full disk
+We first meant to let her sign while the block log could not be written. That would have split every rule on what must be durable in two. Instead the lattice
+[stops fetching](../docs/light-wallets.md#a-full-nodes-stand-in) while 16 MB are still free, so every log can be written and the node is merely far behind. A start does not use that room to finish a merge.
+The tests are `a_full_node_that_is_out_of_room…` and those after it, and the simulation leaves disks short of room in one seed of eight.
+
+The cost is that such a node stops following the mesh, and stops answering light wallets, 16 MB sooner. It logs that, and `storage_full` stays false. A neighbour who claims a route to the ledger can stop its bundles that much sooner too.
+Each flush asks the file system for its free space. A quota or a limit on a file's size does not show there.
+
 ## What remains
-- **A settled loss** keeps her with the lattice (`an_owner_with_a_settled_loss…`). The stand-in's history would have to carry the sum over.
-- **After void checkpoints** a stand-in has no proof of her money until a certified node answers (`her_stand_in_then_has_proof…`). The lattice could give it her last sound leaf.
-- **A full disk** still stops her (`a_full_node_that_is_out_of_room…`). The design: keep a file of about 16 MB as a reserve. When the block log cannot grow, delete that, and let the
-  block log grow again only after the reserve has been written back. Split `storage_full` in two, so that the lattice's refuses others' blocks and only that of the wallet log
-  and the stand-in's log refuses hers. `keep_all` and `keep_final` must then ask only the store that she reads, and the lattice's unwritten blocks must count for nothing in going over.
+- **After void checkpoints** a stand-in may have no proof of her money until a certified node answers (`so_has_that_of_a_new_node`), like any light wallet whose leaves are all void. It is given the lattice's leaf when
+  she goes over, which cures that until it next compacts, if the lattice has one. To give it later does not work, since no root of a replaced key is believed. To send her back to the lattice would take back finality.
+- **A gateway or a certified node** keeps no reserve, since others depend on its lattice (`so_does_a_certified_node_that_is_out_of_room`). Nor does a node with no ledger in reach, which could have no stand-in. What neighbours
+  hand to a node uses up its reserve in the end, and so can another program. With no room to log a block, no wallet can sign one.
 - With no certified node in reach, a new node's owner waits for the download, as a new light wallet's waits for such a node.
-- If one of her provisional payments has a proof that a light wallet has no room for, she stays with the lattice until the ledger has settled that payment.
-- A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check.
+- She stays with the lattice while it has refused some account's blocks, or while one of her provisional payments has a proof that a light wallet has no room for.
+- A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check. It does not hear of blocks that the lattice refuses after she has gone over.
+- A lattice does not link a claim that came after its send had lost. Such a loss counts against her limit when she goes back, but not after the next restart, as on any full node that was restored.

@@ -253,9 +253,8 @@ fn the_owner_of_a_node_that_has_traded_while_cut_off_sees_finality_during_its_do
 }
 
 /// The disk has a megabyte for the owner's own logs, which the download of a backlog takes first.
-#[test]
-fn a_full_node_that_is_out_of_room_serves_its_owner() {
-    let mut mesh = Mesh::new("LGFF");
+fn pays_when_out_of_room(kinds: &str) -> bool {
+    let mut mesh = Mesh::new(kinds);
     mesh.chain(&[LEDGER, GATEWAY, OWNER]);
     mesh.wait(10);
     mesh.disk(OWNER).set_room(Some(1 << 20));
@@ -267,7 +266,18 @@ fn a_full_node_that_is_out_of_room_serves_its_owner() {
     mesh.join(GATEWAY, OWNER);
     mesh.wait(900);
     let order = mesh.order(GATEWAY, 7);
-    assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+    mesh.submit(OWNER, &order).is_ok()
+}
+
+#[test]
+fn a_full_node_that_is_out_of_room_serves_its_owner() {
+    assert!(pays_when_out_of_room("LGFF"), "the owner cannot pay");
+}
+
+#[test]
+#[should_panic(expected = "the owner cannot pay")]
+fn so_does_a_certified_node_that_is_out_of_room() {
+    assert!(pays_when_out_of_room("LGGF"), "the owner cannot pay");
 }
 
 /// The disk has a little more than the reserve, and a bundle of several slices uses that up.
