@@ -19,7 +19,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Off
 | A cheat hides a fork in a branch that the stall's phone refuses. | A node that has refused an account's blocks treats its provisional money as untraced. |
 | 15,000 branches of 17 blocks, within the caps, held a packer's thread for over 100 s while it looked for their signatures. | It looks among 64 rivals at each place. That merge takes 1.4 s. |
 
-**Tests.** The two `two_keys_cannot_fill…` in `kestrel/tests/full_node_attacks.rs`, `device/tests/merge/floods.rs` and `sync/tests/gossip/caps.rs`.
+**Tests.** The two `two_keys_cannot_fill…` in `kestrel/tests/full_node_attacks.rs`, `device/tests/merge/floods.rs` and `sync/tests/gossip/caps.rs`. Those under a limit of 500 MB offer a phone each kind of flood, or fill its disk in mid-merge, and require that it starts again with a payment that only it had witnessed.
 
 **Cost.**
 - The protocol has one more message and one more frame. No file's format has changed.
