@@ -36,6 +36,9 @@ A second review found these:
 - She left a lattice that had refused some account's blocks, and so called its money untraced, for a stand-in that knew nothing of that. She now stays (`she_stays_with_a_lattice…`).
 - A certified node's word on her last block was compared with the stand-in's blocks even while she read the lattice. It is now compared with the store that she reads. No fork was reproduced: the blocks in the same report stopped her.
 
+The simulation found that the comparison passed over provisional payments that the lattice had archived, so one went from `applied` to `waiting` (seed 9109193). It now reads her own chain and
+the unclaimed sends (`an_archived_provisional_payment…`).
+
 ## A full disk
 We first meant to let her sign while the block log could not be written. That would have split every rule on what must be durable in two. Instead the lattice
 [stops fetching](../docs/light-wallets.md#a-full-nodes-stand-in) while 16 MB are still free, so every log can be written and the node is merely far behind. A start does not use that room to finish a merge.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
 use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
 use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
 use kestrel_store::{Disk, Error, File};
@@ -79,6 +79,21 @@ fn keeps_word(old: Judgement, new: Option<Judgement>) -> bool {
         Some(new) => old.verdict == Verdict::Waiting || new == old,
         None => old.verdict == Verdict::Waiting,
     }
+}
+
+/// The sends from and to an account that are not final. Even an archived block may be one.
+fn provisional_payments(lattice: &Lattice<impl BlockStore>, account: Acct) -> BTreeSet<BlockId> {
+    let anchored = lattice.anchored_exceptions().filter(|at| lattice.fields(*at).account == account);
+    let own =
+        Vec::from_iter(lattice.unanchored(account).iter().copied().chain(lattice.others(account)).chain(anchored));
+    let claimed = own.iter().filter_map(|at| lattice.source(*at, &lattice.record(*at)));
+    let is_hers = |at: &Ref| {
+        let fields = lattice.fields(*at);
+        matches!(fields.body, LocalBody::Send { to, .. } if to == account || fields.account == account)
+    };
+    let candidates = own.iter().copied().chain(claimed).chain(lattice.unclaimed_sends());
+    let provisional = candidates.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
+    provisional.filter(is_hers).map(|at| lattice.id(at)).collect()
 }
 
 impl<D: Disk> StandIn<D> {
@@ -270,7 +285,7 @@ impl<D: Disk> Full<D> {
         if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
-        // The search below reads every provisional block.
+        // The search below reads every send that nobody has claimed.
         stand_in.compare_at = cx.clock.now() + Timer::OwnBlockRefetch.period();
         cx.clock.wake_after(Timer::OwnBlockRefetch);
         let settled = wallet.held().newest(&cx.identity.address()).map_or(0, |base| base.head.seq);
@@ -284,13 +299,7 @@ impl<D: Disk> Full<D> {
         if !has_served {
             return true;
         }
-        let is_hers = |at: &Ref| {
-            let fields = lattice.fields(*at);
-            matches!(fields.body, LocalBody::Send { to, .. } if to == account || fields.account == account)
-        };
-        let recent = lattice.refs(lattice.evicted()..lattice.len());
-        let provisional = recent.filter(|at| !lattice.status(*at).is_final && !lattice.is_void(*at));
-        let mut sends = Vec::from_iter(provisional.filter(is_hers).map(|at| lattice.id(at)));
+        let mut sends = provisional_payments(lattice, account);
         sends.retain(|send| !self.stand_in_keeps_word(send));
         if !self.sessions.is_admitting() {
             sends.iter().for_each(|send| self.share_payment(cx, send));

@@ -4,13 +4,14 @@ use kestrel_device::{Device, Lookup, Message, stand_in_log};
 use kestrel_lattice::{Block, BlockId, StoredProof, Verdict, fixture};
 use kestrel_light::Message as Light;
 use kestrel_store::{Disk, Error};
+use kestrel_sync::{Config, gossip};
 use kestrel_wallet::Readiness;
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
 
 use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
 use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const OWNER: usize = 2;
@@ -357,4 +358,31 @@ fn she_does_not_go_back_to_a_lattice_that_lacks_a_rejected_payment() {
     finish_download(&mut mesh);
     mesh.within(300, |mesh| !mesh[OWNER].has_stand_in());
     assert_eq!(money(&mut mesh).lost, 50);
+}
+
+/// Only her lattice holds the payment, and has archived it behind later blocks that are final (seed 9109193).
+#[test]
+fn an_archived_provisional_payment_keeps_its_verdict() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.configure(OWNER, Config { segment_blocks: 8, snapshot_blocks: 8, recent_blocks: 0, ..Config::DEFAULT });
+    let send = mesh.town.send(STRANGER, OWNER, 50);
+    mesh.publish_to(OWNER);
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(_) | Message::Gossip(gossip::Message::Runs(_)) if from == OWNER => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    for _ in 0..100 {
+        mesh.pay(GATEWAY, OTHER, 1);
+        mesh.wait(1);
+    }
+    let lattice = mesh[OWNER].lattice();
+    assert!(lattice.find(&send).unwrap().0 < lattice.evicted() && !mesh.is_final(OWNER, &send));
+    mesh.cut_off(OWNER);
+    mesh.pay(GATEWAY, OTHER, 1);
+    mesh.wait(5);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(200, |mesh| mesh.balance(OWNER) == BALANCE + 50 && mesh.is_claimed(OWNER, &send));
+    assert!(mesh[OWNER].has_stand_in());
 }
