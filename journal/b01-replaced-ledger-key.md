@@ -39,25 +39,41 @@ The cost is that a forged block stays until the merge ends. No format changed.
 
 **A merge left blocks that nothing proved.** A bundle's checkpoints go in after its blocks. A handover between two slices refused them, so the settled blocks that were in already had no proof until the repeats
 counted, and were then dropped unless they had come again (seed 32). Now a device inserts all the rest of such a bundle before it follows a handover, whether gossip, an answer or its network file brings that
-(`Full::end_merge_before`). The log then reads as if the handover had come just after the merge, so a replay needs nothing new. We rejected making the handover wait for the slices, since a power cut would forget it,
+(`Full::follow_next_network`). The log then reads as if the handover had come just after the merge, so a replay needs nothing new. We rejected making the handover wait for the slices, since a power cut would forget it,
 and dropping those blocks, since they may have been shown. `keep_only_signed` stays for logs that earlier builds wrote, and for a node that voids its checkpoints again after a handover.
 The tests are `a_handover_in_the_middle_of_a_merge…` and `a_forged_bundle_that_a_handover_brings_to_its_end…`.
 The cost is that the node does nothing else while the rest goes in, once for each new key; that was not measured. A thief's bundle that is partly in goes in whole, and is dropped when the repeats count.
 No format changed.
 
-**The rest of that merge filled the memory.** A review found that it went in as one piece, and stayed on the heap if the disk had no room, also at a start. Now each slice is written before the next goes in.
-If the disk fills, the key is postponed until there is room. The node meanwhile takes no block, signs none and shows no verdict. A restart forgets a postponed key that is not in the network file, until a neighbour tells it again.
-The ledger still ends its merge in memory, since it cannot start without its key. The tests are in `device/tests/merge/full_disk.rs`.
+**A full disk made a phone ignore the new key, and its owner could then fork.** A review found this by reading. The rest of a bundle may not fit in memory, so a phone whose disk had filled in a merge dropped a handover.
+It then took for forged whatever the new key had signed: a checkpoint or a leaf that proved a later block of its owner's, or the ledger's answer to her query. Once there was room, she could sign over that block.
+Any full disk also dropped a handover that came by gossip. Now the device takes a new key at once and checks everything under it. Only its lattice waits for room (`Full::follow_next_network`), and the owner signs nothing until that has followed.
+`a_full_disk_in_a_merge_drops_neither…` failed in all four ways before. There is no cost. A phone that also restarts before it has room forgets the key, as it does all that it could not write.
+
+**The rest of that merge filled the memory.** A review found that it went in as one piece, and stayed on the heap if the disk then had no room, also at a start. Now each slice is written before the next goes in.
+If the disk fills, the lattice waits as above, and the node shows no verdict meanwhile. The ledger still ends its merge in memory, since it cannot start without its key. The tests are in `device/tests/merge/full_disk.rs`.
 
 **A victim could sign after she had heard.** Between the handover and the last repeat, a full phone still held the forged block and would sign after it. It now waits, unless that block has a signature or is the last in
-its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, and its owner cannot overrule that.
+its wallet log (`a_victim_who_has_heard_of_the_handover…`). So a restored phone that has signed nothing since cannot pay between hearing of a new key and counting its repeats, unless its owner overrules that.
+
+## A victim signed before she had heard
+A review found this. One forged checkpoint spreads through a cut-off village by gossip, with state roots and leaves for light wallets. Each victim's next block, even an automatic claim, made the forgery hers.
+
+**Invariant.** An owner signs after a new head that has no signature of hers, and is not in her wallet log, only once the ledger has answered a fresh challenge or she has overruled.
+
+**Fix.** Such a head begins the wait for the ledger that a lost chain has (`Owner::review_head`), so it outlasts a restart. The true ledger's answer brings the new key. We rejected taking any certified node's answer:
+an honest kiosk that has not heard of the handover repeats the forgery, as the one in the test does. The tests are `a_victim_signs_nothing_after_a_forged_block_that_only_other_nodes…` and the one after it, for both roles.
+
+**Cost.** A phone on an old disk that gets settled blocks back without their signature now needs the ledger, or its owner's overrule, where a cut-off kiosk was enough. Until then it answers 503 for her balance.
+If the ledger has already answered, it costs one more head query. No format changed.
 
 ## What remains
-A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and then signs, even a claim,
+The thief can still answer that challenge himself, if he has a path to the victim at the time. A power cut between the block's arrival and the next flush can also leave it on her disk with no wait recorded.
+A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and his answer and then signs, even a claim,
 her signature makes the block hers. `a_victim_who_signs_before…` is expected to fail. Take two runs.
 
 1. She pays, the ledger anchors that, and every node drops her signature. Her disk goes back to before the payment, and the block comes back under the ledger's checkpoint.
-2. She never paid, and the thief sends her the same block under the same checkpoint.
+2. She never paid, and the thief sends her the same block under the same checkpoint, and gives the same answers.
 
 Her device has the same bytes in both. In the first it must go on from the block, and every other node must keep the payment, which was final. After her next block nobody holds anything that parts the runs.
 So no rule over today's blocks and checkpoints can cure this. It is not impossible, though. Each of these would part the runs:
@@ -71,4 +87,5 @@ So no rule over today's blocks and checkpoints can cure this. It is not impossib
 ## A restored full node waited for the repeats in vain
 Settled blocks reach a restored full node without their signatures. It therefore took its owner's last block for a possible forgery until the repeats counted, although a checkpoint that stands anchored it, and in a cut-off village she could not sign.
 Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
-A restored node that has counted a void checkpoint still waits for the repeats.
+A restored node that has counted a void checkpoint, or lacks some that stand, still waits for the repeats. A review found that its owner could not overrule that, so in a cut-off village she could never pay.
+She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet log names the block that she has accepted, in a new entry. If that block was a forgery, her next one makes it hers.

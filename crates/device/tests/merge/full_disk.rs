@@ -59,11 +59,10 @@ fn new_key_waits_for_room(learn_of_key: fn(&mut Mesh)) {
     assert!(mesh.phones[0].lattice().len() <= written + SLICE, "the rest of the bundle is in memory");
     assert!(!mesh.phones[0].keep_final(), "it answers by the old key");
 
-    // No block is signed between the return of room and the new key.
     mesh.disks[0].set_room(None);
-    assert!(!mesh.phones[0].keep_all());
+    assert!(!mesh.phones[0].may_sign());
     wait(&mut mesh, 5);
-    assert!(mesh.phones[0].network().handover().is_some() && mesh.phones[0].keep_final());
+    assert!(mesh.phones[0].lattice().network().handover().is_some() && mesh.phones[0].keep_final());
     assert!(has_all(&mesh, &FOUR_SLICES));
 }
 

@@ -7,7 +7,7 @@ use kestrel_lattice::Hash;
 use kestrel_sync::{Clock, Peer, Timer};
 use serde::Serialize;
 
-use super::{FloodedQuery, Purpose};
+use super::{Age, FloodedQuery, Purpose};
 use crate::{Destination, Message, Report};
 
 /// After so many answers, a slot takes only one from a better kind of node.
@@ -17,6 +17,8 @@ pub(super) struct Slot {
     pub flooded: Box<FloodedQuery>,
     pub digest: Hash,
     pub query_bytes: usize,
+    /// What it was when it came.
+    pub age: Age,
     since: Duration,
     /// Whether its asker's budget has paid for it. Until then it goes nowhere.
     pub is_paid: bool,
@@ -49,11 +51,12 @@ pub(super) enum Due {
 }
 
 impl Slot {
-    pub fn new(clock: &Clock, flooded: Box<FloodedQuery>, digest: Hash) -> Self {
+    pub fn new(clock: &Clock, flooded: Box<FloodedQuery>, digest: Hash, age: Age) -> Self {
         Self {
             query_bytes: size(&flooded),
             flooded,
             digest,
+            age,
             since: clock.now(),
             is_paid: false,
             taken_as: None,
@@ -75,7 +78,7 @@ impl Slot {
     }
 
     pub fn is_recent(&self, clock: &Clock) -> bool {
-        self.is_paid && clock.now() < self.since + Timer::FloodCrowd.period()
+        self.is_paid && self.age == Age::Fresh && clock.now() < self.since + Timer::FloodCrowd.period()
     }
 
     pub fn has_expired(&self, clock: &Clock) -> bool {
@@ -87,6 +90,11 @@ impl Slot {
         let needed = if self.is_for_head() { Destination::Ledger } else { node };
         let mut answerers = self.answered_by().into_iter().chain(self.taken_as);
         !self.has_expired(clock) && answerers.all(|by| by > needed)
+    }
+
+    /// Whether its asker has lost her chain, and the ledger has not answered.
+    pub fn seeks_lost_chain(&self, clock: &Clock) -> bool {
+        self.flooded.query.question.is_for_lost_chain() && self.has_use_for(clock, Destination::Ledger)
     }
 
     /// Whether an answer would add to those that it has.
@@ -130,7 +138,10 @@ impl Slot {
         {
             return Some((Due::Answer(index), self.answers[index].bytes));
         }
-        let is_of_use = self.behind.contains(&peer) || in_reach.is_some_and(|node| self.has_use_for(clock, node));
+        // Any light wallet may hold blocks of a lost chain.
+        let is_for_all = !self.askers.contains(&peer) && self.seeks_lost_chain(clock);
+        let is_of_use =
+            is_for_all || self.behind.contains(&peer) || in_reach.is_some_and(|node| self.has_use_for(clock, node));
         if is_of_use && !self.sent.contains(&peer) { Some((Due::Query, self.query_bytes)) } else { None }
     }
 

@@ -1,5 +1,7 @@
 //! What the owner knows that her device lacks of her chain, and her right to overrule the waits that follow from that.
 
+use std::time::Duration;
+
 use kestrel_lattice::BlockId;
 
 use super::Owner;
@@ -8,7 +10,43 @@ use crate::{LogEntry, Readiness, View};
 impl Owner {
     /// Whether she may sign without a risk of forking that she could have known of.
     pub fn readiness(&self, view: &dyn View) -> Readiness {
-        self.comparison.readiness(view, self.head(view))
+        let head = self.head(view);
+        if head.is_some_and(|head| self.is_unproved(view, head)) {
+            return Readiness::AwaitingLedger;
+        }
+        if self.is_overtaken(view) {
+            return Readiness::Asking;
+        }
+        self.comparison.readiness(view, head)
+    }
+
+    /// Begins the wait for the ledger if her store has been given a head that may be a forgery.
+    pub fn review_head(&mut self, view: &dyn View) {
+        let Some(head) = self.head(view).filter(|_| view.is_caught_up()) else { return };
+        if self.is_unproved(view, head) {
+            self.comparison.await_ledger();
+        }
+        self.reviewed_head = Some(head);
+    }
+
+    /// Whether a head is new, and rests only on what somebody has passed on of the ledger key's word. That key may have been
+    /// stolen and replaced, and her signature on the next block would make a forgery hers. The ledger's own answer would name
+    /// the new key. A store that is being restored has a wait of its own.
+    fn is_unproved(&self, view: &dyn View, head: BlockId) -> bool {
+        let is_new = self.reviewed_head.is_some_and(|reviewed| reviewed != head) && Some(head) != self.last_logged;
+        let is_named = |named: BlockId| named == head || named.seq > head.seq && !view.holds(&named);
+        is_new && head.seq > 0 && !view.is_signed(&head) && !self.ledger_head.is_some_and(is_named)
+    }
+
+    /// Whether a block that she had forgotten has become her head since she last signed. More of its branch may exist, so
+    /// she must [compare her chain again](Self::compare_again).
+    pub fn is_overtaken(&self, view: &dyn View) -> bool {
+        self.has_signed() && self.head(view).is_some_and(|head| Some(head) != self.last_logged)
+    }
+
+    /// Begins the comparison afresh, as after a start. Every link and circuit is to be sent [`crate::Message::HeadRequest`].
+    pub fn compare_again(&mut self, now: Duration) {
+        self.comparison.begin_again(now);
     }
 
     /// Whether she has been ready to sign since the start. Until then her device's disk may be an old one.
@@ -21,12 +59,12 @@ impl Owner {
         self.comparison.has_met_peer()
     }
 
-    /// Whether she has signed a block since the start.
+    /// Whether she has signed a block since the comparison began.
     pub fn has_signed(&self) -> bool {
         self.comparison.has_signed()
     }
 
-    /// Whether the device has lost her chain, and waits for the ledger to say where that ends.
+    /// Whether the device has lost her chain or doubts its last block, and waits for the ledger to say where that ends.
     pub fn has_lost_chain(&self) -> bool {
         self.comparison.state().is_lost
     }
@@ -56,6 +94,9 @@ impl Owner {
         if let Some(head) = head {
             self.note_certified_block(view, head);
         }
+        if is_from_ledger {
+            self.ledger_head = head;
+        }
         self.comparison.hear_certified(is_from_ledger);
     }
 
@@ -66,14 +107,20 @@ impl Owner {
         }
     }
 
-    /// Whether she waits for the ledger, or for a block that nobody has given back.
+    /// Whether she waits for the ledger, for a block that nobody has given back, or for the repeats of a new ledger key.
     pub fn can_overrule(&self, view: &dyn View) -> bool {
-        self.comparison.can_overrule(view, self.head(view))
+        self.comparison.can_overrule(view, self.head(view)) || self.acceptance_entry(view).is_some()
     }
 
-    /// Ends the first of those waits, and says whether there was one. Only a person may decide this.
+    /// If she waits for the repeats to show whether her head is a forgery, the entry that overrules that.
+    pub fn acceptance_entry(&self, view: &dyn View) -> Option<LogEntry> {
+        let head = view.head().filter(|head| self.may_be_forged(view, *head) && !view.is_in_merge(head))?;
+        if self.readiness(view) == Readiness::MissingBlocks { Some(LogEntry::Accepted(head)) } else { None }
+    }
+
+    /// Ends the wait for the ledger, or else for a later block, and says whether there was one. Only a person may decide this.
     pub fn overrule(&mut self, view: &dyn View) -> bool {
-        let can_overrule = self.can_overrule(view);
+        let can_overrule = self.comparison.can_overrule(view, self.head(view));
         if can_overrule {
             self.comparison.overrule();
         }

@@ -8,6 +8,7 @@ pay = Pay
 request = Get paid
 history = Payments
 history-empty = No payments yet
+history-undecided = Payments to you that must be checked again, and are not shown here: { $count }
 older = Show older
 agency = Relief agency
 light-in-reach = This phone is a light wallet: it keeps only your own payments. An agency-approved phone is in reach, and checks the payments that you get.
@@ -24,7 +25,7 @@ phones-near =
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-find-a-certified-node = You cannot pay yet. Go near an agency-approved phone, such as an aid worker’s or a kiosk.
-notice-find-the-ledger = You cannot pay yet. This phone has no record of your payments. Go near a kiosk that can reach the agency.
+notice-find-the-ledger = You cannot pay yet. This phone has no record of your latest payments. Go near a kiosk that can reach the agency.
 notice-later-payment = You cannot pay yet. This phone is missing your latest payment. Go near a kiosk, or the phone that you last traded with.
 overrule-offer = I cannot wait
 overrule-title = Pay without waiting?
