@@ -160,7 +160,7 @@ impl<D: Disk> Full<D> {
     pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
         let Some(stand_in) = &mut self.stand_in else { return };
         let wallet = &mut stand_in.light.wallet;
-        if let Some(checkpoint) = self.lattice.network().handover()
+        if let Some(checkpoint) = self.next_network.as_ref().unwrap_or(self.lattice.network()).handover()
             && wallet.follow_key_rotation(clock, checkpoint)
         {
             self.stand_ins.ledger_keys += u32::from(stand_in.is_serving);
@@ -365,7 +365,8 @@ impl<D: Disk> Device<D> {
 
     /// Call it before the owner may sign in a flush.
     pub(crate) fn poll_stand_in(&mut self) -> io::Result<()> {
-        if !self.full().is_some_and(|full| full.may_have_stand_in(&self.cx)) {
+        // The two stores cannot be compared while the lattice has yet to follow a new ledger key.
+        if !self.full().is_some_and(|full| full.may_have_stand_in(&self.cx) && full.next_network.is_none()) {
             return Ok(());
         }
         // A new ledger key has come in this flush. The next one notes what that has dropped from the store that she reads.

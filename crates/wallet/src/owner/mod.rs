@@ -36,10 +36,16 @@ pub struct Owner {
     logged_state: Option<ChainState>,
     /// As in the last [`LogEntry::Overruled`].
     has_overruled: bool,
+    /// As in the last [`LogEntry::Accepted`].
+    accepted: Option<BlockId>,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
     /// The payments that she has claimed and lost for good, which her store may not list as claimed.
     losses: BTreeMap<BlockId, Payment>,
+    /// Her head at the last [`Owner::review_head`], once her store has caught up.
+    reviewed_head: Option<BlockId>,
+    /// The last head that the ledger has named in answer to a head query of this run.
+    ledger_head: Option<BlockId>,
     history: History,
 }
 
@@ -69,8 +75,11 @@ impl Owner {
             recovered: BTreeMap::new(),
             logged_state: None,
             has_overruled: false,
+            accepted: None,
             unlogged_head: None,
             losses: BTreeMap::new(),
+            reviewed_head: None,
+            ledger_head: None,
             history: History::default(),
         };
         for entry in entries {
@@ -93,6 +102,8 @@ impl Owner {
     pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>, now: Duration) {
         let earlier = std::mem::replace(self, Self::open(self.key.clone(), network, entries, true, now));
         (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
+        // The other store may bring a head that only the ledger's key vouches for.
+        (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
@@ -130,6 +141,7 @@ impl Owner {
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
+            LogEntry::Accepted(id) => self.accepted = Some(id),
         }
         Vec::new()
     }
@@ -167,9 +179,13 @@ impl Owner {
 
     fn head(&self, view: &dyn View) -> Option<BlockId> {
         let head = view.head()?;
-        // Her signature on the next block would make a forgery hers.
-        let is_doubtful = Some(head) != self.last_logged && view.may_be_forged(&head);
+        // Her signature on the next block would make a forgery hers, or fork a chain that is on its way in.
+        let is_doubtful = self.may_be_forged(view, head) || Some(head) != self.last_logged && view.is_in_merge(&head);
         if self.not_yet_inserted.is_empty() && !is_doubtful { Some(head) } else { None }
+    }
+
+    fn may_be_forged(&self, view: &dyn View, head: BlockId) -> bool {
+        ![self.last_logged, self.accepted].contains(&Some(head)) && view.may_be_forged(&head)
     }
 }
 
