@@ -56,3 +56,4 @@ Each flush asks the file system for its free space. A quota or a limit on a file
 - She stays with the lattice while it has refused some account's blocks, or while one of her provisional payments has a proof that a light wallet has no room for.
 - A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check. It does not hear of blocks that the lattice refuses after she has gone over.
 - A lattice does not link a claim that came after its send had lost. Such a loss counts against her limit when she goes back, but not after the next restart, as on any full node that was restored.
+- A settled loss that her store does not list cannot be written off, so it counts against her limit until she has changed store again.

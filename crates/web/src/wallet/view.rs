@@ -13,6 +13,8 @@ use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::limit::Setting;
+
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
     device: &'a Device<Folder>,
@@ -57,7 +59,7 @@ pub struct Summary {
     newer_peers: usize,
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
-    equivocation: bool,
+    pub equivocation: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -87,7 +89,7 @@ struct Money {
     at_risk: u64,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Hash, Serialize, ToSchema)]
 #[schema(as = HistoryEntry)]
 pub struct Payment {
     /// The id of its send.
@@ -139,7 +141,10 @@ pub struct Payment {
 
 impl<'a> View<'a> {
     /// The history must be up to date.
-    pub fn of(device: &'a Device<Folder>, limit: Limit) -> Self {
+    pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
+        let page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        let written_off = setting.written_off.iter().map(|id| page.final_loss(id)).fold(0, u64::saturating_add);
+        let limit = Limit { cents: setting.cents, written_off };
         Self { page: device.page(limit), device, limit }
     }
 
@@ -155,6 +160,15 @@ impl<'a> View<'a> {
     /// See [`Device::store_changes`].
     pub fn store_changes(&self) -> u32 {
         self.device.store_changes()
+    }
+
+    pub fn may_sign(&self) -> bool {
+        self.device.may_sign()
+    }
+
+    /// Whether it may say how a payment stands.
+    pub fn may_show(&self, row: &Row) -> bool {
+        row.state.status.is_final || self.device.may_show_provisional(&row.id)
     }
 
     pub fn summary(&self) -> Summary {
