@@ -16,6 +16,7 @@ Marking the old log as not caught up would not do, since a certified node that i
 
 ## Test
 `device/tests/light/roles.rs`: both ways and back again, beside a certified node that is behind, and across a restart.
+It showed a hole in the first version: that node's "no such payment" was remembered, and told as 404 once the wait was over. Such answers are now dropped when it ends.
 
 ## Cost
 After a change of role in a cut-off village, the owner may have no balance but the last known one until the checkpoints or a certified node come. She can trade, and an order beyond that figure gets 503 in place of 422.

@@ -55,6 +55,7 @@ impl<D: Disk> Device<D> {
         self.cx.disk.remove(ROOTS_FILE);
         if let AnyRole::Light(light) = &mut self.role {
             light.other_role = OtherRole::default();
+            light.wallet.forget_absent_payments();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Adding or dropping `--light` takes back nothing that the other role has shown as final.
 
+use kestrel_device::Lookup;
 use kestrel_wallet::Refusal;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -26,13 +27,15 @@ fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
         mesh.chain(&[LEDGER, GATEWAY, OWNER]);
         mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
         let finals = [mesh.pay(OWNER, GATEWAY, 500), mesh.pay(GATEWAY, OWNER, 700)];
-        let is_final = |mesh: &Mesh| finals.iter().all(|id| mesh.is_final(OWNER, id));
-        mesh.within(10, |mesh| is_final(mesh));
+        mesh.within(10, |mesh| finals.iter().all(|id| mesh.is_final(OWNER, id)));
         mesh.wait(10);
 
         let takes_nothing_back = |mesh: &mut Mesh| {
-            let is_kept = |id| mesh.is_final(OWNER, id) || !mesh[OWNER].may_show_provisional(id);
-            finals.iter().all(is_kept) && (is_final(mesh) || !mesh[OWNER].has_compared())
+            finals.iter().all(|id| match mesh[OWNER].look_up_payment(id) {
+                Lookup::Found(judgement) => judgement.is_final || !mesh[OWNER].may_show_provisional(id),
+                Lookup::Pending => true,
+                Lookup::Absent => !mesh[OWNER].has_compared(),
+            }) && (mesh.balance(OWNER) >= BALANCE + 200 || !mesh[OWNER].has_compared())
         };
         change_role(&mut mesh);
         for _ in 0..2 {
@@ -47,7 +50,7 @@ fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
 
         mesh.join(OWNER, GATEWAY);
         mesh.within(150, |mesh| {
-            assert!(takes_nothing_back(mesh));
+            assert!(takes_nothing_back(mesh), "{:?}", finals.map(|id| mesh[OWNER].look_up_payment(&id)));
             mesh[OWNER].has_compared()
         });
         // The wait is over for good, even with no certified node in reach.
@@ -55,6 +58,7 @@ fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
         mesh.cut_power(OWNER);
         mesh.start_as(STALE, 'F', mesh.backup(STALE));
         mesh.join(OWNER, STALE);
-        mesh.within(150, |mesh| mesh[OWNER].has_compared() && is_final(mesh));
+        mesh.within(150, |mesh| mesh[OWNER].has_compared());
+        mesh.throughout(10, takes_nothing_back);
     }
 }

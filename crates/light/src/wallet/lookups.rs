@@ -173,6 +173,11 @@ impl LightWallet {
         }
     }
 
+    /// Asks again about the payments that were not found, since the node that was asked may have been behind.
+    pub fn forget_absent_payments(&mut self) {
+        self.lookups.sought.retain(|_, sought| !matches!(sought.stage, Stage::Absent(_)));
+    }
+
     /// Takes the sends and the page that look-ups have asked for out of a report's evidence.
     pub(super) fn read_lookups(
         &mut self,
@@ -182,7 +187,8 @@ impl LightWallet {
         evidence: &mut Evidence,
     ) {
         // A node that is behind this wallet may lack a payment that she has seen settled.
-        let is_level = destination == Destination::Ledger || confirmation.root >= self.root.map_or(0, |it| it.number);
+        let newest = self.root.map_or(0, |it| it.number).max(self.own_head.certified_root);
+        let is_level = destination == Destination::Ledger || confirmation.root >= newest;
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
         // The wants of watched blocks come first, and may have filled the report.
         let first = asked.wants.len() - asked.looked_up.len();
