@@ -137,6 +137,7 @@ fn the_description_is_true() {
     }
     api.get(&format!("accounts/{stall}"), 200);
     assert_eq!(api.get("payees", 200)[0]["with"], stall);
+    assert_eq!(api.get(&format!("payees/{stall}"), 200)["complete"], true);
     let next = api.get("history?limit=1", 200)["next"].as_str().unwrap().to_owned();
     let last = api.get(&format!("history?limit=1&before={next}"), 200);
     assert_eq!((&last["payments"][0]["amount"], &last["next"]), (&json!(5000), &Value::Null));
