@@ -157,6 +157,11 @@ impl<'a> View<'a> {
         self.device.has_compared()
     }
 
+    /// See [`Device::store_changes`].
+    pub fn store_changes(&self) -> u32 {
+        self.device.store_changes()
+    }
+
     pub fn may_sign(&self) -> bool {
         self.device.may_sign()
     }
@@ -177,7 +182,7 @@ impl<'a> View<'a> {
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
-            light: if device.light_wallet().is_some() { Some(light) } else { None },
+            light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
                 balance: money.balance,
@@ -211,7 +216,7 @@ impl<'a> View<'a> {
     /// The payments to the owner whose proofs a new ledger key has voided, by number. Such a proof may never come back, so
     /// a list names them and does not wait for them. A send of her own is always decided in the end.
     pub fn undecided(&self) -> BTreeMap<u32, BlockId> {
-        let voided = self.device.light_wallet().into_iter().flat_map(|wallet| wallet.voided_incomes());
+        let voided = self.device.owners_wallet().into_iter().flat_map(|wallet| wallet.voided_incomes());
         voided.filter_map(|send| Some((self.page.number_of(send)?, *send))).collect()
     }
 
@@ -223,7 +228,7 @@ impl<'a> View<'a> {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();
-        let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
+        let light_trace = if self.device.owners_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(Payment {
