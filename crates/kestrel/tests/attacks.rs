@@ -322,14 +322,27 @@ fn a_checkpoint_that_cannot_be_counted_shows_in_the_status_the_metrics_and_the_l
 }
 
 /// The branch is longer than a segment of a bundle may be, and all its signatures are on side branches of one block.
+/// Only the agency may have so many losers.
 #[test]
 fn stubs_a_long_dead_branch_with_no_signature_of_its_own_keeps_no_new_node_out() {
     let cluster = cluster();
+    stubs(&cluster, &Cheat::agency(&cluster), true);
+}
+
+#[test]
+fn stubs_nor_does_one_that_wins() {
+    let cluster = cluster();
+    stubs(&cluster, &Cheat::new(&cluster, CHEAT), false);
+}
+
+fn stubs(cluster: &Cluster, cheat: &Cheat, is_dead: bool) {
     let (neighbour, gateway) = (cluster.start(2, &[]), cluster.start(1, &[2]));
     eventually("it has caught up", || gateway.status()["may_sign"] == true);
     drop(neighbour);
-    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
-    let (me, mut trunk) = (cheat.head.account, cheat.open());
+    let (mule, me, mut trunk) = (Cheat::new(cluster, MULE), cheat.head.account, cheat.head);
+    let first = cheat.id(&trunk, &send(me, 1, 0));
+    let rival = (0..).map(|n| send(me, 2, n)).find(|it| (cheat.id(&trunk, it).hash < first.hash) == is_dead);
+    cheat.give(&gateway, [cheat.sign(&trunk, Vec::from_iter(rival)).1]);
     let sign = |_| {
         let (start, mut bodies) = (trunk, vec![send(me, 1, 0); 4095]);
         trunk = bodies.iter().fold(start, |at, body| cheat.id(&at, body));
