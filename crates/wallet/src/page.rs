@@ -100,12 +100,13 @@ impl<'a> Page<'a> {
     /// The payments in which she has lost money for good.
     pub fn final_losses(&self) -> Vec<BlockId> {
         let losses = self.history().entries().iter().filter(|(_, entry)| entry.lost_for_good() > 0);
-        losses.map(|(number, _)| self.view.id_of(*number)).collect()
+        losses.map(|(number, _)| self.view.id_of(*number)).chain(self.owner.noted_losses().copied()).collect()
     }
 
-    /// What one payment adds to her final losses. That is nothing once it has left the history.
+    /// What one payment adds to her final losses. That is nothing once her device has forgotten it.
     pub fn final_loss(&self, id: &BlockId) -> u64 {
-        self.number_of(id).map_or(0, |number| self.history().entries()[&number].lost_for_good())
+        let listed = self.number_of(id).map_or(0, |number| self.history().entries()[&number].lost_for_good());
+        listed.saturating_add(self.owner.unlisted_loss(&*self.view, id))
     }
 
     /// The address at the other end of a payment in the history. That costs far less than its [`Page::row`].

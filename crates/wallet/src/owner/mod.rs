@@ -217,14 +217,22 @@ impl Owner {
 
     /// The cents of those that her history does not count.
     fn unlisted_losses(&self, view: &dyn View) -> u64 {
-        let mut cents: u64 = 0;
-        for (send, loss) in &self.losses {
-            if view.payment(send).is_none_or(|listed| listed.claimed_at.is_none()) {
-                let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.amount.cents());
-                cents = cents.saturating_add(relied_on.saturating_sub(loss.judgement.moved));
-            }
+        self.noted_losses().map(|send| self.unlisted_loss(view, send)).fold(0, u64::saturating_add)
+    }
+
+    /// As given to [`Owner::note_losses`].
+    pub(crate) fn noted_losses(&self) -> impl Iterator<Item = &BlockId> {
+        self.losses.keys()
+    }
+
+    /// The cents that she has lost in one of those, unless her history counts them.
+    pub(crate) fn unlisted_loss(&self, view: &dyn View, send: &BlockId) -> u64 {
+        let Some(loss) = self.losses.get(send) else { return 0 };
+        if view.payment(send).is_some_and(|listed| listed.claimed_at.is_some()) {
+            return 0;
         }
-        cents
+        let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.amount.cents());
+        relied_on.saturating_sub(loss.judgement.moved)
     }
 
     /// Whether she is about to claim this send.
