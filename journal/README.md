@@ -75,6 +75,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
+| B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |

@@ -6,6 +6,7 @@ mod carried;
 mod carried_attacks;
 mod flood_attacks;
 mod floods;
+mod old_disks;
 mod rig;
 mod stale_bundles;
 mod uplinks;

@@ -1,8 +1,8 @@
 //! How a full node answers a request that light wallets have brought.
 //!
 //! The reader holds what her last checkpoint anchors, what earlier bundles of this node brought her, and what hers
-//! brought here. All else goes in the bundle, under short names that are guesses. If she has failed to unpack one, the
-//! next has long names and no new aggregate signature, since there is nobody to ask for a repair.
+//! brought here since she last started. All else goes in the bundle, under short names that are guesses. If she has
+//! failed to unpack one, the next has long names and no new aggregate signature, since there is nobody to ask for a repair.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -28,12 +28,16 @@ const LEAST_COST: u64 = 100;
 /// It remembers who brought so many stretches of its log.
 const MOST_STRETCHES: usize = 4096;
 
+/// A full node, from one start to the next. What it held then says nothing of a later start, which may be on another disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Incarnation(Address, u64);
+
 pub(in crate::session) struct Answers {
     /// The number of each reader's last request that was taken up, and when. It is packed again only if its
     /// bundle has been lost, and then once a day.
     answered: BTreeMap<Address, (u64, Duration)>,
     /// The stretches of the log that carried bundles brought, in order, each with its packer.
-    brought: VecDeque<(Range<u32>, Address)>,
+    brought: VecDeque<(Range<u32>, Incarnation)>,
     each: Meter,
     all: Meter,
 }
@@ -42,6 +46,7 @@ pub(in crate::session) struct Answers {
 pub(in crate::session) struct Order {
     label: Label,
     request: Request,
+    reader: Incarnation,
     /// The reader's last checkpoint.
     checkpoint: u64,
     /// The bundle has come out too large to carry, so it is being packed again without the accounts that flood.
@@ -65,8 +70,9 @@ impl Answers {
         Self { answered: BTreeMap::new(), brought: VecDeque::new(), each: meter(1), all: meter(READERS) }
     }
 
-    /// A bundle of this packer has brought a stretch of the log, which need not go back to it.
-    pub fn note_brought(&mut self, stretch: Range<u32>, packer: Address) {
+    /// A bundle has brought a stretch of the log, which need not go back to its packer.
+    pub fn note_brought(&mut self, stretch: Range<u32>, label: &Label) {
+        let packer = Incarnation(label.packer, label.mark.incarnation);
         match self.brought.back_mut() {
             _ if stretch.is_empty() => {}
             Some((last, of)) if last.end == stretch.start && *of == packer => last.end = stretch.end,
@@ -80,7 +86,7 @@ impl Answers {
         self.brought.back()?.0.start.checked_sub(1)
     }
 
-    fn is_from(&self, at: Ref, packer: &Address) -> bool {
+    fn is_from(&self, at: Ref, packer: &Incarnation) -> bool {
         let stretch = self.brought.get(self.brought.partition_point(|(stretch, _)| stretch.end <= at.0));
         stretch.is_some_and(|(stretch, of)| stretch.contains(&at.0) && of == packer)
     }
@@ -90,7 +96,7 @@ impl Answers {
         let (Order { label, request, checkpoint, .. }, mut blocks) = (order, Vec::new());
         let since = request.since.filter(|it| it.incarnation == label.mark.incarnation).map_or(0, |it| it.blocks);
         // After two failures she may have lost what she brought.
-        let is_hers = |at: Ref| request.failures < 2 && self.is_from(at, &label.reader);
+        let is_hers = |at: Ref| request.failures < 2 && self.is_from(at, &order.reader);
         for (account, &height) in (0..).map(Acct).zip(heights) {
             let winners = lattice.winners(account);
             let later = winners.iter_from(height.min(winners.len())).chain(lattice.others(account));
@@ -120,16 +126,17 @@ impl<D: PieceStore> Sessions<D> {
             if !is_answered && !can_pay {
                 cx.clock.wake_after(Timer::Advert);
             }
-            (!is_answered && can_pay).then_some((reader, request, held.advert.body.checkpoint))
+            (!is_answered && can_pay).then_some((reader, request, &held.advert.body))
         });
         let next = requests.min_by_key(|(reader, ..)| answers.answered.get(reader).map(|(_, at)| *at));
-        let Some((reader, request, checkpoint)) = next.filter(|_| cx.health.has_room) else { return };
+        let Some((reader, request, body)) = next.filter(|_| cx.health.has_room) else { return };
         let Some(permit) = self.permits.acquire() else { return };
         answers.answered.insert(reader, (request.number, now));
 
         let mark = Mark { incarnation: self.carry.incarnation, blocks: cx.lattice.len() };
         let label = Label { packer: me, reader, request: request.number, mark };
-        begin_scanning(cx, Order { label, request, checkpoint, omits_floods: false, _permit: permit });
+        let (reader, checkpoint) = (Incarnation(reader, body.mark.incarnation), body.checkpoint);
+        begin_scanning(cx, Order { label, request, reader, checkpoint, omits_floods: false, _permit: permit });
     }
 
     /// Takes an order one step on.
