@@ -18,3 +18,13 @@ final payment gets 503, since a client takes 507 to mean that nothing was signed
 and the two cases of B13 in `regressions/disks.py`. The cost is that the page shows only "This phone is full" until there is room or the node restarts.
 A light wallet goes on taking leaves while its disk is full, so it soon gets there. We rejected showing such payments as provisional,
 because the device does not record which of them it has already shown as final.
+
+## "Saved" was taken back too
+A tester cut a light wallet's power 20 s after a 201. At its next start the payment was not saved any more, until another witness came. The `Saved` entry was written with no sync, and a failed write was ignored.
+
+Now a payment becomes saved only once that entry is written, and `flush` syncs it before anybody is told. If the disk is full, the receipt waits in memory until there is room.
+
+**Tests.** `a_saved_payment_stays_saved_through_a_power_cut` and `a_payment_is_called_saved_only_once_a_full_disk_has_room_to_record_that`. The deterministic simulation requires at each start all that the disk has called saved.
+
+**Cost.** One more sync on the payer for each batch of receipts, before the 201. Its time was not measured. That sync adds no page to the wallet log, so until her next block or a clean stop one bad page can take the entry, and she then asks again.
+A payer whose disk fills just after she has signed gets 202, though a witness has the payment.

@@ -1,5 +1,6 @@
 //! Signing: payments when a client asks, and receives by itself.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -41,6 +42,10 @@ pub(crate) struct Account<F> {
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
     has_signed: bool,
+    /// The same for a payment that has become saved.
+    has_saved: bool,
+    /// Her blocks that other devices hold durably, each with such a device, while the log has no room to say so.
+    unlogged_receipts: BTreeMap<BlockId, Address>,
     /// Her requests for receipts whose evidence could not be made yet.
     pub unsent: Vec<KeepRequest>,
     pub requests: Requests,
@@ -48,7 +53,7 @@ pub(crate) struct Account<F> {
 
 impl<F: File> Account<F> {
     pub fn sync(&mut self) -> io::Result<()> {
-        self.has_signed = false;
+        (self.has_signed, self.has_saved) = (false, false);
         self.log.sync()
     }
 
@@ -62,6 +67,15 @@ impl<F: File> Account<F> {
     /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
     pub fn sync_signed(&mut self) -> io::Result<()> {
         if self.has_signed { self.sync() } else { Ok(()) }
+    }
+
+    /// No client hears that a payment is saved while a power cut could take that back.
+    pub fn sync_saved(&mut self) -> io::Result<()> {
+        if !self.has_saved {
+            return Ok(());
+        }
+        self.has_saved = false;
+        self.log.sync_without_copies()
     }
 }
 
@@ -232,6 +246,8 @@ impl<D: Disk> Device<D> {
             log,
             last_signed,
             has_signed,
+            has_saved: false,
+            unlogged_receipts: BTreeMap::new(),
             unsent,
             requests,
         });
@@ -254,9 +270,7 @@ impl<D: Disk> Device<D> {
         self.claim();
         self.poll_waits();
         self.poll_requests();
-        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
-            self.record_saved(entry);
-        }
+        self.poll_saved();
         self.seek_witnesses();
         self.tell_room();
     }
@@ -322,10 +336,30 @@ impl<D: Disk> Device<D> {
         self.role.finish_inserting(signed);
     }
 
-    pub(crate) fn record_saved(&mut self, entry: LogEntry) {
+    /// Records the receipts that a full disk has held up, and the payments that the ledger has anchored.
+    fn poll_saved(&mut self) {
         let Some(account) = &mut self.account else { return };
-        // If this entry is lost, the owner just asks again after her next start.
-        _ = account.log.write(&entry);
+        for (id, witness) in std::mem::take(&mut account.unlogged_receipts).into_iter().rev() {
+            self.note_confirmed(id, witness);
+        }
+        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
+            if !self.record_saved(entry) {
+                break;
+            }
+        }
+    }
+
+    /// A payment is saved only once the log says so. Returns false if there is no room for that yet.
+    pub(crate) fn record_saved(&mut self, entry: LogEntry) -> bool {
+        let LogEntry::Saved { id, witness, .. } = entry else { unreachable!("no other entry saves a payment") };
+        let account = self.account.as_mut().expect("only an owner has payments");
+        if account.log.write(&entry).is_err() {
+            account.unlogged_receipts.insert(id, witness);
+            self.cx.clock.wake_after(Timer::Retry);
+            return false;
+        }
+        account.has_saved = true;
         self.cx.actions.extend(account.owner.record(self.role.network(), entry).into_iter().map(Action::Saved));
+        true
     }
 }

@@ -52,7 +52,7 @@ impl<D: Disk> Device<D> {
         Ok(())
     }
 
-    /// A certified node has signed that it holds this block of the owner's durably.
+    /// Another device has signed that it holds this block of the owner's durably.
     pub(crate) fn note_confirmed(&mut self, id: BlockId, node: Address) {
         if let Some(entry) = self.owner().and_then(|owner| owner.saved_entry(&*self.role.view(), id, node)) {
             self.record_saved(entry);

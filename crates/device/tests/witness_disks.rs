@@ -6,6 +6,8 @@
 #[path = "light/rig.rs"]
 mod rig;
 
+use std::time::Duration;
+
 use kestrel_device::Device;
 use kestrel_lattice::BlockId;
 use kestrel_lattice::fixture::Fixture;
@@ -132,4 +134,35 @@ fn a_witness_whose_log_has_the_older_format_marks_its_folder_and_delivers() {
 
     mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
     mesh.within(30, |mesh| mesh.is_final(LEDGER, &saved));
+}
+
+#[test]
+fn a_saved_payment_stays_saved_through_a_power_cut() {
+    for kinds in ["LGll", "LGFl", "LGlF"] {
+        let mut mesh = Mesh::new(kinds);
+        let saved = save_on_witness(&mut mesh);
+        mesh.cut_power(PAYER);
+        assert!(mesh.is_saved(PAYER, &saved), "{kinds}");
+    }
+}
+
+#[test]
+fn a_payment_is_called_saved_only_once_a_full_disk_has_room_to_record_that() {
+    for kinds in ["LGll", "LGFl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(PAYER, WITNESS);
+        mesh.wait(1);
+        mesh.delay(WITNESS, PAYER, Duration::from_secs(1));
+        let paid = mesh.pay(PAYER, WITNESS, 700);
+        mesh.step();
+        mesh.disk(PAYER).set_room(Some(0));
+        mesh.throughout(10, |mesh| !mesh.is_saved(PAYER, &paid));
+
+        // The receipt is not lost, though its witness has left.
+        mesh.cut_off(PAYER);
+        mesh.disk(PAYER).set_room(None);
+        mesh.within(10, |mesh| mesh.is_saved(PAYER, &paid));
+        mesh.cut_power(PAYER);
+        assert!(mesh.is_saved(PAYER, &paid), "{kinds}");
+    }
 }

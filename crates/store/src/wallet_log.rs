@@ -115,10 +115,15 @@ impl<F: File> WalletLog<F> {
 
     /// Makes every entry durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
-        if self.synced == self.written {
+        if self.synced == self.written && self.on_one_page.is_empty() {
             return Ok(());
         }
         self.copy_to_later_page();
+        self.sync_without_copies()
+    }
+
+    /// The same, but the fourth copies, which take a page, are left to the next [`WalletLog::sync`].
+    pub fn sync_without_copies(&mut self) -> io::Result<()> {
         self.synced = self.written;
         self.file.sync()
     }

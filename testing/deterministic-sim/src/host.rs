@@ -40,6 +40,8 @@ pub struct Host {
     pub page: LightHistory,
     /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
     pub shown_final: Vec<BlockId>,
+    /// The payments that it has called saved, unless a fault has destroyed them.
+    pub shown_saved: BTreeSet<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -94,6 +96,7 @@ impl Host {
             witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             shown_final: Vec::new(),
+            shown_saved: BTreeSet::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -164,6 +167,9 @@ impl World {
             return self.start(host);
         }
         self.coverage.note_if(is_cut_short, Event::Resumed);
+        let Host { name, shown_saved, .. } = &self.hosts[host];
+        let unsaved = shown_saved.iter().find(|id| device.is_saved(id) != Some(true));
+        ensure!(unsaved.is_none(), "{name} has called {unsaved:?} saved, and starts without that");
         if let Some(lattice) = device.lattice_if_full() {
             self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
