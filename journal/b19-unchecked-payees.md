@@ -42,3 +42,8 @@ A liar who lets one certified answer through, or a restart, brings the 60 s back
 
 **With false distances.** In 60 random runs, a key announced and withdrew distances beside a payer who ordered payments to nobody. With a certified node in reach none was signed.
 The longest wait was 1 s with the ledger in reach, 96 s with only a certified node, and 60 s with nobody.
+
+## A retry lost the warning
+A tester lost the first answer to an order for an address that nobody had. The retry had no `payee_unchecked`, which is how a checked payee looks, and nor had `orders/find`.
+The flag was left out on purpose, since a restart forgets whom the wallet has asked about. Now an `UncheckedPayee` entry goes before the payment's in the wallet log, and every answer about the order reads that.
+The tests are `a_retry_is_told_that_the_payee_was_unchecked_...` and `retry_hides_that_the_payee_is_unchecked` in `promises.py`. The cost is a new kind of entry in format 7, and no more syncs. A payment of an earlier format has no such entry.

@@ -106,6 +106,11 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         let entry = self.propose(|owner, view| owner.pay(view, order))?;
         self.check_room(order)?;
+        if !self.is_payee_checked(&order.to) {
+            let account = self.account.as_mut().expect("only an owner proposes");
+            let warning = LogEntry::UncheckedPayee(order.request);
+            account.write(self.role.network(), warning).map_err(|_| Refusal::StorageFull)?;
+        }
         let id = self.sign(entry)?;
         if let AnyRole::Light(light) = &mut self.role {
             light.wallet.end_look_up(&order.to);
@@ -127,6 +132,13 @@ impl<D: Disk> Device<D> {
                 self.cx.is_enrolled_neighbour(self.network(), payee) || light.wallet.knows_payee(payee)
             }
         }
+    }
+
+    /// Whether an order was paid to an address that was not known to be enrolled, and still is not.
+    ///
+    /// [`Device::is_payee_checked`] cannot tell that of a retry, since a restart forgets whom the wallet has asked about.
+    pub fn is_paid_unchecked(&self, order: &Order) -> bool {
+        self.owner().is_some_and(|owner| owner.was_payee_unchecked(order)) && !self.is_payee_checked(&order.to)
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.

@@ -36,4 +36,6 @@ pub enum LogEntry {
     Overruled(bool),
     /// She takes this block for her own, though only a ledger key that has been replaced vouches for it.
     Accepted(BlockId),
+    /// The payee of this [`crate::Order::request`] was not known to be enrolled. It goes before the block's entry.
+    UncheckedPayee(Hash),
 }

@@ -75,6 +75,8 @@ pub enum Refusal {
 #[derive(Default)]
 pub(crate) struct Orders {
     by_request: BTreeMap<Hash, (BlockId, Address, Amount)>,
+    /// The requests whose payees were not known to be enrolled.
+    pub unchecked: BTreeSet<Hash>,
     saved: BTreeSet<BlockId>,
     /// Each with its payee.
     unsaved: BTreeMap<BlockId, Address>,

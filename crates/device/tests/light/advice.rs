@@ -162,6 +162,21 @@ fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
     assert_eq!([asked, neighbour, stranger].map(|payee| mesh[PAYER].is_payee_checked(&payee)), [true, true, false]);
 }
 
+#[test]
+fn a_retry_is_told_that_the_payee_was_unchecked_and_only_then_even_after_a_power_cut() {
+    let (mut mesh, payer) = road(3);
+    let [checked, unchecked] = [payer + 1, payer + 2].map(|payee| mesh.order(payee, 7));
+    mesh.submit(payer, &checked).unwrap();
+    mesh.cut_off(GATEWAY);
+    mesh.wait(20);
+    mesh.submit(payer, &unchecked).unwrap();
+    mesh.step();
+    for _before_and_after in 0..2 {
+        assert_eq!([checked, unchecked].map(|order| mesh[payer].is_paid_unchecked(&order)), [false, true]);
+        mesh.cut_power(payer);
+    }
+}
+
 /// A road of light wallets from the gateway to the payer, who is the last device. Two more accounts have none.
 fn road(wallets: usize) -> (Mesh, usize) {
     road_with(wallets, |_, _, message| vec![message])

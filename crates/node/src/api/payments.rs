@@ -51,7 +51,8 @@ pub struct Payment {
     is_final: bool,
     /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
     moved: u64,
-    /// Set in the answer to an order, if a light wallet could ask nobody whether the payee is enrolled.
+    /// Set in every answer about an order, if a light wallet could ask nobody whether the payee is enrolled, and has
+    /// not learnt that since.
     #[serde(skip_serializing_if = "Option::is_none")]
     payee_unchecked: Option<bool>,
 }
@@ -86,11 +87,10 @@ pub async fn pay(
         } else {
             describe(device, &id).ok_or_else(Problem::paid_and_not_durable)
         };
-        // A restart forgets whom the wallet has asked about, so a repeat of the order says nothing of that.
-        Ok((id, payment, is_repeat || device.is_payee_checked(&order.to)))
+        Ok((id, payment, payee_unchecked(device, &order)))
     };
     let began = Instant::now();
-    let (id, payment, is_checked) = loop {
+    let (id, payment, payee_unchecked) = loop {
         match handle.with(pay).await? {
             Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_WITNESS => {
                 tokio::time::sleep(ASK_AGAIN).await
@@ -103,9 +103,7 @@ pub async fn pay(
         await_witness(saved, id).await;
         payment = handle.with(move |device| describe(device, &id)).await?.ok_or_else(Problem::paid_and_not_durable)?;
     }
-    if !is_checked {
-        payment.payee_unchecked = Some(true);
-    }
+    payment.payee_unchecked = payee_unchecked;
     Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
 }
 
@@ -129,7 +127,7 @@ pub async fn find_order(
     let (order, _) = order(&headers, &body)?;
     let find = move |device: &mut Device<Folder>| {
         if let Some(id) = device.already_paid(&order)? {
-            return recall(device, &id).map(Json);
+            return Ok(Json(Payment { payee_unchecked: payee_unchecked(device, &order), ..recall(device, &id)? }));
         }
         match device.maybe_paid(&order)? {
             Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
@@ -211,6 +209,10 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
         minute: minute(),
     };
     Ok((order, request.distinct_from.map(|id| id.parse()).transpose()?))
+}
+
+fn payee_unchecked(device: &Device<Folder>, order: &Order) -> Option<bool> {
+    if device.is_paid_unchecked(order) { Some(true) } else { None }
 }
 
 /// The payment that a key has signed before. It may have been shown as final on a later disk than this one.

@@ -130,6 +130,7 @@ impl Owner {
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
             LogEntry::Accepted(id) => self.accepted = Some(id),
+            LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
         }
         Vec::new()
     }

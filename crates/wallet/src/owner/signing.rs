@@ -12,6 +12,11 @@ impl Owner {
         self.orders.already_paid(order)
     }
 
+    /// Whether she has tried to sign this order while its payee was not known to be enrolled.
+    pub fn was_payee_unchecked(&self, order: &Order) -> bool {
+        self.orders.unchecked.contains(&order.request)
+    }
+
     /// The latest payment that an order with an unknown key could be a retry of: one in her chain, with the same payee
     /// and amount, that her wallet log has no entry for. That means nothing until she has her chain back.
     pub fn maybe_paid(&mut self, view: &dyn View, order: &Order) -> Result<Option<BlockId>, Refusal> {
