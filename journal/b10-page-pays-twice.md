@@ -23,3 +23,11 @@ All but the two controls fail without the fix.
   Now it asks first if the latest such payment has never been on this browser's screen. That costs one local call for each payment, and one more tap for each
   payee and amount that she repeats from another browser or a command. A test in `wallet.test.js` required the old behaviour, and now requires the question and then the payment.
 - The second tap of a double tap on Pay could land on "This is another". That button is now disabled for 0.6 s, as Pay is.
+
+## "Nothing was paid" after a signature
+A tester suspected this from reading. If the disk fills just after an order is signed, and the payment becomes final while the node waits to call it saved, the answer is 503 `not-ready`.
+The page took every error with a code for a refusal, and said "Nothing was paid". `kestrel pay` failed without naming its key, so a second try would have paid again.
+A receipt used to end that wait first. Since [a full disk holds up "saved"](b13-final-is-durable.md#saved-was-taken-back-too) it does not, and the 503 came in three runs of three.
+
+Such a 503 now has `signed: true`. The page treats it as a lost answer, and the command says that the order was signed and names its key.
+The tests are `signed_order_on_a_full_disk_looks_refused` in `disks.py`, and one in `last-inch.test.js`. The command's words have none. The cost is one more field in the API.

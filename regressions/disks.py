@@ -663,6 +663,22 @@ def light_wallet_calls_final_what_its_full_disk_lacks(binary, trigger):
     return final_on_full_disk(binary, trigger, light=True)
 
 
+@case
+def signed_order_on_a_full_disk_looks_refused(binary, trigger):
+    """Trigger: the disk fills just after an order is signed, and that becomes final while the node waits to call it saved."""
+    with Mesh(binary) as mesh:
+        gateway = mesh.node(1, "all").start(mesh.ledger())
+        phone = mesh.node(3, "all").start(mesh.link(gateway, delay_s=0.15))
+        phone.await_final(phone.pay(mesh.stranger, 1, "first"))
+        time.sleep(3)
+        if trigger:
+            threading.Timer(0.15, resource.prlimit, [phone.process.pid, resource.RLIMIT_FSIZE, (0, 0)]).start()
+        status, answer = phone.ask("payments", {"to": mesh.stranger, "amount": 2}, "second")
+        time.sleep(3)
+        if status >= 300 and not answer.get("signed") and gateway.call(f"accounts/{phone.account}")["balance"] == GRANT - 3:
+            return f"the order was paid, and got {status} {answer.get('code')}, as a refusal does"
+
+
 # ---------------------------------------------------------------------------------------------------- witnesses
 
 

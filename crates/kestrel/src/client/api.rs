@@ -94,6 +94,11 @@ pub fn code(error: &anyhow::Error) -> Option<&str> {
     error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str())
 }
 
+/// Whether the node answered that the order has signed a payment, and could not say more.
+pub fn is_signed(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|Problem(problem)| problem["signed"] == true)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -184,6 +184,8 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
     let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),
+        Some(_) if api::is_signed(&error) => error
+            .context(format!("it was signed, so do not pay again; to see how it stands, add --idempotency-key {key}")),
         Some(_) => error,
         None => anyhow!("{error}\nIt may have been paid. To try again safely, add --idempotency-key {key}"),
     })

@@ -68,7 +68,7 @@ pub struct Payment {
             `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
         (status = 503, description = "The wallet may not sign yet, is asking whether the payee is enrolled, or an earlier payment of its is waiting. \
-            An earlier call with this key may have paid"),
+            An earlier call with this key may have paid. With `signed`, that or this one has"),
         (status = 507, description = "The disk is full"),
     ),
 )]

@@ -28,13 +28,16 @@ pub struct Problem {
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
     #[serde(skip_serializing_if = "Option::is_none")]
     earlier: Option<String>,
+    /// Set if this order's key has signed a payment, though the device cannot say how that stands. Retry with that key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signed: Option<bool>,
 }
 
 impl Problem {
     /// A problem with an HTTP status, and words for a person.
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None }
+        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None, signed: None }
     }
 
     /// In place of an answer that would be wrong if the device's disk were old or empty.
@@ -56,13 +59,17 @@ impl Problem {
 
     /// The same in answer to an order that is paid. A client takes a 507 to mean that nothing was signed.
     pub(super) fn paid_and_not_durable() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, Self::not_durable().detail).code("not-ready")
+        Self::paid(Self::not_durable().detail)
     }
 
     /// In place of an order's payment that is not final, while the disk may be an old one.
     pub(super) fn paid_and_not_caught_up() -> Self {
         let detail = "this key has signed a payment, but this device must catch up before it can say how that stands";
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("not-ready")
+        Self::paid(detail)
+    }
+
+    fn paid(detail: impl ToString) -> Self {
+        Self { signed: Some(true), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("not-ready") }
     }
 
     /// Names the cause, so that a page can say it in another language.

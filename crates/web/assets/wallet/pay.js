@@ -115,8 +115,8 @@ export function confirm({ key }, { watch, left }) {
       try {
         return await submit("payments", order, earlier);
       } catch (error) {
-        // A refusal that has a name signed nothing. Any other try, from this tab or another, still counts.
-        if (error.code) order = update(order, { tries: (orderOf(order.key) ?? order).tries - 1 });
+        // Any other try, from this tab or another, still counts.
+        if (isRefusal(error)) order = update(order, { tries: (orderOf(order.key) ?? order).tries - 1 });
         throw error;
       }
     };
@@ -137,7 +137,7 @@ export function confirm({ key }, { watch, left }) {
       button.hidden = advice.hidden = Boolean(error.earlier);
       const isSureUnpaid = order.tries === 0 || error.status === 422;
       if (error.earlier) show(complaint, maybePaid(order, error, () => pay(error.earlier)));
-      else show(complaint, note("bad", "warning", error.code ? `${isSureUnpaid ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
+      else show(complaint, note("bad", "warning", isRefusal(error) ? `${isSureUnpaid ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
       wait("answer", false);
     }
   };
@@ -153,6 +153,11 @@ export function confirm({ key }, { watch, left }) {
     complaint,
     h("div.stack.foot", {}, button, h("a.button", { href: to(""), onclick: cancel }, icon("no"), t("cancel"))),
   ];
+}
+
+/** Whether an error shows that the call signed nothing. */
+function isRefusal(error) {
+  return Boolean(error.code) && !error.signed;
 }
 
 /** Her latest payment with an order's payee and amount, unless that was rejected. */
