@@ -14,3 +14,6 @@ one such request a second. A restore beside a light wallet takes one more redial
 
 **Tried against it.** A restore through four light wallets in a row took 8 s. Four restores at once beside one light wallet all succeeded, 4 s apart.
 Keys with Arabic, outer spaces, a tab or 40,000 characters each paid once when they were sent twice.
+
+**`key restore` and certificates.** A tester noticed that a restored key file has no node certificate, and that only the operator's guide said so. The phrase cannot hold one, so the command now says that it must be accepted again.
+`a_voucher_comes_back_through_two_light_wallets` requires those words.

@@ -244,6 +244,7 @@ fn restore(Restore { new, network, peer, wait }: &Restore) -> Result<()> {
     eprintln!(
         "Restored. Its node signs nothing until it has caught up. Never use the old phone again: the two would fork."
     );
+    eprintln!("The phrase has no certificates. A certified node or a registrar needs `kestrel key accept` again.");
     Ok(())
 }
 

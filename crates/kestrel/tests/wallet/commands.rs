@@ -66,6 +66,7 @@ fn a_voucher_comes_back_through_two_light_wallets() {
     let restore = format!("key restore --network net/network.json --peer {peer} --key found.key --wait 90");
     let restored = town.feed(&restore, &town.run("key phrase --key net/keys/1.key"));
     assert!(restored.status.success(), "{restored:?}");
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("no certificates"), "{restored:?}");
     assert!(kestrel_node::files::KeyFile::read(&town.dir.path().join("found.key")).unwrap().enrolment.is_some());
 }
 
