@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_lattice::{BlockId, Hash};
+use kestrel_lattice::{BlockId, Hash, Verdict};
 use kestrel_light::Message as Light;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
@@ -37,6 +37,23 @@ fn payments_that_come_together_are_not_all_accepted_past_the_limit() {
         mesh.throughout(5, |mesh| sends.iter().any(|send| advice(mesh, send) != Some(Advice::Accept)));
         assert!(sends.iter().all(|send| mesh.is_claimed(STALL, send)));
     }
+}
+
+/// The gateway calls the payment applied. The stall is only short of its proof of funds, so the two do not disagree.
+#[test]
+fn a_payment_whose_proof_is_late_has_not_failed_its_check() {
+    const PAYER: usize = 3;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[STALL, GATEWAY, PAYER, 4]);
+    mesh.wait(10);
+    let source = mesh.pay(4, PAYER, mesh.balance(4));
+    mesh.within(10, |mesh| mesh.is_claimed(PAYER, &source));
+    mesh.configure(STALL, kestrel_sync::Config { light_proved_bytes: 0, ..kestrel_sync::Config::DEFAULT });
+    let send = mesh.pay(PAYER, STALL, mesh.balance(PAYER));
+    mesh.wait(30);
+    let verdicts = [STALL, GATEWAY].map(|node| mesh.verdict(node, &send));
+    assert_eq!(verdicts, [Some(Verdict::Waiting), Some(Verdict::Applied)]);
+    assert_eq!((mesh.check(STALL, &send), advice(&mut mesh, &send)), (Check::Unchecked, Some(Advice::Wait)));
 }
 
 /// The nearer of two gateways is lost. Each wallet on the road holds the other route down in turn.
