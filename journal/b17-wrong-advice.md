@@ -30,7 +30,7 @@ The tests with many tabs relied on a stall with no peer, so they now give her on
 
 ## An honest payment failed its check
 A tester saw `check: failed` on honest payments under random faults. In 400 seeds of the deterministic simulation we counted 64 such cases.
-In 54 a certified node had called the payment applied and clean, and it was only `waiting` on the wallet, whose proof was late. The page said "Risky", and that the node did not confirm the money, which was false.
+In 53 a certified node had called the payment applied and clean, and it was only `waiting` on the wallet, whose proof was late. The page said "Risky", and that the node did not confirm the money, which was false.
 Such a payment is now `unchecked`, with the advice to wait, and passes once its proof has come. The test is `a_payment_whose_proof_is_late_has_not_failed_its_check`, and there is no cost.
 
-In eight, the node lacked the payment, and in one it called the money risky. That is [as documented](../docs/wallet.md), and right: a cheat's payment looks the same. We did not trace the last one. None lasted over 23 s.
+In eight, the node lacked the payment, and in two one had called the money risky. That is [as documented](../docs/wallet.md), and right: a cheat's payment looks the same. We did not trace the last one. None lasted over 23 s.
