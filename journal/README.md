@@ -134,6 +134,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
 | B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
+| B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

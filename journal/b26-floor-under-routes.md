@@ -100,6 +100,11 @@ Nothing was changed: a faster lane for look-ups could be filled by anybody.
   makes her compare her chain again and flood at once (`nor_does_she_sign_over_a_second_block…`). That costs her 12 to 120 s for each late block. Only a signed answer with a later block of hers can cause it.
 - With 200 others' head queries in the air, which one key can replay, the back-off outlasted an old disk's 120 s, and she signed over her last block. That time no longer counts, so she may wait 10 minutes longer.
 
+## A new full node
+A node that had never caught up had no floor, since only a session could make it caught up (`a_new_full_node_catches_up…`). It now counts as starved, and has caught up once it has taken a bundle that it
+requested of a gateway, and counts the state root that the gateway named in answer to its query. That answer is now believed, so the query's challenge is secret. The root rules out an old bundle, and the first
+part of a long history (`it_says_so_only_once…`). No message changed. The cost is that gateways pack their history for such a node, within the packer's budget. Its owner has [a stand-in](b28-far-behind.md) meanwhile.
+
 ## Beyond 64 links
 A distance of over 64 is infinite, so a stall beyond that takes herself for cut off if a liar hides her route (`spent_money_is_not_accepted_beyond_64_links…`). A limit of 128 was tried.
 
@@ -114,7 +119,6 @@ That moves the fault, and doubles what every honest mesh pays at each loss, so i
 
 ## What remains
 - It is a floor for few: see [the threat model](../docs/threat-model.md#what-remains). Eight keys that flood beside each of seven relays added under 2 s. More were tried only on the prototype, where 64 held a check for 16 s.
-- A full node that has never caught up has no floor (`a_new_full_node_catches_up…`). The cure would be for its owner to ask as a light wallet does, which B28 needs too.
 - Replayed floods took their askers' turns on a link: see [that fix](b26-replayed-floods.md).
 - An uncertified full node on the only way was suspected of taking a full node's floor away. An honest one does not (`so_do_they_behind_an_uncertified_full_node`), and a hostile one leaves no honest path.
 - Flooded messages of over 8 KB use the bulk lane, which a flood of routed queries can starve on a real radio.

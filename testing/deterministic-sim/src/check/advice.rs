@@ -31,6 +31,10 @@ impl World {
                 let finals = held.filter(|at| lattice.status(*at).is_final);
                 self.hosts[host].shown_final = finals.map(|at| lattice.id(at)).collect();
             }
+            if self.hosts[host].process().device.has_stand_in() {
+                let finals = rows.iter().filter(|row| row.state.status.is_final);
+                self.hosts[host].shown_final_by_stand_in = finals.map(|row| row.id).collect();
+            }
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
         }
 
@@ -68,7 +72,7 @@ impl World {
         }
 
         self.coverage.note(Event::Accepted);
-        ensure!(self.is_durable(host, &send.hash), "which a power cut would take from it");
+        ensure!(self.is_durable_for_owner(host, &send.hash), "which a power cut would take from it");
         ensure!(!cheats.contains(&send.account), "though it holds proof that the payer has cheated");
         ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
         let now = self.hosts[host].clock(self.now);
