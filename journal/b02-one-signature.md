@@ -11,3 +11,5 @@ and holds them. She does that only below a signature of hers that the wallet has
 
 **Cost.** A query and a second for each 1,024 blocks. The pages are in memory until the last has come, and a restart begins again. No format has changed.
 A payee or a witness still cannot take such a chain from that node, and waits for the payer's own copy or for the ledger.
+A developer met that with 1,400 to 1,900 blocks. The cause is the same: a run has at most 1,024 blocks and ends at a signature, and only the payer can sign another. The limit is on one account's blocks between two signatures:
+proofs of 1,400 to 3,200 blocks in several shorter chains all arrived. `a_light_payee_gets_the_proof_of_a_long_chain…` in `device/tests/weeks/journeys.rs` is expected to fail.

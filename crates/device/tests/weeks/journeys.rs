@@ -259,6 +259,37 @@ fn no_send_waits_though_accounts_that_have_paid_each_other_have_no_signatures_to
     assert!(!(1..=5).any(a_send_of_the_ring_waits), "a send has reached the gateway before its source");
 }
 
+/// Alice pays the walker after so many other unsettled payments. The stall's full phone has them as a bundle leaves them, with
+/// only the last one's signature. Says whether the walker gets her payment proved there.
+fn a_payment_with_one_signature_is_proved(earlier: usize) -> bool {
+    let mut valley = Valley::new("Fl");
+    let town = &mut valley.mesh.town;
+    let first_new = town.lattice.len();
+    (0..earlier).for_each(|_| _ = town.send(ALICE, GATEWAY, 1));
+    let paid = town.send(ALICE, WALKER, 1);
+    let blocks = Vec::from_iter(town.lattice.refs(first_new..town.lattice.len()).map(|at| {
+        let id = town.lattice.id(at);
+        (id, town.lattice.block(at), town.lattice.stored_proof(at).filter(|_| id == paid))
+    }));
+    valley.mesh[STALL].admit(|lattice| {
+        blocks.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+    });
+    (0..5).for_each(|_| valley.meet(WALKER, STALL));
+    let is_proved = valley.mesh.is_applied(WALKER, &paid);
+
+    valley.meet(STALL, GATEWAY);
+    valley.meet(WALKER, GATEWAY);
+    assert!(valley.mesh.is_final(WALKER, &paid), "the ledger has not settled it for the payee");
+    is_proved
+}
+
+#[test]
+#[should_panic(expected = "the payee has no proof")]
+fn a_light_payee_gets_the_proof_of_a_long_chain_with_one_signature() {
+    assert!(a_payment_with_one_signature_is_proved(1000), "the control");
+    assert!(a_payment_with_one_signature_is_proved(1400), "the payee has no proof");
+}
+
 /// So many wallets hand all their money round a ring, so many times, and each signs `padding` other blocks in its turn.
 fn a_ring(wallets: usize, laps: usize, padding: usize) -> (Valley, Vec<BlockId>) {
     let mut valley = Valley::new(&"l".repeat(wallets));
