@@ -46,6 +46,12 @@ them. Their outcomes must not change, and every other node is held to the number
 
 What held: numbers that a new ledger key has voided are not in a gateway's answer, and databases and backups from before the fix run on SQLite and PostgreSQL.
 
+**A gateway stayed given up while it was linked to the other process.** A tester found this on PostgreSQL. The operator overruled at a process that one gateway could
+not reach. The other process read the notes only while it listened or when a gateway linked, so it went on giving checkpoints to a gateway that the database had given up.
+A restore then did not wait for that gateway, and signed a number again. Every request now reads the list of gateways, so the next request lists a linked gateway again, before its own commit.
+That costs one small query a second. A backup made in those two seconds, or while the other process cannot reach the database, lacks the gateway just as it lacks a new one: `restore` prints
+those that it will wait for, and the operator names the rest. The test is `a_gateway_that_another_process_gave_up_is_listed_again_if_it_has_stayed_linked`.
+
 **Cost.** One absent gateway stops settlement after any restart, until it returns or the operator overrules. A mirrored or replicated ledger now also pauses 6 s
 at each start. `kestrel restore` needs `--gateway` or `--no-new-gateways`, and reads both databases whole. There are three new messages, and one new file on a gateway,
 of 33 bytes for each gateway. Old databases open as they are.

@@ -1,6 +1,7 @@
 //! The one step of settlement that touches the database.
 
 use kestrel_lattice::{BlockStore, Lattice};
+use kestrel_node::GatewayList;
 
 use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
 
@@ -9,8 +10,8 @@ pub struct Request {
     /// These are written first, so that a gateway is on record before the next checkpoint can reach it.
     pub(crate) notes: NoteChanges,
     pub(crate) task: Task,
-    /// Whether to read the notes afterwards.
-    pub(crate) reads_notes: bool,
+    /// Whether to read all the notes afterwards, and not only the gateways.
+    pub(crate) reads_all_notes: bool,
 }
 
 pub(crate) enum Task {
@@ -30,7 +31,14 @@ pub struct Response(pub(crate) Result<Outcome, DatabaseError>);
 pub(crate) struct Outcome {
     pub written: NoteChanges,
     pub done: Done,
-    pub notes: Option<Notes>,
+    pub notes: StoredNotes,
+}
+
+/// Every request reads at least the gateways, since the operator may have given one up at another process while it is
+/// linked to this one. It must then be listed again.
+pub(crate) enum StoredNotes {
+    All(Notes),
+    Gateways(GatewayList),
 }
 
 pub(crate) enum Done {
@@ -49,7 +57,11 @@ impl Request {
             database.write_notes(&self.notes)?;
         }
         let done = self.task.run(database)?;
-        let notes = if self.reads_notes { Some(database.notes()?) } else { None };
+        let notes = if self.reads_all_notes {
+            StoredNotes::All(database.notes()?)
+        } else {
+            StoredNotes::Gateways(database.gateway_list()?)
+        };
         Ok(Outcome { written: self.notes, done, notes })
     }
 }

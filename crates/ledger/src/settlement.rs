@@ -2,7 +2,6 @@
 
 use kestrel_lattice::{Address, BlockId};
 use kestrel_node::{GatewayAnswer, SettlementReport};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, SecretKey};
@@ -14,7 +13,7 @@ use crate::entry::Content;
 use crate::evidence::Evidence;
 use crate::gather::{Kept, gather, is_proved};
 use crate::listening::Listening;
-use crate::request::{Done, Outcome, Task, insert_entries};
+use crate::request::{Done, Outcome, StoredNotes, Task, insert_entries};
 use crate::{DatabaseError, Request, Response, Settings, Tip};
 
 /// Another gateway's word raises the version of a gateway's note by at most this, so that a liar cannot use them up.
@@ -38,8 +37,6 @@ pub struct Settlement {
     away: Option<Away>,
     notes: NoteCache,
     has_read_notes: bool,
-    /// A gateway has linked since the notes were read, and another process may have given it up meanwhile.
-    must_read_notes: bool,
     /// The gateways that are linked, and what each has answered.
     linked: Vec<(Address, Option<GatewayAnswer>)>,
     listening: Option<Listening>,
@@ -78,7 +75,6 @@ impl Settlement {
             away: None,
             notes: NoteCache::default(),
             has_read_notes: false,
-            must_read_notes: true,
             linked: Vec::new(),
             is_caught_up: false,
             is_storage_full: false,
@@ -150,9 +146,7 @@ impl Settlement {
 
     /// Takes the gateways that are linked, and their answers. Call it before [`Settlement::prepare`].
     pub fn hear(&mut self, gateways: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) {
-        let before: BTreeSet<Address> = self.linked.iter().map(|(gateway, _)| *gateway).collect();
         self.linked = gateways.into_iter().collect();
-        self.must_read_notes |= self.linked.iter().any(|(gateway, _)| !before.contains(gateway));
     }
 
     /// Says whether the device's disk is full. It then takes no blocks, so that time counts towards no deadline.
@@ -279,9 +273,12 @@ impl Settlement {
 
     fn take_notes(&mut self, Outcome { written, done, notes }: Outcome) -> Done {
         self.notes.saved(&written);
-        if let Some(stored) = notes {
-            self.notes.refresh(stored);
-            (self.has_read_notes, self.must_read_notes) = (true, false);
+        match notes {
+            StoredNotes::All(stored) => {
+                self.notes.refresh(stored);
+                self.has_read_notes = true;
+            }
+            StoredNotes::Gateways(stored) => self.notes.refresh_gateways(&stored),
         }
         done
     }
@@ -354,8 +351,7 @@ impl Settlement {
 
     fn request(&self, task: Task) -> Request {
         // While it listens, the operator may overrule at another process.
-        let reads_notes = self.must_read_notes || self.listening.is_some();
-        Request { notes: self.notes.unsaved.clone(), task, reads_notes }
+        Request { notes: self.notes.unsaved.clone(), task, reads_all_notes: self.listening.is_some() }
     }
 
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {

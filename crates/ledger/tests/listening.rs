@@ -124,6 +124,28 @@ fn a_gateway_that_another_process_gave_up_is_listed_again_when_it_links() {
     assert_eq!(valley.run([]).settlement.awaited_gateways(), [valley.old]);
 }
 
+#[test]
+fn a_gateway_that_another_process_gave_up_is_listed_again_if_it_has_stayed_linked() {
+    for has_news in [false, true] {
+        let (mut valley, saved) = (Valley::new(), tempfile::tempdir().unwrap());
+        let mut linked = valley.run([holding(valley.old, 0)]);
+        let mut other = valley.run([]);
+        assert_eq!(other.settlement.overrule(), Ok(vec![valley.old]));
+        other.finish(&mut valley.database);
+        if has_news {
+            valley.economy.grow(20);
+            valley.economy.show(&mut linked.lattice);
+        }
+        // One request finds it out, and the next puts it right, whether they read or commit.
+        (0..2).for_each(|_| linked.step(&mut valley.database).unwrap());
+
+        back_up(&mut valley.database, saved.path()).unwrap();
+        let mut backup = Sqlite::in_folder(saved.path()).unwrap();
+        let mut restored = in_memory(&valley.economy.fixture.network);
+        assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[])), Ok(vec![valley.old]));
+    }
+}
+
 /// The ledger and all that it can ask are byte for byte as they would be had the later checkpoint never been signed.
 /// So a rule that waited here would wait after every crash, for a gateway that does not exist.
 #[test]

@@ -1,6 +1,7 @@
 //! Two copies of the database, so that one that has gone back in time is noticed.
 
 use kestrel_lattice::{Network, Posting};
+use kestrel_node::GatewayList;
 
 use super::notes::merge;
 use super::{Database, DatabaseError, NoteChanges, Notes, Tip};
@@ -63,6 +64,11 @@ impl<B: Database> Database for Mirrored<B> {
         let mut notes = self.main.notes()?;
         merge(&mut notes, self.mirror.notes()?);
         Ok(notes)
+    }
+
+    /// Only one process uses a mirror, and it writes the main copy's notes first.
+    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
+        self.main.gateway_list()
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {

@@ -11,6 +11,7 @@ mod sqlite;
 pub use backup::{back_up, restore, restore_folder, restore_postgres};
 pub use folder::{create, open};
 use kestrel_lattice::{Address, BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
+use kestrel_node::GatewayList;
 pub use mirrored::Mirrored;
 pub use notes::{Note, NoteChanges, Notes, gateways};
 pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
@@ -55,6 +56,11 @@ pub trait Database {
 
     /// All the notes.
     fn notes(&mut self) -> Result<Notes, DatabaseError>;
+
+    /// The gateways among them. The other notes may be too many to read every second.
+    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
+        Ok(gateway_list(&self.notes()?))
+    }
 
     /// Writes and deletes notes, durably.
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError>;

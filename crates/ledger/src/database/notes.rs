@@ -123,6 +123,22 @@ impl NoteCache {
         }
     }
 
+    /// The same for the gateways alone. Of two versions the higher is kept, and is written if the database lacks it.
+    pub fn refresh_gateways(&mut self, stored: &GatewayList) {
+        for (gateway, version) in gateway_list(&self.notes) {
+            if stored.get(&gateway).is_none_or(|stored| *stored < version) {
+                self.unsaved.insert(Note::Gateway(gateway), Some(version.into()));
+            }
+        }
+        for (gateway, version) in stored {
+            let (note, version) = (Note::Gateway(*gateway), u64::from(*version));
+            if self.notes.get(&note).is_none_or(|known| *known < version) {
+                self.notes.insert(note, version);
+                self.unsaved.remove(&note);
+            }
+        }
+    }
+
     /// Sets a note, unless it has a higher value already.
     pub fn raise(&mut self, note: Note, value: u64) {
         if self.notes.get(&note).is_none_or(|known| *known < value) {

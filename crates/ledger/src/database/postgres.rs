@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
+use kestrel_node::GatewayList;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
-use super::notes::rewrite;
+use super::notes::{gateway_list, rewrite};
 use super::primary::{Primary, Servers};
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
@@ -179,22 +180,12 @@ impl Database for Postgres {
     }
 
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
-        self.session.run(ANSWER_WITHIN, async |primary| {
-            let select = "SELECT kind, subject, value FROM notes WHERE (kind, subject) > ($1, $2)
-                ORDER BY kind, subject LIMIT $3";
-            let (mut notes, mut last) = (Notes::new(), (String::new(), String::new()));
-            loop {
-                let rows = primary.client.query(select, &[&last.0, &last.1, &(PIECE_ROWS as i64)]).await?;
-                for row in &rows {
-                    last = (row.try_get(0)?, row.try_get(1)?);
-                    notes.insert(Note::decode(&last.0, &last.1)?, row.try_get::<_, i64>(2)? as u64);
-                }
-                if rows.len() < PIECE_ROWS {
-                    return Ok(notes);
-                }
-                primary.note_progress();
-            }
-        })
+        self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "true").await)
+    }
+
+    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
+        let notes = self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind = 'gateway'").await)?;
+        Ok(gateway_list(&notes))
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
@@ -244,6 +235,26 @@ async fn insert_postings(primary: &Primary, number: i64, postings: &[Posting]) -
         .execute(insert, &[&number, &accounts, &seqs, &hashes, &changes, &payees, &credits, &forfeits])
         .await?;
     Ok(())
+}
+
+/// The notes that meet a condition in SQL.
+async fn read_notes(primary: &Primary, condition: &str) -> Result<Notes, DatabaseError> {
+    let select = format!(
+        "SELECT kind, subject, value FROM notes WHERE {condition} AND (kind, subject) > ($1, $2)
+         ORDER BY kind, subject LIMIT $3"
+    );
+    let (mut notes, mut last) = (Notes::new(), (String::new(), String::new()));
+    loop {
+        let rows = primary.client.query(&select, &[&last.0, &last.1, &(PIECE_ROWS as i64)]).await?;
+        for row in &rows {
+            last = (row.try_get(0)?, row.try_get(1)?);
+            notes.insert(Note::decode(&last.0, &last.1)?, row.try_get::<_, i64>(2)? as u64);
+        }
+        if rows.len() < PIECE_ROWS {
+            return Ok(notes);
+        }
+        primary.note_progress();
+    }
 }
 
 async fn write_notes(primary: &Primary, changes: &NoteChanges) -> Result<(), DatabaseError> {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
+use kestrel_node::GatewayList;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::notes::rewrite;
+use super::notes::{gateway_list, rewrite};
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
 
@@ -183,11 +184,12 @@ impl Database for Sqlite {
     }
 
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
-        let mut select = self.connection.prepare("SELECT kind, subject, value FROM notes")?;
-        let rows = select.query_and_then([], |row| {
-            Ok((Note::decode(&row.get::<_, String>(0)?, &row.get::<_, String>(1)?)?, row.get::<_, i64>(2)? as u64))
-        })?;
-        rows.collect()
+        read_notes(&self.connection, "SELECT kind, subject, value FROM notes")
+    }
+
+    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
+        let notes = read_notes(&self.connection, "SELECT kind, subject, value FROM notes WHERE kind = 'gateway'")?;
+        Ok(gateway_list(&notes))
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
@@ -195,6 +197,14 @@ impl Database for Sqlite {
         write_notes(&transaction, changes)?;
         Ok(transaction.commit()?)
     }
+}
+
+fn read_notes(connection: &Connection, select: &str) -> Result<Notes, DatabaseError> {
+    let mut select = connection.prepare_cached(select)?;
+    let rows = select.query_and_then([], |row| {
+        Ok((Note::decode(&row.get::<_, String>(0)?, &row.get::<_, String>(1)?)?, row.get::<_, i64>(2)? as u64))
+    })?;
+    rows.collect()
 }
 
 fn write_notes(transaction: &Connection, changes: &NoteChanges) -> Result<(), DatabaseError> {
