@@ -19,3 +19,14 @@ No commit depends on the lease: only the synchronous standby is promoted, and th
 **Cost.** A primary whose Patroni stalls for 12 s is replaced, where it had 20.
 
 **What was tried against the fix.** The script runs only under Patroni 4.1.6, which keeps the lease of 12 s, and still raises one that is too short to renew. Only `patroni --validate-config`, which the recipe does not use, objects to it.
+
+## A woken primary passed for a database that had gone back in time
+A tester paused the primary's machine together with the second ledger process. When both woke, that process got later checkpoints from a gateway, and
+read an old tip on its old connection. It recorded that the database had gone back in time, and waited without a limit for a kiosk that was cut off.
+
+**Cause.** A tip was confirmed by a replicated write only if it had changed.
+
+**Fix.** So is a tip that is lower than a checkpoint which the process holds. A deposed primary cannot complete that write, so the process is `unavailable` until it finds the new one.
+The test is `a_deposed_primary_does_not_pass_for_a_database_that_has_gone_back_in_time`, on a server whose standby is absent.
+
+**Cost.** One more query for each new tip that a process reads, and a small write with each read while it is `behind`.

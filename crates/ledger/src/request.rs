@@ -17,9 +17,10 @@ pub struct Request {
 pub(crate) enum Task {
     Commit(Box<Entry>),
     /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
-    /// `read_through` and have evidence that still matters.
+    /// `read_through` and have evidence that still matters. The ledger has been `shown` checkpoints up to that number.
     Read {
         counted: u64,
+        shown: u64,
         read_through: u64,
         most: usize,
     },
@@ -70,9 +71,13 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Self::Read { counted, read_through, most } => {
-                let (tip, entries) = read(database, counted, read_through, most)?;
-                Ok(Done::Read(tip, entries))
+            Self::Read { counted, shown, read_through, most } => {
+                let mut tip = database.tip()?;
+                // The ledger would conclude that the database has gone back in time.
+                if tip.number < shown {
+                    tip = database.confirmed_tip()?;
+                }
+                Ok(Done::Read(tip, read(database, tip, counted, read_through, most)?))
             }
         }
     }
@@ -80,11 +85,11 @@ impl Task {
 
 fn read(
     database: &mut dyn Database,
+    tip: Tip,
     counted: u64,
     read_through: u64,
     most: usize,
-) -> Result<(Tip, Vec<Entry>), DatabaseError> {
-    let tip = database.tip()?;
+) -> Result<Vec<Entry>, DatabaseError> {
     let mut after = counted;
     // Only a checkpoint that counts here may excuse an entry. Until the one that decides a fork does, that fork's entry
     // may be the only source of blocks that later evidence follows.
@@ -101,7 +106,7 @@ fn read(
             break;
         }
     }
-    Ok((tip, entries))
+    Ok(entries)
 }
 
 /// Gives a lattice the next entries that it lacks, up to about `most` blocks. False if there were none to give.
@@ -112,7 +117,8 @@ pub fn catch_up<S: BlockStore>(
 ) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
     if database.network().ledger() == lattice.network().ledger() {
-        insert_entries(lattice, &read(database, before, before, most)?.1);
+        let tip = database.tip()?;
+        insert_entries(lattice, &read(database, tip, before, before, most)?);
     }
     Ok(lattice.last_checkpoint().0 > before)
 }

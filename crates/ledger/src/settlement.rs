@@ -344,6 +344,7 @@ impl Settlement {
         self.away = Some(Away::default());
         self.request(Task::Read {
             counted: self.counted_at_read,
+            shown: self.shown_at_read,
             read_through: self.evidence.read_through(),
             most: self.settings.most,
         })

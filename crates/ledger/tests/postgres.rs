@@ -1,11 +1,14 @@
-//! What only PostgreSQL can get wrong. One test, because it changes the settings of the whole (throw-away) server.
+//! What only PostgreSQL can get wrong. The tests take turns, because they change the settings of the whole (throw-away) server.
 
 mod rig;
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use kestrel_ledger::*;
 use rig::*;
+
+static TURN: Mutex<()> = Mutex::new(());
 
 /// Names a standby that does not exist, so that every commit waits, until this is dropped.
 struct AbsentStandby<'a>(&'a str);
@@ -47,6 +50,7 @@ fn set_standby(url: &str, name: &str) {
 
 #[test]
 fn a_commit_that_no_standby_has_is_never_released() {
+    let _turn = TURN.lock();
     let Some(schema) = Schema::new() else { return };
     let (url, economy) = (&schema.url, Economy::new(0));
     let network = &economy.fixture.network;
@@ -72,4 +76,31 @@ fn a_commit_that_no_standby_has_is_never_released() {
         assert_eq!(process.step(database), Err(DatabaseError::Unreplicated));
         assert_eq!((process.settlement.state(), process.checkpoints()), (State::Unavailable, vec![]));
     }
+}
+
+/// A primary that was paused through a fail-over answers reads until it is demoted, and no standby confirms its writes.
+#[test]
+fn a_deposed_primary_does_not_pass_for_a_database_that_has_gone_back_in_time() {
+    let _turn = TURN.lock();
+    let Some(schema) = Schema::new() else { return };
+    let (url, economy) = (&schema.url, Economy::new(0));
+    let network = &economy.fixture.network;
+    Postgres::create(url, network).unwrap();
+    let standby = AbsentStandby::new(url);
+    let (mut woken, mut deposed) =
+        (Process::new(&economy.fixture), Postgres::open(url, Replication::Required).unwrap());
+    woken.finish(&mut deposed);
+
+    let (mut other, mut promoted) = (Process::new(&economy.fixture), in_memory(network));
+    economy.show(&mut other.lattice);
+    other.finish(&mut promoted);
+    // A gateway brings what the other process has signed.
+    while catch_up(&mut promoted, &mut woken.lattice, 100).unwrap() {}
+    for _ in 0..3 {
+        _ = standby.cancelling(|| woken.step(&mut deposed));
+    }
+    assert!(!woken.settlement.is_restored(), "it believes that its database has gone back in time");
+    assert_eq!(woken.settlement.state(), State::Unavailable);
+    woken.finish(&mut promoted);
+    assert_eq!(woken.settlement.state(), State::Signing);
 }

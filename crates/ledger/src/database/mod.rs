@@ -33,6 +33,11 @@ pub trait Database {
     /// The last checkpoint. It and all before it are safe, even if their `append` failed.
     fn tip(&mut self) -> Result<Tip, DatabaseError>;
 
+    /// The same, with proof that the database has none later. A server that has been deposed still answers reads.
+    fn confirmed_tip(&mut self) -> Result<Tip, DatabaseError> {
+        self.tip()
+    }
+
     /// Reads an entry no later than the tip.
     fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError>;
 

@@ -94,14 +94,19 @@ impl Database for Postgres {
     }
 
     /// A commit whose wait for the standby was cut short can be read, yet is lost if the primary dies. So a new tip
-    /// is followed by a write on the same server: the log is replicated in order, and confirming one confirms both.
+    /// is confirmed.
     fn tip(&mut self) -> Result<Tip, DatabaseError> {
+        let tip = self.session.run(ANSWER_WITHIN, tip)?;
+        if tip == self.safe { Ok(tip) } else { self.confirmed_tip() }
+    }
+
+    /// The read is followed by a write on the same server. The log is replicated in order, so a standby that confirms one
+    /// confirms both, and no standby follows a deposed primary.
+    fn confirmed_tip(&mut self) -> Result<Tip, DatabaseError> {
         self.safe = self.session.run(ANSWER_WITHIN, async |primary| {
             let tip = tip(primary).await?;
-            if tip != self.safe {
-                primary.client.batch_execute("BEGIN; UPDATE network SET agency = agency").await?;
-                primary.commit(self.replication == Replication::Required).await?;
-            }
+            primary.client.batch_execute("BEGIN; UPDATE network SET agency = agency").await?;
+            primary.commit(self.replication == Replication::Required).await?;
             Ok(tip)
         })?;
         Ok(self.safe)
