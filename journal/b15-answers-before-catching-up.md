@@ -47,3 +47,13 @@ The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with
 | A relay dropped the queries for proofs. The wallet took having asked for an answer, and showed as provisional a lost payment that it had shown as final, and that a certified node called final. | Such a payment is withheld until it is proved. | None: it was withheld just before. |
 | After a new ledger key the owner's new leaf came, and the phone restarted before the proof of a reopened rejection did. The wallet forgot that the payment had been final. | The log names the reopened payments. | A record, `Reopened`, in format 7. |
 | A neighbour that only claimed later checkpoints kept a full node's balance at 503 for good, once a walker had brought a newer root. | The claim is hearsay, and counts until no checkpoint has come for 30 minutes. | An old disk whose honest, uncertified neighbour needs longer than that to bring the next checkpoint shows earlier payments as provisional meanwhile. |
+
+## A restored ledger denied a final payment
+A tester restored a ledger while its gateway was away. It answered 404 for a payment that it had shown as final, and told an old final balance.
+
+**Cause.** A node's answers wait for its owner's comparison, and the ledger has no owner.
+
+**Fix.** A ledger has not caught up while its database is marked as restored, or while it holds a later checkpoint or state root than its database has. It then answers 503 for balances, exports and
+payments that are not final there, and its console shows no totals. What it tells its peers is unchanged. The case is `a_restored_ledger_denies_a_final_payment`.
+
+**Cost.** Those answers wait for the last gateway, or for the operator's overrule. A snapshot that nobody announces still looks like a crash, so the ledger answers from it until a gateway shows it more.

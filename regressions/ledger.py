@@ -755,6 +755,31 @@ def a_second_loss_is_charged_to_the_first_cheat(world, trigger):
     return paid != [5000] and f"the stall lost 5000 to cheat 2 and was paid {paid}; (victim, cheat, cents) = {rows}; {faults}"
 
 
+@case
+def a_restored_ledger_denies_a_final_payment(world, trigger):
+    """Its only gateway is away when it starts again, in the trigger from a backup that is older than the payment."""
+    three_valleys(world)
+    ledger, gateway = world.ledger(), world.gateway(1, "net/s1")
+    world.settled(ledger, gateway)
+    world.run("backup", "saved", "--data", "net/ledger")
+    paid = rig.wait_for(lambda: gateway.call("payments", {"to": world.address[3], "amount": 5}, "key"), PATIENCE, "payment")["id"]
+    world.settled(ledger, gateway)
+    paths = [f"payments/{paid}", f"accounts/{world.address[1]}"]
+    shown = [ledger.call(path) for path in paths]
+    gateway.stop(), ledger.kill()
+    if trigger:
+        world.remove("net/ledger")
+        world.run("restore", "saved", "--data", "net/ledger", "--no-new-gateways")
+    ledger = world.ledger()
+    is_wrong = lambda path, before: (answer := world.post(ledger, path, None).getresponse()).status != 503 and json.load(answer) != before
+    wrong = holds_within(9, lambda: [path.split("/")[0] for path, before in zip(paths, shown) if is_wrong(path, before)])
+    # After a plain crash it answers without its gateway.
+    if trigger:
+        world.gateway(1, "net/s1")
+    rig.wait_for(lambda: [ledger.call(path) for path in paths] == shown, PATIENCE, "earlier answers")
+    return wrong and f"it has taken back its answers for {wrong}"
+
+
 def main():
     if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(CASES):
         sys.exit(f"{__doc__}\nCases:\n  " + "\n  ".join(CASES))

@@ -63,7 +63,8 @@ impl EarlierFinality {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner, and may.
+    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner,
+    /// and may unless it knows that it has gone back in time.
     pub fn has_compared(&self) -> bool {
         self.has_compared_chain() && !self.lacks_earlier_finality()
     }
@@ -150,7 +151,9 @@ impl<D: Disk> Device<D> {
     }
 
     fn lacks_earlier_finality(&self) -> bool {
-        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        let Some(Account { earlier_finality: earlier, .. }) = &self.account else {
+            return self.has_gone_back_in_time();
+        };
         let signed = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
         // Any other device may have had its newest root from a walker, and what that settles may be weeks away.
         let awaits_any_root = earlier.is_old_disk && !earlier.has_overruled;

@@ -113,6 +113,7 @@ impl Settlement {
             is_listening: self.listening.is_some(),
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
+            may_be_restored: self.is_restored() || !self.has_read_notes,
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
         }

@@ -55,6 +55,8 @@ pub struct SettlementReport {
     pub gateways: GatewayList,
     /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
     pub is_caught_up: bool,
+    /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
+    pub may_be_restored: bool,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
@@ -69,6 +71,7 @@ impl From<SettlementState> for SettlementReport {
             is_listening: state == SettlementState::Listening,
             gateways: GatewayList::new(),
             is_caught_up: state == SettlementState::Signing,
+            may_be_restored: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,
         }
@@ -93,7 +96,14 @@ impl<D: Disk> Device<D> {
         self.full()?.settlement()
     }
 
-    /// Changes that. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence
+    /// Whether it is a ledger that knows that it has gone back in time, and so may have shown more as final than it holds.
+    /// That lasts until it has heard its gateways, or the operator has overruled.
+    pub fn has_gone_back_in_time(&self) -> bool {
+        self.settlement().is_some_and(|report| report.may_be_restored)
+            || self.full().is_some_and(Full::has_lost_checkpoints)
+    }
+
+    /// Changes its report. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence
     /// would stop every owner who must compare her chain with the ledger's.
     pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
         self.sleep.has_news = true;

@@ -229,7 +229,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
         let is_owners = address == device.identity().address();
         let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
         let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
-        if !may_answer {
+        if !may_answer || device.has_gone_back_in_time() {
             return Err(Problem::not_caught_up());
         }
         if !device.keep_final() {

@@ -133,7 +133,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             role,
             address: device.identity().address().to_string(),
             agency,
-            money: lattice.store().is_caught_up().then_some(Totals {
+            money: has_history(device).is_ok().then_some(Totals {
                 issued,
                 reserve,
                 settled,
@@ -170,8 +170,10 @@ impl Console {
 
 /// A node that knows only part of history must not report that the rest never happened.
 fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
-    let refusal = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready");
-    device.lattice().store().is_caught_up().then_some(()).ok_or_else(refusal)
+    if !device.lattice().store().is_caught_up() || device.has_gone_back_in_time() {
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready"));
+    }
+    Ok(())
 }
 
 /// Runs long work where it holds up neither the device nor the links.
