@@ -86,3 +86,11 @@ Settled blocks reach a restored full node without their signatures. It therefore
 Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
 A restored node that has counted a void checkpoint, or lacks some that stand, still waits for the repeats. A review found that its owner could not overrule that, so in a cut-off village she could never pay.
 She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet log names the block that she has accepted, in a new entry. If that block was a forgery, her next one makes it hers.
+
+## The audit believed the thief
+A tester found this by reading. The audit took the heads of every signed checkpoint as proof, even of an old key's rival that the lattice then ignored. So the thief could add
+a payment that nobody had signed to a true export, and with it a double spend and a loss. The audit now asks `believes_checkpoints`, as a node does.
+The test is `an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key`.
+
+**Cost.** The export of a node that has heard of the handover, and lacks the checkpoints that lead up to it, fails, and says why.
+An export that leaves the handover out is just what the old ledger could have made, and only the comparison of its last hash with a running node's shows it up.

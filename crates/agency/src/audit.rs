@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
 use kestrel_lattice::{
-    Address, Aggregate, Block, BlockId, BlockStore, Chain, Domain, Hash, Inadmissible, Lattice, MemoryStore, Network,
-    Posting, Proof, Ref, Verdict,
+    Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Inadmissible, Lattice,
+    MemoryStore, Network, Posting, Proof, Ref, Verdict,
 };
 use rayon::prelude::*;
 
@@ -28,6 +28,12 @@ pub enum Finding {
     /// A checkpoint has a false signature, or has none and leads up to none.
     #[error("checkpoint {0} was not signed by this network's ledger")]
     Forged(u64),
+    /// A key that has been replaced may have been stolen, so its signature alone shows nothing.
+    #[error(
+        "the key that signed checkpoint {0} has been replaced, and that checkpoint does not lead to the handover: \
+         it is forged, or the exporting node has yet to catch up with the new key"
+    )]
+    ReplacedKey(u64),
     /// The ledger has contradicted itself.
     #[error("the ledger has signed two checkpoints numbered {0}")]
     Equivocation(u64),
@@ -130,6 +136,7 @@ impl Audit {
 
         checkpoints.sort_by_key(|checkpoint| checkpoint.number);
         Chain::uncovered(network, &checkpoints).map_or(Ok(()), |number| Err(Finding::Forged(number)))?;
+        check_old_keys(&lattice, &checkpoints)?;
         let anchors = checkpoints.iter().flat_map(|checkpoint| &checkpoint.heads).filter_map(|head| lattice.find(head));
         check_ancestry(&lattice, anchors.chain(proofs.iter().map(|(at, _)| *at)))?;
         check_proofs(&lattice, &proofs)?;
@@ -245,6 +252,13 @@ fn insert(
         proofs.extend(proof.map(|proof| (at, proof)));
     }
     Ok(())
+}
+
+/// Believes a replaced key's checkpoints as far as a node would. They must be in order of number.
+fn check_old_keys(lattice: &Lattice<impl BlockStore>, checkpoints: &[Checkpoint]) -> Result<(), Finding> {
+    let links: Vec<_> = checkpoints.iter().map(|it| (it.number, it.prev, it.hash(lattice.network()))).collect();
+    let unbelieved = lattice.believes_checkpoints(&links).iter().rposition(|is_believed| !is_believed);
+    unbelieved.map_or(Ok(()), |index| Err(Finding::ReplacedKey(checkpoints[index].number)))
 }
 
 /// Every block must be an `open`, which has its voucher, or lead up to one of `vouched`.

@@ -6,7 +6,7 @@ use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
 use kestrel_agency::{Evidence, Fate, Forfeit, LossSearch, Money, Postings, forfeits_csv};
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body, Posting};
+use kestrel_lattice::{Block, Body, Checkpoint, Handover, Posting, SecretKey, Successor};
 
 const CHEAT: usize = 1;
 
@@ -308,6 +308,37 @@ fn an_audit_refuses_a_fork_that_the_account_did_not_sign() {
     town.pay(CHEAT, 4, 100);
     let finding = Audit::of(&town.fixture.network, &evidence(&town)[..]).err();
     assert_eq!(finding, Some(Finding::Unproved(town.heads[CHEAT])));
+}
+
+#[test]
+fn an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key() {
+    let mut town = town();
+    let (network, stolen) = (town.fixture.network.clone(), town.fixture.ledger.clone());
+    let ((after, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Handover::sign(&network, &town.keys[0], 1, successor).into());
+    town.lattice
+        .insert_checkpoint(&Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) });
+    town.lattice.update();
+    let honest = evidence(&town);
+    assert!(Audit::of(&network, &honest[..]).is_ok());
+
+    // The thief makes account 3 a cheat, and his friend its victim.
+    let spent = town.lattice.winner(town.account(3), 0).unwrap();
+    let forged = Block::after(&town.lattice.id(spent), send(town.heads[4].account, 50));
+    let last = town.lattice.checkpoints_numbered(after).next().unwrap();
+    let rival = Checkpoint::sign(&network, &stolen, after, last.prev, vec![network.id(&forged)]);
+    let piece = |bytes: Vec<u8>| [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat();
+    let checkpoint = |it: &Checkpoint| piece(postcard::to_stdvec(&(0_u8, it)).unwrap());
+    let block = piece(postcard::to_stdvec(&(1_u8, &forged, None::<()>)).unwrap());
+    let (body, end) = honest.split_at(honest.len() - 5);
+    let beside = [body, &checkpoint(&rival), &block, end].concat();
+    let genuine = checkpoint(&last);
+    let at = body.windows(genuine.len()).position(|it| it == genuine).unwrap();
+    let before = [&body[..at], &checkpoint(&rival), &body[at..], &block, end].concat();
+    for doctored in [beside, before] {
+        assert_eq!(Audit::of(&network, &doctored[..]).err(), Some(Finding::ReplacedKey(after)));
+    }
 }
 
 #[test]
