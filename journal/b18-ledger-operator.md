@@ -13,3 +13,10 @@
 
 **Attacks on the fix.** Of 400 flipped bits in a database, `restore` kept 22 that changed a posting, since SQLite has no checksums. It now checks the postings
 against the signed entries, and the balances against the postings (`a_restore_sets_aside_a_database_whose_postings_or_balances_have_rotted`).
+
+## A repeated backup called a rotten one whole
+A tester found this by reading. A backup into the same folder read only its last entry, and then said that it had all checkpoints. If an earlier one had rotted, only
+`restore` found out, when the ledger's own disk was gone. Each backup now makes the check that `restore` makes, and replaces a corrupt copy, unless that has more checkpoints than the database.
+The test is `a_repeated_backup_mends_an_old_entry_that_has_rotted`.
+
+**Cost.** Every backup reads the whole backup and checks one signature for each entry, so its time grows with the history. It reads no more of the ledger's database than before.

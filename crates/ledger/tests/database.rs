@@ -195,6 +195,7 @@ fn a_backup_is_restored_into_any_kind_of_database() {
         let (mut database, mut backup) = (place.connect(), Sqlite::in_folder(saved.path()).unwrap());
         assert_eq!(restore(&mut *database, Some(&mut backup), Some(&[])), Ok(vec![gateway]));
         assert!(database.notes().unwrap().contains_key(&Note::Restored));
+        assert_eq!(database.gateway_list(), Ok([(gateway, 0)].into()));
         audit(&mut *database, &process.lattice);
     }
 }
@@ -279,4 +280,24 @@ fn a_restore_sets_aside_a_database_whose_postings_or_balances_have_rotted() {
         assert_eq!(is_set_aside, rot != "SELECT 1", "{rot}");
         audit(&mut *place.connect(), &process.lattice);
     }
+}
+
+#[test]
+fn a_repeated_backup_mends_an_old_entry_that_has_rotted() {
+    let mut economy = Economy::new(1);
+    let (network, gateway) = (economy.fixture.network.clone(), economy.fixture.address(1));
+    let (mut source, place) = (in_memory(&network), Place::Sqlite(tempfile::tempdir().unwrap()));
+    let Place::Sqlite(saved) = &place else { unreachable!() };
+    let process = settle(&mut economy, &mut source);
+    assert!(back_up(&mut source, saved.path()).unwrap().number > 2);
+    place.connect().write_notes(&[(Note::Gateway(gateway), Some(0))].into()).unwrap();
+    let rot = "DROP TRIGGER checkpoints_never_change; UPDATE checkpoints SET entry = zeroblob(length(entry)) WHERE number = 1";
+    place.execute(rot).unwrap();
+
+    let older = back_up(&mut in_memory(&network), saved.path());
+    assert!(matches!(older, Err(DatabaseError::Newer(..))), "it is not replaced by less");
+    assert_eq!(back_up(&mut source, saved.path()), source.tip());
+    let (mut restored, mut backup) = (in_memory(&network), Sqlite::in_folder(saved.path()).unwrap());
+    assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[])), Ok(vec![gateway]));
+    audit(&mut restored, &process.lattice);
 }

@@ -10,17 +10,22 @@ use super::{Database, DatabaseError, Note, Notes, Postgres, Replication, Sqlite,
 
 /// Copies a database, which a ledger may be using, into a folder. A backup that is already there is brought up to date.
 ///
-/// Entries never change, so the copy is consistent without a lock. Each one's signature is checked on the way.
+/// Entries never change, so the copy is consistent without a lock. Each one's signature is checked on the way. So are
+/// those that the backup has already: if one has rotted, the backup is set aside and made anew, while that is still possible.
 pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseError> {
     let mut backup = match open_copy(dir, database.network()) {
         Ok(backup) => backup,
         Err(error) => replace_copy(dir, error, database.network(), &Notes::new())?,
     };
     require_key(&backup, database.network(), dir)?;
-    let (start, end) = span(database, &mut backup)?;
+    let (mut start, end) = span(database, &mut backup)?;
     // Read after the tip, they name every gateway that had been given any of these checkpoints.
     let mut notes = database.notes()?;
-    merge(&mut notes, backup.notes()?);
+    merge(&mut notes, backup.notes().unwrap_or_default());
+    if let Err(error) = backup.verify() {
+        drop(backup);
+        (backup, start) = (replace_copy(dir, error, database.network(), &notes)?, Tip::default());
+    }
     backup.write_notes(&rewrite(&notes))?;
     copy(database, &mut backup, start, end)?;
     Ok(end)
