@@ -94,3 +94,12 @@ The test is `an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key`.
 
 **Cost.** The export of a node that has heard of the handover, and lacks the checkpoints that lead up to it, fails, and says why.
 An export that leaves the handover out is just what the old ledger could have made, and only the comparison of its last hash with a running node's shows it up.
+
+## A later `replace-ledger` brought the forgeries back
+A tester found this by reading. A gateway keeps void checkpoints and dropped blocks in its log, so that a side which the agency missed can be recovered. Any later `replace-ledger`
+that was given that folder repeated them, and so made a thief's forgeries final under the third key. A gateway that had not heard of the handover did the same.
+
+The two cannot be told apart, so the operator must say which it is. By default dropped blocks are not merged, which makes their checkpoints incomplete, and a side that has yet to change over is refused.
+`--trust-replaced-key` does what the command did before. The test is `a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_agency_says_so`.
+
+**Cost.** Recovering a missed side needs that flag. A side that merely lags behind the last handover must be left out.

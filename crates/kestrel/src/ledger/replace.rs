@@ -51,23 +51,44 @@ pub struct Args {
     /// made final may then be lost
     #[arg(long)]
     even_if_incomplete: bool,
+    // Gains back the payments of a side that an earlier `replace-ledger` missed; there is no gain to measure. Off because
+    // those look just like the forgeries of a thief of the replaced key. Give it only if that key cannot have been
+    // stolen. See journal/b01-replaced-ledger-key.md.
+    /// Keep the blocks that only an already replaced ledger key has signed for, as on a side that was missed then. If
+    /// that key was stolen, this makes the thief's forgeries final
+    #[arg(long)]
+    trust_replaced_key: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let Args { dir, network, agency, lock, database, even_if_incomplete, .. } = args;
+    let Args { dir, network, agency, lock, database, even_if_incomplete, trust_replaced_key, .. } = args;
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
     let Sides { lattices: sides, gateways, _locks } = busy("reading the sides", || Sides::read(args, &network))?;
+    if !trust_replaced_key {
+        ensure!(
+            !sides.iter().any(|side| rests_on_replaced_key(side, &sides)),
+            "one side has yet to change over to the latest ledger key, so a thief of an earlier key may have forged its \
+             blocks: leave it out, or if no key can have been stolen, give --trust-replaced-key"
+        );
+    }
 
     let data = dir.join("ledger");
     let mut new_folder = Folder::create(&data)?;
     let mut merged = Lattice::new(network.clone(), Log::open(&mut new_folder, &network)?);
-    busy("merging their blocks", || sides.iter().try_for_each(|side| copy_blocks(side, &mut merged)))?;
+    let copy = |side| copy_blocks(side, &mut merged, *trust_replaced_key);
+    busy("merging their blocks", || sides.iter().try_for_each(copy))?;
     let plan = HandoverPlan::new(&sides, &merged);
     if let Some(number) = plan.incomplete.last().filter(|_| !even_if_incomplete) {
         fs::remove_dir_all(&data)?;
+        ensure!(
+            *trust_replaced_key || sides.iter().all(|side| side.void_blocks() == 0),
+            "no side has all that one checkpoint numbered {number} needs, and one side has dropped blocks that only a \
+             replaced key had signed for. If that key cannot have been stolen, --trust-replaced-key keeps them. \
+             Otherwise give another --side in its place, or --even-if-incomplete to go on without them"
+        );
         bail!("no side has all that one checkpoint numbered {number} needs: add a --side that has counted it");
     }
 
@@ -203,9 +224,17 @@ fn is_of_a_ledger(folder: &mut Folder) -> Result<bool> {
     Ok(names.iter().any(|name| name == "api-token") && !names.iter().any(is_wallet_log))
 }
 
-/// An anchored block needs no proof, since its checkpoint is kept or repeated.
-fn copy_blocks(from: &Stored, to: &mut Stored) -> Result<()> {
-    for at in from.refs(0..from.len()) {
+/// Whether a side has missed a handover that another knows, or has yet to drop the blocks that only the old key proves.
+fn rests_on_replaced_key(side: &Stored, all: &[Stored]) -> bool {
+    let mut handovers = all.iter().filter_map(|other| other.network().handover()?.handover.as_ref());
+    handovers.any(|handover| handover.replaces(side.network()))
+        || side.refs(0..side.len()).any(|at| side.may_become_void(at))
+}
+
+/// An anchored block needs no proof, since its checkpoint is kept or repeated. A checkpoint that names a block which is
+/// left out cannot be repeated.
+fn copy_blocks(from: &Stored, to: &mut Stored, with_void: bool) -> Result<()> {
+    for at in from.refs(0..from.len()).filter(|at| with_void || !from.is_void(*at)) {
         let proof = (!from.is_anchored(at)).then(|| from.proof(at)).flatten();
         to.insert_with_proof(&from.id(at), &from.block(at), proof.as_ref());
         if at.0 % COMMIT_EVERY == 0 {

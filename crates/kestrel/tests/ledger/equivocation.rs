@@ -256,8 +256,24 @@ fn a_missed_side_can_export_and_a_second_new_key_brings_its_payments_back_even_f
     drop((ledger, gateway));
 
     let replace = "replace-ledger newer --network net/network.json --key net/keys/0.key";
-    valley.output(&format!("{replace} --side new/ledger --side missed")).unwrap();
+    valley.output(&format!("{replace} --side new/ledger --side missed --trust-replaced-key")).unwrap();
     for node in follow(&valley, "newer") {
         PATIENCE.until(|| node.call(&payment, "").is_some_and(|it| it["final"] == true && it["verdict"] == "applied"));
     }
+}
+
+/// A missed side holds just what a gateway holds that a thief of the old key has reached.
+#[test]
+fn a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_agency_says_so() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    let payment = miss_a_side(&valley);
+    let replace =
+        "replace-ledger newer --network net/network.json --key net/keys/0.key --side new/ledger --side missed";
+    let is_refused = || valley.output(replace).is_err_and(|why| why.contains("--trust-replaced-key"));
+    assert!(is_refused(), "it has repeated the checkpoints of a side that has not heard of the handover");
+    drop(follow(&valley, "new"));
+    assert!(is_refused(), "it has repeated the void checkpoints");
+    valley.output(&format!("{replace} --even-if-incomplete")).unwrap();
+    let id = payment.rsplit('/').next().unwrap();
+    assert!(!valley.output("dump --data newer/ledger").unwrap().contains(id));
 }
