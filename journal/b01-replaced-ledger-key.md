@@ -106,3 +106,11 @@ The two cannot be told apart, so the operator must say which it is. By default d
 `--trust-replaced-key` does what the command did before. The test is `a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_agency_says_so`.
 
 **Cost.** Recovering a missed side needs that flag. A side that merely lags behind the last handover must be left out.
+
+## A peer was sent the old key's checkpoints for ever
+The simulation found this, in seed 8200482 at 074adb8. After a new key, the ledger counted every checkpoint but held next to none of a gateway's blocks. The gateway therefore packed it *all* that it held, from the first checkpoint.
+That was too much for one bundle, and a replaced key's checkpoints must go first, so the bundle had only those and the blocks that they anchor. The ledger held all of it, and every later session brought the same bundle. Nothing settled again.
+With the shipped sizes this takes a backlog of over 5.8 million blocks, and under a thirtieth as many anchored.
+
+A missing set is now not widened if it would then be cut by its checkpoints (`MissingSet::widen`). `a_backlog_of_several_bundles_reaches_a_ledger…` in `device/tests/light/ledger_key.rs` failed before.
+The cost is that two wiped phones may be packed different bundles for such a backlog.
