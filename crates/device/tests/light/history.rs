@@ -6,10 +6,13 @@ use std::rc::Rc;
 use kestrel_device::{Lookup, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Run, StoredProof, Verdict};
+use kestrel_light::Record;
 use kestrel_proof::{Evidence, Judgement};
+use kestrel_store::RecordLog;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, HeadReply};
 
+use crate::floor::{Routes, spoil};
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
@@ -216,6 +219,28 @@ fn a_wallet_finds_a_settled_payment_however_many_have_come_since() {
     assert!(finds_all(8), "a settled payment is not found");
 }
 
+/// The payment is so many pages back in her chain. Every routed query is dropped, so each of the look-up's is flooded.
+fn finds_a_payment_behind_a_false_route(pages: usize) -> bool {
+    let mut mesh = Mesh::new("LGll");
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    let sends = Vec::from_iter((0..20 + pages * Run::PAGE as usize).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, WALLET]);
+    mesh.wait(600);
+    spoil(&mut mesh, 4, Routes::BlackHole, 0);
+    let began = mesh.now;
+    assert!(look_up(&mut mesh, 3000, &sends[0]) == settled(1));
+    (mesh.now - began).as_secs() < 300
+}
+
+/// B26 in the README's known issues.
+#[test]
+#[should_panic(expected = "the look-up takes over five minutes")]
+fn a_look_up_ends_in_five_minutes_behind_a_false_route() {
+    assert!(finds_a_payment_behind_a_false_route(0), "the control has failed");
+    assert!(finds_a_payment_behind_a_false_route(3), "the look-up takes over five minutes");
+}
+
 #[test]
 fn losers_that_only_the_wallet_log_has_reach_the_ledger_however_long_ago_the_fork_was() {
     let reach_ledger = |winners| {
@@ -226,6 +251,37 @@ fn losers_that_only_the_wallet_log_has_reach_the_ledger_however_long_ago_the_for
     };
     assert!(reach_ledger(40), "the control");
     assert!(reach_ledger(100), "the losers have not reached the ledger");
+}
+
+/// Her log is as a build of folder format 6 left it: the gap is read and the losers are listed, but nothing keeps them.
+#[test]
+#[should_panic(expected = "the losers have not reached the ledger")]
+fn losers_that_an_earlier_build_dropped_reach_the_ledger() {
+    let reach_ledger = |is_dropped: bool| {
+        let (mut mesh, losers) = lose_light_log_after_a_fork(100);
+        if is_dropped {
+            mesh.configure(WALLET, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        }
+        mesh.join(LEDGER, WALLET);
+        mesh.wait(90);
+        assert!(losers.iter().all(|send| mesh.is_saved(WALLET, send)) && mesh[WALLET].keep_all());
+        let (mut disk, name) = (mesh.disk(WALLET).copy(), format!("light-{}.log", mesh.address(WALLET)));
+        let (mut log, mut records) = RecordLog::open::<Record>(&mut disk, name).unwrap();
+        records.retain(|record| match record {
+            Record::Witnessed(..) | Record::Unrooted(..) => !is_dropped,
+            Record::Released(_) | Record::Cheat(..) => false,
+            _ => true,
+        });
+        assert!(log.replace(&mut disk, &records).is_ok());
+        mesh.start_from(WALLET, disk);
+        mesh.lose_disk(LEDGER);
+        mesh.publish_to(LEDGER);
+        mesh.join(LEDGER, WALLET);
+        mesh.wait(300);
+        losers.iter().all(|send| mesh[LEDGER].payment(send) == Some(Judgement::DEAD))
+    };
+    assert!(reach_ledger(false), "the control");
+    assert!(reach_ledger(true), "the losers have not reached the ledger");
 }
 
 /// A restored wallet is paid on a proof from before it was restored, so it cannot tell the payment from an old one. The
