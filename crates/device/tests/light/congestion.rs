@@ -1,0 +1,268 @@
+//! What wallets put on a route, and how they fare on one that is full. Each test is for one way in which `road` got congested.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kestrel_device::{Lane, Message};
+use kestrel_lattice::{BlockId, Keyring};
+use kestrel_light::Message as Light;
+use kestrel_wallet::{Order, Refusal};
+
+use crate::rig::{Dice, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const OFFICER: usize = 2;
+/// The sends in a long run, and less than their bytes.
+const RUN: usize = 200;
+const RUN_BYTES: usize = 7000;
+
+/// Counts the bytes of blocks in the queries that reach the gateway. Only the messages that `passes` are delivered.
+fn count_delivered(mesh: &mut Mesh, passes: fn(usize, &Message) -> bool) -> Rc<Cell<usize>> {
+    let bytes = Rc::new(Cell::new(0));
+    let counted = bytes.clone();
+    mesh.meddle(move |_, to, message| {
+        if let Message::Light(Light::Query { query, .. }) = &message
+            && to == GATEWAY
+        {
+            counted.set(counted.get() + query.evidence.bytes());
+        }
+        if passes(to, &message) { vec![message] } else { Vec::new() }
+    });
+    bytes
+}
+
+/// Leaves queries as the only way for blocks to travel.
+fn is_no_other_way(_: usize, message: &Message) -> bool {
+    use kestrel_wallet::Message::Keep;
+    !matches!(message, Message::Owner(Keep(_)) | Message::Light(Light::Offer(_) | Light::Circuit(..)))
+}
+
+/// Returns the last send.
+fn pay_many(mesh: &mut Mesh, payee: usize, sends: usize) -> BlockId {
+    (0..sends).map(|_| mesh.pay(OFFICER, payee, 1)).max().unwrap()
+}
+
+fn holds(mesh: &Mesh, wallet: usize, id: &BlockId) -> bool {
+    mesh[wallet].light_wallet().unwrap().held().holds(id)
+}
+
+#[test]
+fn a_payee_is_looked_up_at_once_on_a_route_that_other_queries_fill() {
+    const PAYER: usize = 7;
+    let mut mesh = Mesh::new("LGllllll");
+    mesh.chain(&Vec::from_iter(LEDGER..=PAYER));
+    mesh.wait(10);
+    mesh.meddle(|_, _, message| if message.lane() == Lane::Urgent { vec![message] } else { Vec::new() });
+    // Her own query is among those that wait.
+    mesh.pay(PAYER, PAYER - 1, 7);
+    mesh.wait(1);
+    let stranger = mesh.order(PAYER + 1, 7);
+    mesh.submit_within(1, PAYER, &stranger).unwrap();
+    assert!(mesh[PAYER].is_payee_checked(&stranger.to));
+    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    assert_eq!(mesh.submit_within(1, PAYER, &nobody), Err(Refusal::UnknownPayee));
+}
+
+#[test]
+fn a_flood_of_payee_queries_takes_little_of_the_urgent_lane_and_stops_no_look_up() {
+    const RELAY: usize = 2;
+    const FLOODER: usize = 3;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[LEDGER, GATEWAY, RELAY, FLOODER]);
+    mesh.join(RELAY, 4);
+    mesh.wait(10);
+    let urgent = Rc::new(Cell::new(0));
+    let counted = urgent.clone();
+    mesh.meddle(move |from, _, message| match &message {
+        Message::Light(Light::Query { label, hops_left, query }) if from == FLOODER => {
+            let copy = |number: u32| {
+                let mut query = query.clone();
+                query.question.challenge[..4].copy_from_slice(&number.to_le_bytes());
+                Light::Query { label: label + number, hops_left: *hops_left, query }.into()
+            };
+            (0..1000).map(copy).collect()
+        }
+        Message::Light(Light::Query { .. }) if from == RELAY && message.lane() == Lane::Urgent => {
+            counted.set(counted.get() + 1);
+            vec![message]
+        }
+        _ => vec![message],
+    });
+    let stranger = mesh.address(5);
+    mesh[FLOODER].look_up_payee(stranger);
+    (0..5).for_each(|_| mesh.step());
+    let order = mesh.order(5, 7);
+    mesh.submit_within(1, 4, &order).unwrap();
+    mesh.wait(1);
+    assert!((1..50).contains(&urgent.get()), "{} were urgent", urgent.get());
+}
+
+#[test]
+fn a_busy_payer_delivers_a_page_of_blocks_in_one_round_trip() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.chain(&[LEDGER, GATEWAY, OFFICER]);
+    mesh.wait(10);
+    count_delivered(&mut mesh, is_no_other_way);
+    mesh.delay(GATEWAY, OFFICER, Duration::from_secs(3));
+    let mut last = mesh.pay(OFFICER, GATEWAY, 1);
+    for _ in 0..250 {
+        last = pay_many(&mut mesh, GATEWAY, 2);
+        mesh.step();
+    }
+    mesh.within(2, |mesh| mesh[GATEWAY].payment(&last).is_some());
+}
+
+#[test]
+fn another_node_s_answer_does_not_make_a_payer_deliver_her_chain_again() {
+    const KIOSK: usize = 3;
+    let mut mesh = Mesh::new("LGlG");
+    mesh.is_settling = false;
+    let delivered = count_delivered(&mut mesh, |to, message| match message {
+        Message::Light(Light::Query { query, .. }) if to == GATEWAY => !query.question.is_retry,
+        Message::Light(Light::Query { query, .. }) => query.question.is_retry,
+        _ => is_no_other_way(to, message),
+    });
+    mesh.chain(&[GATEWAY, OFFICER]);
+    mesh.wait(10);
+    mesh.pay(OFFICER, GATEWAY, 1);
+    mesh.join(OFFICER, KIOSK);
+    mesh.wait(1);
+    let last = pay_many(&mut mesh, GATEWAY, RUN);
+    mesh.within(10, |mesh| mesh[GATEWAY].payment(&last).is_some());
+    mesh.wait(1);
+
+    // The look-up is slow, so she asks the kiosk too, which has none of those blocks and answers last.
+    mesh.delay(GATEWAY, OFFICER, Duration::from_millis(100));
+    mesh.delay(KIOSK, OFFICER, Duration::from_millis(600));
+    let nobody = Order { to: mesh.town.fixture.address(999), ..mesh.order(GATEWAY, 7) };
+    assert_eq!(mesh.submit(OFFICER, &nobody), Err(Refusal::UnknownPayee));
+    (0..70).for_each(|_| mesh.step());
+    delivered.set(0);
+    let send = mesh.pay(OFFICER, GATEWAY, 1);
+    mesh.within(1, |mesh| mesh[GATEWAY].payment(&send).is_some());
+    assert!(delivered.get() < 1000, "{} bytes", delivered.get());
+}
+
+#[test]
+fn a_payee_does_not_send_her_payer_s_chain_unasked_with_blocks_that_do_not_need_its_money() {
+    const STALL: usize = 3;
+    let mut mesh = Mesh::new("LGll");
+    mesh.join(OFFICER, STALL);
+    mesh.wait(10);
+    pay_many(&mut mesh, 4, RUN);
+    let send = mesh.pay(OFFICER, STALL, 5);
+    mesh.within(10, |mesh| mesh.is_claimed(STALL, &send));
+    mesh.cut_off(STALL);
+    mesh.join(GATEWAY, OFFICER);
+    mesh.within(10, |mesh| mesh[GATEWAY].payment(&send).is_some());
+    mesh.cut_off(OFFICER);
+    mesh.wait(10);
+
+    let own = mesh.pay(STALL, 4, 7);
+    let delivered = count_delivered(&mut mesh, is_no_other_way);
+    mesh.join(GATEWAY, STALL);
+    mesh.within(5, |mesh| mesh.is_applied(GATEWAY, &own));
+    assert!(delivered.get() < RUN_BYTES, "{} bytes", delivered.get());
+}
+
+/// The carrier has only the last signature of the run, so the payment at its start comes with all of it.
+#[test]
+fn a_check_does_not_bring_a_long_run_to_a_node_that_may_hold_it() {
+    const CARRIER: usize = 3;
+    const STALL: usize = 4;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.wait(10);
+    let send = mesh.pay(OFFICER, STALL, 5);
+    let last = pay_many(&mut mesh, 5, RUN);
+    mesh.join(OFFICER, CARRIER);
+    mesh.within(30, |mesh| holds(mesh, CARRIER, &last));
+    mesh.cut_off(CARRIER);
+
+    // The gateway is slow to tell the stall of the payment.
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(10);
+    mesh.delay(GATEWAY, STALL, Duration::from_secs(1));
+    mesh.join(GATEWAY, OFFICER);
+    mesh.within(10, |mesh| mesh[GATEWAY].payment(&last).is_some());
+    mesh.cut_off(OFFICER);
+    let delivered = count_delivered(&mut mesh, |_, _| true);
+    mesh.join(CARRIER, STALL);
+    mesh.within(10, |mesh| mesh.is_claimed(STALL, &send));
+    assert!(delivered.get() < RUN_BYTES, "{} bytes", delivered.get());
+}
+
+/// A village in which everybody carries a long run of the officer's, and whose hub then gets a link to a gateway. Returns the
+/// run's last block.
+fn village_with_long_run() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGllllllllll");
+    (OFFICER..12).filter(|wallet| *wallet != HUB).for_each(|wallet| mesh.join(HUB, wallet));
+    mesh.wait(60);
+    let last = pay_many(&mut mesh, 12, RUN);
+    mesh.within(30, |mesh| (OFFICER..12).all(|wallet| holds(mesh, wallet, &last)));
+    mesh.wait(10);
+    mesh.delay(HUB, GATEWAY, Duration::from_secs(1));
+    (mesh, last)
+}
+
+const HUB: usize = 3;
+
+#[test]
+fn a_village_that_carries_one_long_run_does_not_deliver_it_from_every_wallet() {
+    let (mut mesh, last) = village_with_long_run();
+    let delivered = count_delivered(&mut mesh, is_no_other_way);
+    mesh.delay(OFFICER, HUB, Duration::from_secs(3));
+    mesh.chain(&[LEDGER, GATEWAY, HUB]);
+    mesh.within(30, |mesh| mesh.is_final(OFFICER, &last));
+    assert!(delivered.get() < 4 * RUN_BYTES, "{} bytes", delivered.get());
+}
+
+#[test]
+fn a_long_run_whose_owner_has_gone_is_delivered_all_the_same() {
+    let (mut mesh, last) = village_with_long_run();
+    count_delivered(&mut mesh, is_no_other_way);
+    mesh.cut_off(OFFICER);
+    // The hub's new link would make it deliver at once, so it must not hold the run.
+    mesh.lose_disk(HUB);
+    (HUB + 1..12).for_each(|wallet| mesh.join(HUB, wallet));
+    mesh.wait(60);
+    mesh.chain(&[LEDGER, GATEWAY, HUB]);
+    mesh.within(60, |mesh| mesh.is_final(LEDGER, &last));
+}
+
+#[test]
+fn the_lists_of_errands_in_a_large_mesh_cost_little_in_a_short_outage() {
+    const WALLETS: std::ops::Range<usize> = 2..152;
+    let (mut mesh, mut dice) = (Mesh::new(&format!("LG{}", "l".repeat(WALLETS.len()))), Dice::new(1));
+    for wallet in WALLETS.skip(2) {
+        mesh.join(wallet, wallet - 1);
+        mesh.join(wallet, dice.roll(wallet.saturating_sub(25).max(WALLETS.start)..wallet - 1));
+    }
+    let bytes = Rc::new(Cell::new(0));
+    let counted = bytes.clone();
+    mesh.meddle(move |_, _, message| {
+        if matches!(message, Message::Light(Light::Errands(..))) {
+            counted.set(counted.get() + message.encode().len());
+        }
+        vec![message]
+    });
+    mesh.wait(90);
+    let each = bytes.get() / WALLETS.len();
+    println!("{each} bytes a wallet");
+    assert!((1000..80_000).contains(&each), "{each} bytes a wallet");
+}
+
+/// Each leaf shows only some of them, and the next comes when her claims have been anchored.
+#[test]
+fn a_stall_claims_a_heap_of_final_payments_in_a_few_round_trips() {
+    const STALL: usize = 3;
+    let mut mesh = Mesh::new("LGll");
+    for _ in 0..700 {
+        mesh.town.send(4, STALL, 1);
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.delay(GATEWAY, LEDGER, Duration::from_secs(5));
+    mesh.chain(&[LEDGER, GATEWAY, 2, STALL]);
+    mesh.within(70, |mesh| mesh[STALL].view().unwrap().head().is_some_and(|head| head.seq > 700));
+}
