@@ -74,6 +74,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
+| B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
@@ -99,11 +100,17 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B13 | [A power cut took back "final"](b13-final-is-durable.md) |
 | B14 | [A light wallet showed provisional money as final](b14-provisional-shown-as-final.md) |
 | B14 | [A wallet that had missed a ledger key kept what that key had voided](b14-missed-ledger-key.md) |
+| B14 | [The history kept "final" for a payment that had lost under a new ledger key](b14-history-after-a-new-key.md) |
 | B15 | [An old or empty disk answered before it had caught up](b15-answers-before-catching-up.md) |
+| B15 | [A change of role took back "final"](b15-change-of-role.md) |
+| B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
+| B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
+| B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
+| B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
@@ -126,6 +133,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
 | B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
+| B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |

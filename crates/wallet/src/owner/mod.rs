@@ -14,7 +14,7 @@ use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Listing, LogEntry, View};
+use crate::{ChainState, Listing, LogEntry, Payment, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -40,6 +40,8 @@ pub struct Owner {
     accepted: Option<BlockId>,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
+    /// The payments that she has claimed and lost for good, which her store may not list as claimed.
+    losses: BTreeMap<BlockId, Payment>,
     /// Her head at the last [`Owner::review_head`], once her store has caught up.
     reviewed_head: Option<BlockId>,
     /// The last head that the ledger has named in answer to a head query of this run.
@@ -75,6 +77,7 @@ impl Owner {
             has_overruled: false,
             accepted: None,
             unlogged_head: None,
+            losses: BTreeMap::new(),
             reviewed_head: None,
             ledger_head: None,
             history: History::default(),
@@ -92,6 +95,15 @@ impl Owner {
     /// Keeps what the same owner knew that she lacked of her chain, before she was started afresh in the same run.
     pub fn inherit_chain_state(&mut self, earlier: &Self, is_caught_up: bool, now: Duration) {
         self.comparison = Comparison::new(now, !is_caught_up, earlier.comparison.state());
+    }
+
+    /// She reads her account from another store from now on. `entries` are her wallet log's, whose blocks that store is
+    /// offered. What she knows of her chain and of her neighbours stays.
+    pub fn change_store(&mut self, network: &Network, entries: Vec<LogEntry>, now: Duration) {
+        let earlier = std::mem::replace(self, Self::open(self.key.clone(), network, entries, true, now));
+        (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
+        // The other store may bring a head that only the ledger's key vouches for.
+        (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
@@ -193,8 +205,26 @@ impl Owner {
     pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
-        history.review(view, |number, entry| observe(self, view, number, entry, is_durable));
+        let losses = self.unlisted_losses(view);
+        history.review(view, losses, |number, entry| observe(self, view, number, entry, is_durable));
         self.history = history;
+    }
+
+    /// Tells her of the payments that she has claimed and lost for good.
+    pub fn note_losses(&mut self, losses: BTreeMap<BlockId, Payment>) {
+        self.losses = losses;
+    }
+
+    /// The cents of those that her history does not count.
+    fn unlisted_losses(&self, view: &dyn View) -> u64 {
+        let mut cents: u64 = 0;
+        for (send, loss) in &self.losses {
+            if view.payment(send).is_none_or(|listed| listed.claimed_at.is_none()) {
+                let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.amount.cents());
+                cents = cents.saturating_add(relied_on.saturating_sub(loss.judgement.moved));
+            }
+        }
+        cents
     }
 
     /// Whether she is about to claim this send.

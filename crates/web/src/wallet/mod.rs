@@ -1,18 +1,21 @@
 //! The wallet's page, and the calls behind it.
 
+mod advice_changes;
 mod events;
 mod history;
 mod limit;
 mod overrule;
+mod payee;
 mod request;
 pub mod scan;
 mod till;
 mod view;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
+use advice_changes::AdviceChanges;
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use kestrel_lattice::Address;
@@ -36,6 +39,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         started_minute: minute(),
         run: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos()),
         limit: LimitFile::read(data.join(format!("limit-{owner}"))),
+        advice: Arc::default(),
         streams: Arc::new(Semaphore::new(MOST_STREAMS)),
         scanner: Semaphore::new(1),
     };
@@ -53,6 +57,7 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(history::one))
         .routes(routes!(history::claim))
         .routes(routes!(history::payees))
+        .routes(routes!(payee::paid))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
@@ -65,6 +70,7 @@ struct Wallet {
     /// Tells this run of the node from every other.
     run: u128,
     limit: LimitFile,
+    advice: Arc<Mutex<AdviceChanges>>,
     streams: Arc<Semaphore>,
     scanner: Semaphore,
 }
@@ -78,7 +84,7 @@ impl Wallet {
     {
         let limit = self.limit.get();
         let read = move |device: &mut Device<Folder>| {
-            if device.keep_final() { Ok(read(View::of(device, limit))) } else { Err(Problem::not_durable()) }
+            if device.keep_final() { Ok(read(View::of(device, &limit))) } else { Err(Problem::not_durable()) }
         };
         self.reviewed(read).await?
     }

@@ -13,6 +13,8 @@ use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::limit::Setting;
+
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
     device: &'a Device<Folder>,
@@ -57,7 +59,7 @@ pub struct Summary {
     newer_peers: usize,
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
-    equivocation: bool,
+    pub equivocation: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -87,7 +89,7 @@ struct Money {
     at_risk: u64,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Hash, Serialize, ToSchema)]
 #[schema(as = HistoryEntry)]
 pub struct Payment {
     /// The id of its send.
@@ -139,7 +141,10 @@ pub struct Payment {
 
 impl<'a> View<'a> {
     /// The history must be up to date.
-    pub fn of(device: &'a Device<Folder>, limit: Limit) -> Self {
+    pub fn of(device: &'a Device<Folder>, setting: &Setting) -> Self {
+        let page = device.page(Limit { cents: setting.cents, written_off: 0 });
+        let written_off = setting.written_off.iter().map(|id| page.final_loss(id)).fold(0, u64::saturating_add);
+        let limit = Limit { cents: setting.cents, written_off };
         Self { page: device.page(limit), device, limit }
     }
 
@@ -150,6 +155,20 @@ impl<'a> View<'a> {
     /// See [`Device::has_compared`].
     pub fn has_compared(&self) -> bool {
         self.device.has_compared()
+    }
+
+    /// See [`Device::store_changes`].
+    pub fn store_changes(&self) -> u32 {
+        self.device.store_changes()
+    }
+
+    pub fn may_sign(&self) -> bool {
+        self.device.may_sign()
+    }
+
+    /// Whether it may say how a payment stands.
+    pub fn may_show(&self, row: &Row) -> bool {
+        row.state.status.is_final || self.device.may_show_provisional(&row.id)
     }
 
     pub fn summary(&self) -> Summary {
@@ -163,7 +182,7 @@ impl<'a> View<'a> {
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),
-            light: if device.light_wallet().is_some() { Some(light) } else { None },
+            light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
                 balance: money.balance,
@@ -197,7 +216,7 @@ impl<'a> View<'a> {
     /// The payments to the owner whose proofs a new ledger key has voided, by number. Such a proof may never come back, so
     /// a list names them and does not wait for them. A send of her own is always decided in the end.
     pub fn undecided(&self) -> BTreeMap<u32, BlockId> {
-        let voided = self.device.light_wallet().into_iter().flat_map(|wallet| wallet.voided_incomes());
+        let voided = self.device.owners_wallet().into_iter().flat_map(|wallet| wallet.voided_incomes());
         voided.filter_map(|send| Some((self.page.number_of(send)?, *send))).collect()
     }
 
@@ -209,7 +228,7 @@ impl<'a> View<'a> {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();
-        let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
+        let light_trace = if self.device.owners_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(Payment {
