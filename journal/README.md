@@ -147,4 +147,5 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
 | | [The promises, checked a third time](promise-check-3.md) |
+| | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |

@@ -78,7 +78,7 @@ The same seed, once each. The first two were builds for testing, and ran side by
 The checker also rejected a few balances of one wallet in each failed run. In the last that was the aid officer, one of whose payments had not reached the ledger, from whose dump the checker takes its bound.
 
 The floor is not the only change between those builds. For each payment a phone received 103 to 115 bytes of floods. Queries rose from 55 to about 90, and other messages
-of light wallets from 22 to 66. We have not found which of those keeps the road from settling. The fixes stay, since without them one key can switch off a stall's checks, and money can be paid to nobody.
+of light wallets from 22 to 66. The causes were [found later](congestion-on-the-road.md), and the floor was not among them. The fixes stay, since without them one key can switch off a stall's checks, and money can be paid to nobody.
 
 ### Why look-ups were slow
 A model of the road on virtual time had 1,000 phones in 20 villages, links of 20 KB/s and 30 ms with no loss, and 150 orders to strangers in 12 s. It is not in the suite.
@@ -91,7 +91,7 @@ A model of the road on virtual time had 1,000 phones in 20 villages, links of 20
 
 After a start, and whenever routes come to end at another kind of node, every wallet sends a query and often a head query. A look-up waits behind those on the bridges, so it is
 not their cause. Losing the last gateway also costs 190,000 announcements in 9 s while the distances count up, which is little radio but many wake-ups for a machine that runs every phone.
-Nothing was changed: a faster lane for look-ups could be filled by anybody.
+Look-ups have since got [a faster lane, with a budget](congestion-on-the-road.md).
 
 ## A second attack
 - A flooded head query was not closed, so a restored wallet signed over a block that reached the ledger just after its answer. The node now answers once more, and she then asks afresh.

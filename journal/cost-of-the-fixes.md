@@ -22,7 +22,7 @@ target/release/kestrel sim --phones 200 --full-nodes 10 --gateways 3 --seconds 3
 All 677 orders of each run were saved. The p99 to saved misses its aim of 1 s by far. We put that down to [the question about a new payee](b19-unchecked-payees.md), since most payments in so short a run go
 to a stranger. It was 1.7-1.8 s at 998f3b3, when that question gave up after 1.5 s. We did not confirm that by switching it off, and do not know why an answer takes so long.
 
-On a road of 1,000 phones the cost is far higher, and [that run no longer settles in time](b26-floor-under-routes.md#road).
+On a road of 1,000 phones the cost is far higher, and [that run no longer settled in time](b26-floor-under-routes.md#road). The causes of both were [found later](congestion-on-the-road.md).
 
 ## Formats
 The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.

@@ -1,0 +1,33 @@
+# The fixes congested the road
+
+**How it showed.** A benchmark of [what the fixes cost](cost-of-the-fixes.md) found it. `kestrel sim road --seed 12788` no longer settled, and 8% of its orders were not saved.
+With 200 phones, the p99 to saved went from 0.5 s to 6 s.
+
+**How the causes were found.** A build with counters and switches logged every query. With no floods the road failed just as before. With no floods, look-ups, errands or paging, nearly all orders
+were saved and it still did not settle. So the floor was not the cause, and its policy is unchanged.
+
+## Causes and fixes
+The tests are in `crates/device/tests/light/congestion.rs`.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The look-up of a payee ([B19](b19-unchecked-payees.md)) waited for the wallet's last query, and then behind everybody's on the links to the gateway. A round trip there takes 5 s with 200 phones, and up to 50 s on the road. | It is a *payee query* of its own, which the first certified node answers. Relays send a few a second in the urgent lane. | `a_payee_is_looked_up_at_once…`, `a_flood_of_payee_queries…` |
+| Since [B12](b12-walkers.md#accounts-that-have-paid-each-other), a wallet sent the whole chain of each source that it had not asked about. The aid officer's payees each sent up to 40 KB of hers, again and again. | A source goes unasked only if a send needs its money. | `a_payee_does_not_send_her_payer_s_chain…` |
+| The officer delivered 64 blocks a round trip, each with its own signature, since each send was due by itself. | Her tip stands for the sends before it, and brings a page of 1,024. | `a_busy_payer_delivers_a_page…` |
+| Every wallet that held a long run of hers delivered it when a gateway lacked it, and a check brought the run up to its next signature. | A run of over 32 blocks does not go with a check unasked. A wallet that has not moved leaves it to its owner for 45 s, or 90 s while she makes progress. | `a_village_that_carries…`, `a_long_run_whose_owner_has_gone…`, `a_check_does_not_bring…` |
+| A stall learnt of 32 final payments from each leaf, and of the next only when those claims were anchored. Once the officer's pages were anchored whole, that took minutes. | A leaf shows up to 256, within the budget for large proofs. | `a_stall_claims_a_heap…` |
+| Lists of errands ([B29](b29-first-grant-by-walker.md)) changed with every hop, and each link carried 16 of them: 390 KB for each wallet. | A link waits 2 s more for each eight entries. It is now 73 KB. | `the_lists_of_errands…` |
+
+The urgent lane was once rejected, since anybody could fill it. Each relay therefore has a budget for it, and whoever uses that up makes a look-up only as slow as it was.
+The answer to a payee query counts for no check and for no route, or a relay could pass only those.
+
+## Cost
+- No format changes. A query's label now says whether it is urgent, by its top bit.
+- Anybody can put under 5 KB/s in the urgent lane of each link on a route.
+- Where the first certified node is cut off and denies a payee, the refusal takes a second round trip.
+- A long run whose owner has gone reaches the ledger up to 90 s later, unless its carrier has a new link.
+- In a large cut-off village, an errand takes up to a minute to cross a link, where it took 2 s. A new neighbour gets the list at once.
+- A wallet with a heap of unclaimed payments gets leaves of up to about 25 KB, where they were 4.
+
+## Runs
+With 200 phones (seed 4711, one run, at a load of about 50) the p99 to saved is 0.91 s, and the median 0.23 s. That build lacked the fixes for long runs and for leaves.
