@@ -98,5 +98,6 @@ three seconds later. Only the gossip would have announced them. The gateway sign
 
 A device that gets a later block of a neighbour's than both knew of now answers her question once more, with the proof. If she has not signed since her start, she asks again (`device/src/own_chain.rs`).
 `a_neighbour_that_gets_her_forgotten_blocks_after_its_answer…` in `device/tests/light/late_blocks.rs` failed before.
+She fetches that block from the neighbour, as after a first answer. At first she did not, and waited for good for the end of a long dead branch. `a_long_dead_branch_reaches_the_ledger_through_power_cuts` showed that.
 
 The cost is at most one more answer and one sync for each link, when the first new block that a neighbour gets of hers does not come in her request for a receipt. No message changed.

@@ -86,7 +86,8 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_head_reply(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
-        let (is_caught_up, head) = (reply.is_caught_up, reply.head);
+        let own = self.cx.identity.address();
+        let (is_caught_up, head) = (reply.is_caught_up, reply.head.filter(|head| head.account == own));
         self.cx.neighbour(peer).head_exchange.is_caught_up = is_caught_up;
         // The answer counts even if its evidence cannot be checked here.
         let admitted = self.take_head_proofs(peer, reply);
@@ -104,6 +105,8 @@ impl<D: Disk> Device<D> {
             }
         }
         if has_grown && !self.owner().is_some_and(|owner| owner.has_signed()) {
+            // Its proof stops her, and if its branch has lost, no node on her route will bring it.
+            self.cx.neighbour(peer).head_exchange.lacking = head.map(|head| (head, None));
             self.send_head_request(peer, self.own_height());
         }
         admitted
