@@ -168,7 +168,7 @@ impl Replay {
         }
     }
 
-    /// If the agency's payment is just what one cause still costs this account, those losses are drawn on last.
+    /// If the agency's payment is just what one cause still costs this account, those losses are drawn on after the rest.
     fn made_good(&mut self, account: Address, cents: u64) {
         let Some(held) = self.held.get_mut(&account) else { return };
         let mut by_cause: BTreeMap<Address, u64> = BTreeMap::new();
@@ -182,7 +182,9 @@ impl Replay {
         let mut causes = causes.filter(|cause| by_cause[cause] == cents);
         let Some(cause) = causes.find(|cause| !self.made_good.contains(&(account, *cause))) else { return };
         self.made_good.insert((account, cause));
-        held.make_contiguous().sort_by_key(|(fork, _)| self.spends[*fork].account == cause);
+        // It may have been an ordinary grant, so these stay ahead of those that were made good before.
+        let is_made_good = |(fork, _): &Place| self.made_good.contains(&(account, self.spends[*fork].account));
+        held.make_contiguous().sort_by_key(is_made_good);
     }
 
     /// Explains an unfunded send by its payer's losses, which pass to its payee if she has claimed it.

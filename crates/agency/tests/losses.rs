@@ -397,6 +397,22 @@ fn but_not_to_one_that_the_agency_has_made_good() {
     assert_eq!(causes(&town), [(3, 2, 50), (4, 1, 100)]);
 }
 
+/// The agency's second payment is an ordinary grant that happens to equal her second loss.
+#[test]
+fn a_grant_that_equals_her_latest_loss_does_not_bring_back_one_that_was_made_good() {
+    let mut town = Town::new(&[100, 50, 0, 0, 0]);
+    for (cheat, cents) in [(1, 100), (2, 50)] {
+        spend_for_good(&mut town, cheat, 5, cents);
+        town.pay(cheat, 3, cents);
+        town.pay(0, 3, cents);
+        town.pay(3, 5, cents);
+        town.anchor();
+    }
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(causes(&town), [(3, 1, 100), (4, 2, 50)]);
+}
+
 /// She had learnt of the later loss, and spent the first cheat's money. Her blocks are those of the other case.
 #[test]
 #[should_panic(expected = "the stall had the first cheat's money")]
