@@ -10,3 +10,7 @@ We rejected correcting each protocol's state in place: one end can drop blocks w
 **Tests.** `links_stand_while_a_new_ledger_key_spreads` and `a_neighbour_that_keeps_restarting_its_link_loses_it` in `device/tests/stolen_ledger_key.rs`.
 
 **Cost.** A new message, `Restart`, which an older build takes for an offence. The handover waits behind whatever the bulk lane already holds. Circuits and routes are still rebuilt.
+
+**A delay that remains.** A tester saw two gateways that had not heard of a new key after 8 s. The old ledger had been killed a moment before. A restarted node ends its old links with a stateless reset, which
+only the same key can make, so those gateways waited out the 10 s after which a silent link is dead. They heard the new key 9.9 s after its start when that followed the kill at once, and 0.1 s after it when the old ledger
+was stopped cleanly, or was killed 11 s earlier. We left this: a reset that any key could make would let a stranger end links.

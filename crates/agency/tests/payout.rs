@@ -97,6 +97,23 @@ fn a_loss_that_moves_on_after_it_was_paid_needs_a_decision_even_below_the_cap() 
     assert_eq!(agency.pay(&town, &decision(&town, 3, 1, 50, 0)), [(3, Ok(50))]);
 }
 
+/// To pay the rest of the cap to whoever comes first in the file would leave nothing for the others.
+#[test]
+fn rows_above_what_is_left_of_a_cap_are_reported_and_left_to_a_decision() {
+    let (mut town, mut agency) = (Town::new(&[90, 0, 0, 0]), Agency::default());
+    let before = town.heads[1];
+    cheat(&mut town, 1, 2, 70);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(2, Ok(70))]);
+    for victim in [3, 4] {
+        town.heads[1] = before;
+        town.pay(1, victim, 70);
+    }
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Err(Fault::OverCap)), (4, Err(Fault::OverCap))]);
+    assert_eq!(agency.pay(&town, &decision(&town, 3, 1, 10, 0)), [(3, Ok(10))]);
+}
+
 #[test]
 fn a_victim_of_two_cheats_is_paid_for_both_and_no_more() {
     let (mut town, mut agency) = (Town::new(&[200, 200, 200, 0]), Agency::default());
