@@ -76,6 +76,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
+| B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
 | B4 | [A light witness with no route did not offer its block](b04-witness-offers-late.md) |
 | B5 | [The ledger signed a number twice](b05-ledger-signs-twice.md) |
@@ -133,6 +134,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
 | B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
+| B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
@@ -140,6 +142,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
+| B32 | [A test of a long dead branch failed in half its runs](b32-stubs.md) |
 | B32 | [A test of a start's cost failed on a busy machine](b32-start-cost-timing.md) |
 | B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
 | | [What has no cure offline](no-cure-offline.md) |

@@ -42,9 +42,16 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    pub(crate) fn has_unheeded_ledger_key(&self) -> bool {
+        self.alarm.ledger_keys != self.role.ledger_keys()
+    }
+
     pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
+        if self.is_admitting() {
+            self.sync_signed();
+        }
         if let AnyRole::Full(full) = &mut self.role {
-            full.follow_next_network(&self.cx);
+            full.follow_next_network(&mut self.cx);
         }
         let equivocation = self.role.equivocation();
         if let Some(number) = equivocation
@@ -60,7 +67,7 @@ impl<D: Disk> Device<D> {
         }
         self.alarm.is_raised = equivocation.is_some();
 
-        if self.alarm.ledger_keys == self.role.ledger_keys() {
+        if !self.has_unheeded_ledger_key() {
             return Ok(());
         }
         self.alarm.ledger_keys = self.role.ledger_keys();
@@ -74,7 +81,7 @@ impl<D: Disk> Device<D> {
         // A full node may have dropped blocks too, which the owner's history must then forget.
         let has_dropped_blocks = match &mut self.role {
             AnyRole::Light(_) => true,
-            AnyRole::Full(full) => full.forget_void_blocks(),
+            AnyRole::Full(full) => full.forget_void_blocks() || full.serving_stand_in().is_some(),
         };
         if has_dropped_blocks {
             self.open_account()?;

@@ -1,10 +1,11 @@
 //! Signing: payments when a client asks, and receives by itself.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Body, Network};
-use kestrel_light::Lookup;
+use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
@@ -12,9 +13,10 @@ use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
 use crate::finality::EarlierFinality;
+use crate::full::Full;
 use crate::head_query::HeadQueries;
 use crate::requests::Requests;
-use crate::role::{AnyRole, NewPayments};
+use crate::role::NewPayments;
 use crate::{Action, Context, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
@@ -41,6 +43,10 @@ pub(crate) struct Account<F> {
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
     has_signed: bool,
+    /// The same for a payment that has become saved.
+    has_saved: bool,
+    /// Her blocks that other devices hold durably, each with such a device, while the log has no room to say so.
+    unlogged_receipts: BTreeMap<BlockId, Address>,
     /// Her requests for receipts whose evidence could not be made yet.
     pub unsent: Vec<KeepRequest>,
     pub requests: Requests,
@@ -48,7 +54,7 @@ pub(crate) struct Account<F> {
 
 impl<F: File> Account<F> {
     pub fn sync(&mut self) -> io::Result<()> {
-        self.has_signed = false;
+        (self.has_signed, self.has_saved) = (false, false);
         self.log.sync()
     }
 
@@ -62,6 +68,15 @@ impl<F: File> Account<F> {
     /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
     pub fn sync_signed(&mut self) -> io::Result<()> {
         if self.has_signed { self.sync() } else { Ok(()) }
+    }
+
+    /// No client hears that a payment is saved while a power cut could take that back.
+    pub fn sync_saved(&mut self) -> io::Result<()> {
+        if !self.has_saved {
+            return Ok(());
+        }
+        self.has_saved = false;
+        self.log.sync_without_copies()
     }
 }
 
@@ -96,9 +111,14 @@ impl<D: Disk> Device<D> {
             proposed => proposed?,
         };
         self.check_room(order)?;
+        if !self.is_payee_checked(&order.to) {
+            let account = self.account.as_mut().expect("only an owner proposes");
+            let warning = LogEntry::UncheckedPayee(order.request);
+            account.write(self.role.network(), warning).map_err(|_| Refusal::StorageFull)?;
+        }
         let id = self.sign(entry)?;
-        if let AnyRole::Light(light) = &mut self.role {
-            light.wallet.end_look_up(&order.to);
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.end_look_up(&order.to);
         }
         Ok(id)
     }
@@ -111,12 +131,17 @@ impl<D: Disk> Device<D> {
 
     /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.
     pub fn is_payee_checked(&self, payee: &Address) -> bool {
-        match &self.role {
-            AnyRole::Full(_) => self.lattice().enrolled(payee).is_some(),
-            AnyRole::Light(light) => {
-                self.cx.is_enrolled_neighbour(self.network(), payee) || light.wallet.knows_payee(payee)
-            }
-        }
+        let is_known =
+            |wallet: &LightWallet| self.cx.is_enrolled_neighbour(self.network(), payee) || wallet.knows_payee(payee);
+        self.lattice_if_full().is_some_and(|lattice| lattice.enrolled(payee).is_some())
+            || self.role.wallet().is_some_and(is_known)
+    }
+
+    /// Whether an order was paid to an address that was not known to be enrolled, and still is not.
+    ///
+    /// [`Device::is_payee_checked`] cannot tell that of a retry, since a restart forgets whom the wallet has asked about.
+    pub fn is_paid_unchecked(&self, order: &Order) -> bool {
+        self.owner().is_some_and(|owner| owner.was_payee_unchecked(order)) && !self.is_payee_checked(&order.to)
     }
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
@@ -162,20 +187,26 @@ impl<D: Disk> Device<D> {
 
     /// How a send stands, if a full node holds it, or it is from or to a light wallet's owner.
     pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
-        match &self.role {
-            AnyRole::Full(full) => full.payment(id),
-            AnyRole::Light(light) => Some(light.wallet.view().payment(id)?.judgement),
+        let in_lattice = self.full().and_then(|full| full.payment(id));
+        let Some(wallet) = self.role.wallet() else { return in_lattice };
+        match wallet.view().payment(id) {
+            Some(payment) if !in_lattice.is_some_and(|it| it.is_final) => Some(payment.judgement),
+            _ => in_lattice.filter(|it| it.is_final || self.is_level()),
         }
     }
 
     /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
     pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
-        let AnyRole::Light(light) = &mut self.role else {
-            return self.payment(id).map_or(Lookup::Absent, Lookup::Found);
-        };
-        let lookup = light.wallet.look_up_payment(&self.cx.clock, *id);
+        if self.full().is_some()
+            && let Some(judgement) = self.payment(id)
+        {
+            return Lookup::Found(judgement);
+        }
+        let Some(wallet) = self.role.wallet_mut() else { return Lookup::Absent };
+        let lookup = wallet.look_up_payment(&self.cx.clock, *id);
         self.sleep.has_news |= lookup == Lookup::Pending;
-        lookup
+        // A full node answers for every send, and not only for its owner's.
+        if lookup == Lookup::Absent && self.has_stand_in() && !self.is_level() { Lookup::Pending } else { lookup }
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
@@ -212,14 +243,18 @@ impl<D: Disk> Device<D> {
         // The last run may have stopped between writing a block and syncing it.
         log.sync()?;
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
-        let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
+        let is_caught_up = self.role.view().is_caught_up();
+        let mut owner = Owner::open(key, self.role.network(), entries, is_caught_up, now);
         if let Some(earlier) = &mut earlier {
-            owner.inherit_chain_state(earlier, self.role.is_caught_up(), now);
+            owner.inherit_chain_state(earlier, is_caught_up, now);
             // A full node is opened again only once it has dropped blocks, and then lists every payment afresh.
-            if matches!(self.role, AnyRole::Light(_)) {
+            if self.role.wallet().is_some() {
                 owner.inherit_history(earlier);
                 owner.inherit_unlogged_head(earlier);
             }
+        }
+        if let (Some(full), true) = (self.full(), self.has_stand_in()) {
+            owner.note_losses(full.settled_losses());
         }
         let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
         let synced_head = self.role.view().head();
@@ -236,6 +271,8 @@ impl<D: Disk> Device<D> {
             log,
             last_signed,
             has_signed,
+            has_saved: false,
+            unlogged_receipts: BTreeMap::new(),
             unsent,
             requests,
         });
@@ -244,6 +281,28 @@ impl<D: Disk> Device<D> {
         self.review_own_head();
         self.note_what_disk_had();
         self.cx.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Gives the owner's blocks to the store that she now reads, and begins her history again. Her comparison goes on.
+    pub(crate) fn change_store(&mut self) -> io::Result<()> {
+        let (entries, losses) = (self.read_wallet_log()?, self.full().map(Full::settled_losses).unwrap_or_default());
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
+        account.owner.note_losses(losses);
+        account.requests = Requests::default();
+        self.insert_own_blocks(None);
+        self.review_own_head();
+        self.renumber_new_payments();
+        self.sleep.has_news = true;
+        Ok(())
+    }
+
+    pub(crate) fn read_wallet_log(&mut self) -> io::Result<Vec<LogEntry>> {
+        let Some(account) = &mut self.account else { return Ok(Vec::new()) };
+        account.sync()?;
+        let (log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
+        account.log = log;
+        Ok(entries)
     }
 
     pub(crate) fn poll_owner(&mut self) {
@@ -258,9 +317,7 @@ impl<D: Disk> Device<D> {
         self.claim();
         self.poll_waits();
         self.poll_requests();
-        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
-            self.record_saved(entry);
-        }
+        self.poll_saved();
         self.seek_witnesses();
         self.tell_room();
     }
@@ -326,10 +383,30 @@ impl<D: Disk> Device<D> {
         self.role.finish_inserting(signed);
     }
 
-    pub(crate) fn record_saved(&mut self, entry: LogEntry) {
+    /// Records the receipts that a full disk has held up, and the payments that the ledger has anchored.
+    fn poll_saved(&mut self) {
         let Some(account) = &mut self.account else { return };
-        // If this entry is lost, the owner just asks again after her next start.
-        _ = account.log.write(&entry);
+        for (id, witness) in std::mem::take(&mut account.unlogged_receipts).into_iter().rev() {
+            self.note_confirmed(id, witness);
+        }
+        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
+            if !self.record_saved(entry) {
+                break;
+            }
+        }
+    }
+
+    /// A payment is saved only once the log says so. Returns false if there is no room for that yet.
+    pub(crate) fn record_saved(&mut self, entry: LogEntry) -> bool {
+        let LogEntry::Saved { id, witness, .. } = entry else { unreachable!("no other entry saves a payment") };
+        let account = self.account.as_mut().expect("only an owner has payments");
+        if account.log.write(&entry).is_err() {
+            account.unlogged_receipts.insert(id, witness);
+            self.cx.clock.wake_after(Timer::Retry);
+            return false;
+        }
+        account.has_saved = true;
         self.cx.actions.extend(account.owner.record(self.role.network(), entry).into_iter().map(Action::Saved));
+        true
     }
 }

@@ -10,7 +10,7 @@ use kestrel_store::{Disk, Error, Log};
 use kestrel_wallet::Identity;
 
 use crate::role::AnyRole;
-use crate::{Device, ROOTS_FILE, light};
+use crate::{Device, ROOTS_FILE, light, stand_in_log};
 
 /// What the other role's log shows that the device may have called final.
 #[derive(Default)]
@@ -55,6 +55,7 @@ impl<D: Disk> Device<D> {
         self.cx.disk.remove(ROOTS_FILE);
         if let AnyRole::Light(light) = &mut self.role {
             light.other_role = OtherRole::default();
+            light.wallet.forget_absent_payments();
         }
     }
 }
@@ -74,15 +75,9 @@ pub(crate) fn check_light_log(
     lattice: &Lattice<impl BlockStore>,
     identity: &Identity,
 ) -> Result<OtherRole, Error> {
-    let (network, Some(enrolment)) = (lattice.network().with_handover(None), &identity.enrolment) else {
+    let Some(wallet) = open_wallet(disk, lattice.network(), identity, &light::log_name(&identity.address()))? else {
         return Ok(OtherRole::default());
     };
-    let records = match light::read_log(disk, &network, &identity.address()) {
-        Ok(log) if !log.records.is_empty() => log.records,
-        Ok(_) | Err(Error::OtherNetwork) => return Ok(OtherRole::default()),
-        Err(error) => return Err(error),
-    };
-    let wallet = LightWallet::open(&network, identity.key.clone(), enrolment.clone(), records, [0; 32]);
     // The owner's own are in her wallet log, which both roles read.
     let stranded =
         wallet.witnessed().filter(|id| id.account != identity.address() && lattice.find(id).is_none()).count();
@@ -96,28 +91,57 @@ pub(crate) fn check_light_log(
     })
 }
 
+/// The light wallet that a log describes, if there is one of this network.
+fn open_wallet(
+    disk: &mut impl Disk,
+    network: &Network,
+    identity: &Identity,
+    name: &str,
+) -> Result<Option<LightWallet>, Error> {
+    let (network, Some(enrolment)) = (network.with_handover(None), &identity.enrolment) else { return Ok(None) };
+    let records = match light::read_log(disk, &network, name) {
+        Ok(log) if !log.records.is_empty() => log.records,
+        Ok(_) | Err(Error::OtherNetwork) => return Ok(None),
+        Err(error) => return Err(error),
+    };
+    Ok(Some(LightWallet::open(&network, identity.key.clone(), enrolment.clone(), records, [0; 32])))
+}
+
 /// Whether a light wallet may start, if a full node ran in the folder last.
 ///
 /// A full node does not record which blocks it has signed a receipt for, so every send counts that is not final. The
 /// owner's own are in her wallet log, which both roles read.
-pub(crate) fn check_block_log(disk: &mut impl Disk, network: &Network, owner: &Address) -> Result<OtherRole, Error> {
+pub(crate) fn check_block_log(
+    disk: &mut impl Disk,
+    network: &Network,
+    identity: &Identity,
+) -> Result<OtherRole, Error> {
     // Every start of a full node makes this file. It is only a cache, so its absence can say that the check has passed,
     // and that the light wallet has since got as far as the block log.
     if !disk.names()?.iter().any(|name| name == ROOTS_FILE) {
         return Ok(OtherRole::default());
     }
-    let mut other = OtherRole::default();
-    let unsettled = match Log::inspect(disk) {
+    let (mut other, owner) = (OtherRole::default(), identity.address());
+    let mut unsettled = match Log::inspect(disk) {
         Ok((theirs, log)) if theirs == *network => {
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
-            unsettled_sends(&lattice, owner)
+            unsettled_sends(&lattice, &owner)
         }
-        Ok(_) | Err(Error::NoLog) => 0,
+        Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
         Err(error) => return Err(error),
     };
-    if unsettled > 0 {
-        return Err(Error::UnsettledInBlockLog(unsettled));
+    // A payment to her may be in a stand-in's log alone, and that may have shown more as final than the block log has.
+    if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
+        let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
+        unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
+        if stand_in.held().last_root() > other.number {
+            other.number = stand_in.held().last_root();
+            other.successors = stand_in.held().network().successors().to_vec();
+        }
+    }
+    if !unsettled.is_empty() {
+        return Err(Error::UnsettledInBlockLog(unsettled.len()));
     }
     if other.number == 0 {
         disk.remove(ROOTS_FILE);
@@ -125,8 +149,8 @@ pub(crate) fn check_block_log(disk: &mut impl Disk, network: &Network, owner: &A
     Ok(other)
 }
 
-fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> usize {
+fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> BTreeSet<BlockId> {
     let provisional = lattice.refs(0..lattice.len()).filter(|at| !lattice.status(*at).is_final);
-    let sends = provisional.map(|at| lattice.fields(at)).filter(|it| matches!(it.body, LocalBody::Send { .. }));
-    sends.filter(|send| lattice.address(send.account) != *owner).count()
+    let sends = provisional.filter(|at| matches!(lattice.fields(*at).body, LocalBody::Send { .. }));
+    sends.map(|at| lattice.id(at)).filter(|send| send.account != *owner).collect()
 }

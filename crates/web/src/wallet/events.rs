@@ -110,12 +110,12 @@ impl Wallet {
 impl Changes {
     fn since(view: &View<'_>, run: u128, advice: &mut AdviceChanges, cursor: &str) -> Self {
         let (wallet, version) = (view.summary(), view.history().version());
-        // A device that restarts, or changes its kind, starts a new history.
+        // A device that restarts, or changes its kind or its owner's store, starts a new history.
         // So does the owner's first comparison, since what is not final has been left out until then.
         // An equivocation changes the advice on every payment.
         let kind = if wallet.light.is_some() { "light" } else { "full" };
         let compared = if view.has_compared() { "compared" } else { "early" };
-        let history = format!("{run:x}-{kind}-{compared}-{}-", wallet.equivocation);
+        let history = format!("{run:x}-{kind}{}-{compared}-{}-", view.store_changes(), wallet.equivocation);
         let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
 
         advice.look(view);
