@@ -57,3 +57,10 @@ Each flush asks the file system for its free space. A quota or a limit on a file
 - A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check. It does not hear of blocks that the lattice refuses after she has gone over.
 - A lattice does not link a claim that came after its send had lost. Such a loss counts against her limit when she goes back, but not after the next restart, as on any full node that was restored.
 - A settled loss that her store does not list cannot be written off, so it counts against her limit until she has changed store again.
+
+## A starved node was sent the same bundle for ever
+`it_says_so_only_once_it_has_all…` in `device/tests/light/floor.rs` began to fail when other fixes changed its timing. A starved node always asked for all that its last checkpoint did not anchor. If more than a bundle's worth of
+blocks lay before the gateway's next checkpoint, the answer had no checkpoint, so the next request and its answer were the same.
+
+A second request from the same checkpoint now names where the last bundle ended (`Sessions::request_from_afar`). `it_catches_up_though_several_bundles…` failed before. No message changed.
+If either node restarts between two checkpoints, the bundles since the first of them are sent again.

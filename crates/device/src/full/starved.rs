@@ -72,7 +72,7 @@ impl<D: Disk> Full<D> {
         // The bundle should have the checkpoint that settles the blocks in the query.
         let is_due = |(_, at): &mut (Address, Duration)| cx.clock.expired(Timer::FarRequest, *at);
         for (packer, _) in Vec::from_iter(self.starvation.answerers.extract_if(.., is_due)) {
-            self.sessions.request_from_afar(&cx.clock, packer);
+            self.sessions.request_from_afar(&cx.clock, packer, self.lattice.last_checkpoint().0);
             self.starvation.asked.retain(|other| *other != packer);
             self.starvation.asked.push(packer);
             cx.clock.wake_after(Timer::NextSlice);
