@@ -24,6 +24,14 @@ const TIME_TO_ASK: Duration = Duration::from_secs(3);
 const EACH_LINK: Duration = Duration::from_secs(3);
 /// After a start she must hear every device within so many links that came into reach with the first to answer.
 const NEAR: u32 = 4;
+
+/// How a block is in reach. Each way has its own time, so that the longer does not excuse the shorter.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Asked,
+    /// Its witness must tell the ledger, which she can ask.
+    Witnessed,
+}
 const SAME_MOMENT: Duration = Duration::from_secs(1);
 
 /// What a message tells its reader of her own chain.
@@ -56,7 +64,7 @@ pub struct Contacts {
     /// The blocks that those answers have named.
     named: BTreeSet<BlockId>,
     /// For each block of hers that she lacks, since when she could have asked for it, and over how many links at most.
-    in_reach: BTreeMap<BlockId, (Duration, u32)>,
+    in_reach: BTreeMap<(BlockId, Reach), (Duration, u32)>,
     /// The latest time from which a chain of messages leads here from a ledger.
     ledger_news: Option<Duration>,
     /// The blocks for which it has signed a receipt as a full node with a route to the ledger.
@@ -290,7 +298,7 @@ impl World {
     ///
     /// She can ask her neighbours, the ledger, and whichever certified node her route leads to. A witness that is a full node
     /// must tell the ledger without waiting for a batch, so the links between those two are added.
-    fn forgotten_in_reach(&self, host: usize) -> BTreeMap<BlockId, u32> {
+    fn forgotten_in_reach(&self, host: usize) -> BTreeMap<(BlockId, Reach), u32> {
         let (owner, lacking) = (self.hosts[host].address, self.forgotten_own_blocks(host));
         if lacking.is_empty() {
             return BTreeMap::new();
@@ -305,19 +313,19 @@ impl World {
         let links_to = |id: BlockId| {
             let knows = |head: &Option<BlockId>| head.is_some_and(|head| self.oracle.leads_to(&id, &head));
             if asked.iter().any(|(_, links, head)| *links == 1 && knows(head)) {
-                return Some(1);
+                return Some((Reach::Asked, 1));
             }
             let trusted = Vec::from_iter(asked.iter().filter(|(other, ..)| self.plan.is_trusted(*other)));
             let is_at_ledger = trusted.iter().any(|(other, _, head)| self.is_ledger(*other) && knows(head));
             let is_known = is_at_ledger || trusted.iter().all(|(.., head)| knows(head));
             let furthest = trusted.iter().map(|(_, links, _)| *links).max()?;
             if is_known {
-                return Some(furthest);
+                return Some((Reach::Asked, furthest));
             }
             let witnesses = reached.keys().filter_map(|other| self.links_from_witness_to_ledger(*other, &id));
-            witnesses.min().map(|links| furthest + links)
+            witnesses.min().map(|links| (Reach::Witnessed, furthest + links))
         };
-        lacking.into_iter().filter_map(|id| Some((id, links_to(id)?))).collect()
+        lacking.into_iter().filter_map(|id| links_to(id).map(|(reach, links)| ((id, reach), links))).collect()
     }
 
     fn links_from_witness_to_ledger(&self, host: usize, id: &BlockId) -> Option<u32> {
@@ -351,7 +359,7 @@ impl World {
     /// A wallet has signed `id`, which cannot stand together with `rival`, a block of hers that a fault took from her.
     pub(super) fn check_fork(&mut self, host: usize, id: BlockId, rival: BlockId) -> Checked {
         self.check_unknowable(host, id, rival)?;
-        let is_in_reach = self.hosts[host].process().observed.contacts.in_reach.contains_key(&rival);
+        let is_in_reach = self.hosts[host].process().observed.contacts.in_reach.keys().any(|(id, _)| *id == rival);
         let is_held = self.oracle.is_anchored(&rival)
             || (0..self.plan.honest()).any(|other| other != host && self.holds_chain(other, &rival, false));
         if !is_held && self.oracle.saved.contains(&rival) {
@@ -392,7 +400,7 @@ impl World {
             ensure!(!knows, "{signed}, while its question to a neighbour that holds it was still open");
         }
 
-        if let Some(&(since, links)) = contacts.in_reach.get(&rival) {
+        for (_, &(since, links)) in contacts.in_reach.iter().filter(|((id, _), _)| *id == rival) {
             let reach = format!("which has been in reach over {links} links since {:.1} s", since.as_secs_f64());
             ensure!(self.now < since + TIME_TO_ASK + EACH_LINK * links, "{signed}, {reach}");
             let was_there = contacts.first_answer_at.is_some_and(|first| since <= first + SAME_MOMENT);
