@@ -18,6 +18,8 @@ The tests are in `crates/device/tests/light/congestion.rs`.
 | A stall learnt of 32 final payments from each leaf, and of the next only when those claims were anchored. Once the officer's pages were anchored whole, that took minutes. | A leaf shows up to 256, within the budget for large proofs. | `a_stall_claims_a_heap…` |
 | Lists of errands ([B29](b29-first-grant-by-walker.md)) changed with every hop, and each link carried 16 of them: 390 KB for each wallet. | A link waits 2 s more for each eight entries. It is now 73 KB. | `the_lists_of_errands…` |
 
+A wallet also took any node's word for how much of her chain the node on her route had, and could deliver it all again (`another_node_s_answer…`). That was found by reading.
+
 The urgent lane was once rejected, since anybody could fill it. Each relay therefore has a budget for it, and whoever uses that up makes a look-up only as slow as it was.
 The answer to a payee query counts for no check and for no route, or a relay could pass only those.
 
@@ -31,3 +33,24 @@ The answer to a payee query counts for no check and for no route, or a relay cou
 
 ## Runs
 With 200 phones (seed 4711, one run, at a load of about 50) the p99 to saved is 0.91 s, and the median 0.23 s. That build lacked the fixes for long runs and for leaves.
+
+**`road` is better, and is not cured.** These are all the runs, on an otherwise idle machine with 32 cores unless the row says so. All but the last two had counters built in.
+
+| Build | Seed | Roads at once | Settled within 120 s | Saved | Median radio |
+|---|---|---|---|---|---|
+| Before | 12788 | 3 | no | 7,877 of 8,467 | 2.3 MB |
+| Without the fixes for long runs and leaves | 12788 | 2 | in 87 s | 8,450 | 1.3 MB |
+| | 31007 | 2 | no | 8,423 of 8,447 | 1.9 MB |
+| | 31007 | 1, on a shared machine at a load of over 800 | no | 2,968 | 7.5 MB |
+| Without the fix for leaves | 31007 | 2 | no | 8,426 | 1.5 MB |
+| | 52361 | 2 | no | 8,553 of 8,583 | 1.8 MB |
+| All fixes | 12788, 31007, 52361 | 3, which used up the processors | none | 8,066, 6,502, 3,587 | 3.9, 11.1, 11.7 MB |
+| | 12788 | 1 | **in 95 s**, and every promise held | 8,433 | 1.6 MB |
+| | 31007 | 1 | **no**: four full phones lacked 128 blocks | 8,418 | 1.5 MB |
+
+## What remains
+- Seed 31007 misses its limit. Full phones catch up over circuits in steps of 45 s, so the last block must be signed well before the limit. We did not find who signed the last ones in that run,
+  nor run that seed on a build from before the fixes.
+- That the stall's leaves held up the earlier runs was inferred from their pace, 64 blocks in 15 s. The last fix has not been shown to shorten a run: it may cost more than it saves on a full link.
+- A road that is short of processor time collapses: routes to the dead gateways live on, answers take a minute, and floods add to that. The checker then also rejects balances, as it did in earlier runs that did not settle.
+- The p99 to saved on the road is 7 s. Most slow orders are in the first 30 s, just after the gateways die.
