@@ -6,7 +6,7 @@ use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
 use kestrel_agency::{Evidence, Fate, Forfeit, LossSearch, Money, Postings, forfeits_csv};
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body, Posting};
+use kestrel_lattice::{Block, Body, Checkpoint, Handover, Posting, SecretKey, Successor};
 
 const CHEAT: usize = 1;
 
@@ -311,6 +311,37 @@ fn an_audit_refuses_a_fork_that_the_account_did_not_sign() {
 }
 
 #[test]
+fn an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key() {
+    let mut town = town();
+    let (network, stolen) = (town.fixture.network.clone(), town.fixture.ledger.clone());
+    let ((after, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Handover::sign(&network, &town.keys[0], 1, successor).into());
+    town.lattice
+        .insert_checkpoint(&Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) });
+    town.lattice.update();
+    let honest = evidence(&town);
+    assert!(Audit::of(&network, &honest[..]).is_ok());
+
+    // The thief makes account 3 a cheat, and his friend its victim.
+    let spent = town.lattice.winner(town.account(3), 0).unwrap();
+    let forged = Block::after(&town.lattice.id(spent), send(town.heads[4].account, 50));
+    let last = town.lattice.checkpoints_numbered(after).next().unwrap();
+    let rival = Checkpoint::sign(&network, &stolen, after, last.prev, vec![network.id(&forged)]);
+    let piece = |bytes: Vec<u8>| [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat();
+    let checkpoint = |it: &Checkpoint| piece(postcard::to_stdvec(&(0_u8, it)).unwrap());
+    let block = piece(postcard::to_stdvec(&(1_u8, &forged, None::<()>)).unwrap());
+    let (body, end) = honest.split_at(honest.len() - 5);
+    let beside = [body, &checkpoint(&rival), &block, end].concat();
+    let genuine = checkpoint(&last);
+    let at = body.windows(genuine.len()).position(|it| it == genuine).unwrap();
+    let before = [&body[..at], &checkpoint(&rival), &body[at..], &block, end].concat();
+    for doctored in [beside, before] {
+        assert_eq!(Audit::of(&network, &doctored[..]).err(), Some(Finding::ReplacedKey(after)));
+    }
+}
+
+#[test]
 fn a_forfeit_is_exported_only_once_it_and_its_bearers_are_final() {
     let mut town = town();
     let rows = |town: &Town| forfeits_csv(&LossSearch::whole(&town.lattice).forfeits).lines().count() - 1;
@@ -364,6 +395,22 @@ fn but_not_to_one_that_the_agency_has_made_good() {
     town.pay(3, 4, 100);
     town.anchor();
     assert_eq!(causes(&town), [(3, 2, 50), (4, 1, 100)]);
+}
+
+/// The agency's second payment is an ordinary grant that happens to equal her second loss.
+#[test]
+fn a_grant_that_equals_her_latest_loss_does_not_bring_back_one_that_was_made_good() {
+    let mut town = Town::new(&[100, 50, 0, 0, 0]);
+    for (cheat, cents) in [(1, 100), (2, 50)] {
+        spend_for_good(&mut town, cheat, 5, cents);
+        town.pay(cheat, 3, cents);
+        town.pay(0, 3, cents);
+        town.pay(3, 5, cents);
+        town.anchor();
+    }
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(causes(&town), [(3, 1, 100), (4, 2, 50)]);
 }
 
 /// She had learnt of the later loss, and spent the first cheat's money. Her blocks are those of the other case.

@@ -52,7 +52,7 @@ impl<D: Disk> Device<D> {
         Ok(())
     }
 
-    /// A certified node has signed that it holds this block of the owner's durably.
+    /// Another device has signed that it holds this block of the owner's durably.
     pub(crate) fn note_confirmed(&mut self, id: BlockId, node: Address) {
         if let Some(entry) = self.owner().and_then(|owner| owner.saved_entry(&*self.role.view(), id, node)) {
             self.record_saved(entry);
@@ -101,6 +101,7 @@ impl<D: Disk> Device<D> {
         }
         let neighbour = self.cx.neighbours.get_mut(&peer).expect("only a neighbour is heard");
         neighbour.witnessing.add(&self.cx.clock, keep.id);
+        neighbour.head_exchange.note_shown(&keep.id);
         let verified = self.role.admit_keep(&mut self.cx, peer, keep)?;
         self.note_own_blocks(&verified);
         Ok(())

@@ -40,6 +40,8 @@ pub struct Host {
     pub page: LightHistory,
     /// For a full node, the blocks that were final when its page was last shown, unless a fault has destroyed them.
     pub shown_final: Vec<BlockId>,
+    /// The payments that it has called saved, unless a fault has destroyed them.
+    pub shown_saved: BTreeSet<BlockId>,
     /// The same of its owner's payments, while a stand-in served her.
     pub shown_final_by_stand_in: Vec<BlockId>,
     /// What its clients have asked for.
@@ -96,6 +98,7 @@ impl Host {
             witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             shown_final: Vec::new(),
+            shown_saved: BTreeSet::new(),
             shown_final_by_stand_in: Vec::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
@@ -167,6 +170,9 @@ impl World {
             return self.start(host);
         }
         self.coverage.note_if(is_cut_short, Event::Resumed);
+        let Host { name, shown_saved, .. } = &self.hosts[host];
+        let unsaved = shown_saved.iter().find(|id| device.is_saved(id) != Some(true));
+        ensure!(unsaved.is_none(), "{name} has called {unsaved:?} saved, and starts without that");
         if let Some(lattice) = device.lattice_if_full() {
             self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
