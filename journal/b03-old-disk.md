@@ -100,3 +100,10 @@ A device that gets a later block of a neighbour's than both knew of now answers 
 `a_neighbour_that_gets_her_forgotten_blocks_after_its_answer…` in `device/tests/light/late_blocks.rs` failed before.
 
 The cost is at most one more answer and one sync for each link, when the first new block that a neighbour gets of hers does not come in her request for a receipt. No message changed.
+
+### Shorter pauses
+A tester then stopped a process for 8 or 20 s, which used up the 6 s that further links get. Its witness came in range meanwhile, and the old disk signed before that link was up.
+
+The device now runs every second while it counts, and whatever it oversleeps is added to each wait. A pause may also cost it its links, so one of 4 s makes the wait begin again.
+That threshold doubles each time, and every run counts for up to a second, so the wait ends on a machine that is always late. The tests are `nor_does_a_shorter_pause…` and `a_phone_that_is_always_late…`.
+The cost is a wake-up each second during the wait, and a longer wait on a loaded machine. Nothing more is sent, but for the questions after a pause of 4 s or more.

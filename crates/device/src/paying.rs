@@ -39,6 +39,8 @@ pub(crate) struct Account<F> {
     pub is_gathering: bool,
     /// When the device last ran, if she was then waiting out a time for answers.
     pub listened_at: Option<Duration>,
+    /// How often a pause has made such a wait begin again.
+    pub long_pauses: u32,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
@@ -268,6 +270,7 @@ impl<D: Disk> Device<D> {
             answered_for: Duration::ZERO,
             is_gathering: false,
             listened_at: None,
+            long_pauses: 0,
             log,
             last_signed,
             has_signed,

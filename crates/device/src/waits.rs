@@ -1,6 +1,7 @@
 //! What the owner waits for before she signs: keeping that across restarts, telling her of it, and letting her overrule it.
 
 use std::io;
+use std::time::Duration;
 
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
@@ -113,13 +114,21 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// A time-out that ran while the device did not is no sign that nobody knows better, so that wait begins again.
+    /// A time-out that ran while the device did not is no sign that nobody knows better, so that time does not count. After a
+    /// long pause the wait begins again.
     pub(crate) fn notice_pause(&mut self) {
         let Some(account) = &mut self.account else { return };
-        if account.listened_at.is_some_and(|at| self.cx.clock.now() >= at + Timer::Paused.period()) {
+        let (now, Some(listened_at)) = (self.cx.clock.now(), account.listened_at) else { return };
+        if now - listened_at >= Timer::Paused.backoff(Timer::Hearsay, account.long_pauses) {
+            account.long_pauses += 1;
             account.answered_since = None;
-            self.compare_again();
+            return self.compare_again();
         }
+        let overslept = (now - listened_at).saturating_sub(Timer::Awake.period());
+        let postpone = |since: &mut Duration| *since = now.min(*since + overslept);
+        account.answered_since.iter_mut().for_each(postpone);
+        account.head_queries.postpone(postpone);
+        account.owner.postpone_waits(postpone);
     }
 
     /// An owner who has overruled the wait for the ledger may have only light wallets in reach. They get as long as any hearsay

@@ -176,3 +176,42 @@ fn a_neighbour_that_gets_her_forgotten_blocks_after_its_answer_tells_her_of_each
         assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, forgotten.unwrap().seq + 1);
     }
 }
+
+/// She has an old disk, and one answer from a neighbour who knows nothing. Returns her last payment.
+fn listen_beside_a_stranger(mesh: &mut Mesh) -> BlockId {
+    let [_, last] = forget_two_payments(mesh);
+    mesh.join(RELAY, OWNER);
+    mesh.throughout(1, |mesh| !mesh[OWNER].may_sign());
+    last
+}
+
+fn pause(mesh: &mut Mesh, seconds: u64) {
+    mesh.now += Duration::from_secs(seconds);
+    mesh.step();
+}
+
+/// Her witness comes in range meanwhile, and the link takes a moment once she runs again.
+#[test]
+fn nor_does_a_shorter_pause_or_a_row_of_them() {
+    for kinds in ["LGGll", "LGGlF"] {
+        for pauses in [&[8][..], &[20], &[3, 3], &[20, 7]] {
+            let mut mesh = Mesh::new(kinds);
+            let last = listen_beside_a_stranger(&mut mesh);
+            pauses.iter().for_each(|seconds| pause(&mut mesh, *seconds));
+            mesh.throughout(2, |mesh| !mesh[OWNER].may_sign());
+            mesh.join(KIOSK, OWNER);
+            mesh.within(10, |mesh| mesh[OWNER].may_sign());
+            assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, last.seq + 1);
+        }
+    }
+}
+
+#[test]
+fn a_phone_that_is_always_late_still_ends_its_wait() {
+    for seconds in [3, 10, 40] {
+        let mut mesh = Mesh::new("LGGll");
+        listen_beside_a_stranger(&mut mesh);
+        (0..20).for_each(|_| pause(&mut mesh, seconds));
+        assert!(mesh[OWNER].may_sign());
+    }
+}

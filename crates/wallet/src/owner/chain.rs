@@ -49,6 +49,11 @@ impl Owner {
         self.comparison.begin_again(now);
     }
 
+    /// Her device has not run for a while. `postpone` moves the start of each time that others are given to answer.
+    pub fn postpone_waits(&mut self, postpone: impl Fn(&mut Duration)) {
+        self.comparison.postpone(postpone);
+    }
+
     /// Whether she has been ready to sign since the start. Until then her device's disk may be an old one.
     pub fn has_compared(&self) -> bool {
         self.comparison.has_passed()
