@@ -3,6 +3,8 @@
 //! Its payer may lose her disk, and ask the ledger where her chain ends. She waits some seconds for that, and a circuit
 //! batches for longer. So the witness sends the block ahead of the batch, and so does each full node after it that still has
 //! a circuit on its route. Elsewhere the gossip is fast enough, and nothing is sent.
+//!
+//! A receive has no witness, so a full node sends its owner's receives ahead itself.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,7 +33,8 @@ pub(crate) struct Deliveries {
 
 struct Delivery {
     id: BlockId,
-    from: Peer,
+    /// None for a receive of the owner's.
+    from: Option<Peer>,
     since: Duration,
     is_done: bool,
 }
@@ -47,8 +50,8 @@ pub(crate) struct DeliveryLink {
 }
 
 impl<D: Disk> Device<D> {
-    /// A full node has signed a receipt for this block, or has been passed it.
-    pub(crate) fn deliver(&mut self, from: Peer, id: BlockId) {
+    /// A full node has signed a receipt for this block, or has been passed it, or its owner has signed it as a receive.
+    pub(crate) fn deliver(&mut self, from: Option<Peer>, id: BlockId) {
         let blocks = &mut self.deliveries.blocks;
         let delivery = Delivery { id, from, since: self.cx.clock.now(), is_done: false };
         if let Some(index) = blocks.iter().position(|it| it.id.account == id.account) {
@@ -70,7 +73,7 @@ impl<D: Disk> Device<D> {
     pub(crate) fn hear_witnessed(&mut self, peer: Peer, evidence: Evidence) -> Result<(), Offence> {
         let (AnyRole::Full(full), false) = (&mut self.role, self.cx.is_light(peer)) else { return Ok(()) };
         for id in full.take_witnessed(&mut self.cx, peer, evidence)? {
-            self.deliver(peer, id);
+            self.deliver(Some(peer), id);
         }
         Ok(())
     }
@@ -115,16 +118,21 @@ impl<D: Disk> Device<D> {
             return;
         };
         blocks.retain(|it| cx.clock.now() < it.since + Timer::LongestBatch.period());
-        if blocks.iter().all(|it| it.is_done) || sent_at.is_some_and(|at| !cx.clock.expired(Timer::DeliveryGap, at)) {
+        if blocks.iter().all(|it| it.is_done) {
+            return;
+        }
+        // The gossip gives her receives to a neighbour at once, and she may not be there to send them after the gap.
+        let is_urgent = !upstream.is_circuit() && blocks.iter().any(|it| it.from.is_none() && !it.is_done);
+        if !is_urgent && sent_at.is_some_and(|at| !cx.clock.expired(Timer::DeliveryGap, at)) {
             return;
         }
         let mut due = Vec::new();
         for delivery in blocks.iter_mut().filter(|it| !it.is_done) {
             // The gossip may still be fetching the blocks before it.
             let Some(at) = full.lattice.find(&delivery.id) else { continue };
-            let light_payer = cx.neighbours.get(&delivery.from).filter(|it| it.is_light);
+            let light_payer = delivery.from.and_then(|peer| cx.neighbours.get(&peer)).filter(|it| it.is_light);
             let is_in_query = light_payer.is_some_and(|it| it.delivery.queried >= Some(delivery.id));
-            if is_in_query || delivery.from == upstream || full.lattice.is_anchored(at) {
+            if is_in_query || delivery.from == Some(upstream) || full.lattice.is_anchored(at) {
                 delivery.is_done = true;
             } else if light_payer.is_none() || cx.clock.expired(Timer::PayersQuery, delivery.since) {
                 delivery.is_done = true;

@@ -348,8 +348,12 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+        let is_receive = matches!(&entry, LogEntry::Signed { block, .. } if block.source_id().is_some());
         let id = self.log_signed(entry)?;
         self.insert_own_blocks(Some(id));
+        if is_receive && self.full().is_some() {
+            self.deliver(None, id);
+        }
         Ok(id)
     }
 
