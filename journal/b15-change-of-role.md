@@ -21,3 +21,9 @@ It showed a hole in the first version: that node's "no such payment" was remembe
 ## Cost
 After a change of role in a cut-off village, the owner may have no balance but the last known one until the checkpoints or a certified node come. She can trade, and an order beyond that figure gets 503 in place of 422.
 A full node waits for the light wallet's newest root, even if a walker brought that and nothing rested on it. A light wallet reads the block log at each start until its wait is over.
+
+## A provisional payment was denied
+A tester then went back from `--light` in a cut-off village, with no checkpoint since the full node had last run. A payment that she had claimed was 404, and a funded order got 422.
+Only final payments were compared, and she was not its witness, so the start was not refused either. A full node is now also behind while it lacks a payment to her that the light log has counted, unless that has lost for good.
+
+The test is `going_back_to_a_full_node_denies_no_provisional_payment`. The cost is the same 503s, until a neighbour brings that payment. Refusing the start would have stopped her trade.

@@ -12,7 +12,7 @@ use kestrel_wallet::Identity;
 use crate::role::AnyRole;
 use crate::{Device, ROOTS_FILE, light, stand_in_log};
 
-/// What the other role's log shows that the device may have called final.
+/// What the other role's log shows that the device may have said.
 #[derive(Default)]
 pub(crate) struct OtherRole {
     /// The last checkpoint that this can rest on, and the ledger keys that the log knew of.
@@ -20,6 +20,8 @@ pub(crate) struct OtherRole {
     successors: Vec<Successor>,
     /// A light wallet's final payments. A full node may get them as news, from a neighbour that is behind.
     finals: BTreeSet<BlockId>,
+    /// The provisional payments that it has counted, and that the lattice lacked at the start.
+    lacking: Vec<BlockId>,
 }
 
 impl OtherRole {
@@ -31,12 +33,15 @@ impl OtherRole {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether the other role may have shown something as final that this one cannot yet.
+    /// Whether the other role may have shown a payment, or shown it as final, and this one cannot yet.
     pub(crate) fn is_behind_other_role(&self) -> bool {
         let awaited = self.role.other_role().awaited(self.role.network());
         match &self.role {
             _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited,
+            AnyRole::Full(full) => {
+                let lattice = &full.lattice;
+                lattice.last_checkpoint().0 < awaited || full.other_role.lacking.iter().any(|id| may_come(lattice, id))
+            }
             AnyRole::Light(_) => awaited > 0,
         }
     }
@@ -84,11 +89,21 @@ pub(crate) fn check_light_log(
     if stranded > 0 {
         return Err(Error::UnsettledInLightLog(stranded));
     }
+    let counted = wallet.entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
     Ok(OtherRole {
+        lacking: counted
+            .map(|(send, _)| *send)
+            .filter(|id| id.account != identity.address() && may_come(lattice, id))
+            .collect(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
     })
+}
+
+/// Whether a block is not held, and has not lost for good.
+fn may_come(lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
+    lattice.find(id).is_none() && !lattice.is_dead(id)
 }
 
 /// The light wallet that a log describes, if there is one of this network.

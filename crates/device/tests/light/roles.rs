@@ -62,3 +62,28 @@ fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
         mesh.throughout(10, takes_nothing_back);
     }
 }
+
+/// No checkpoint has come since the full node last ran, and she is not the payment's witness.
+#[test]
+fn going_back_to_a_full_node_denies_no_provisional_payment() {
+    let (relay, payer, stranger, nobody) = (3, 4, 5, 6);
+    let mut mesh = Mesh::new("LGFFll");
+    change_role(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
+    mesh.cut_off(GATEWAY);
+    mesh.chain(&[payer, relay, OWNER]);
+    mesh.wait(30);
+    let paid = mesh.pay(payer, OWNER, 2000);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &paid));
+
+    change_role(&mut mesh);
+    mesh.join(OWNER, stranger);
+    mesh.throughout(200, |mesh| !mesh[OWNER].has_compared());
+    let funded = mesh.order(nobody, BALANCE + 1000);
+    assert_eq!(mesh.submit(OWNER, &funded), Err(Refusal::NotReady));
+    mesh.join(OWNER, relay);
+    mesh.within(60, |mesh| mesh[OWNER].has_compared());
+    assert!(mesh.is_applied(OWNER, &paid));
+    mesh.submit(OWNER, &funded).unwrap();
+}
