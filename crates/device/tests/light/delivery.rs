@@ -62,7 +62,8 @@ fn nothing_is_sent_for_that_among_full_nodes_alone_or_for_a_light_payer_whose_qu
             counter.set(counter.get() + u32::from(is_delivery));
             vec![message]
         });
-        let paid = mesh.pay(OWNER, WITNESS, 500);
+        // The payee is not behind the circuit, since its receive would be sent ahead.
+        let paid = mesh.pay(OWNER, GATEWAY, 500);
         mesh.within(5, |mesh| mesh[LEDGER].lattice().find(&paid).is_some());
         mesh.throughout(10, |_| sent.get() == 0);
     }
