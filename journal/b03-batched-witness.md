@@ -26,3 +26,14 @@ The deterministic simulation excused these forks. It now counts a block as in re
 Two messages are new in protocol 3. A payment that a full node behind a circuit witnesses crosses the route once more: one signed run, and the circuit's signature, which up to 8 share.
 Nothing is sent where full nodes alone lead to the ledger, nor for a light payer whose query passes through her witness. A link carries at most two such messages in a second.
 Past 16 paying accounts a second behind one circuit, the rest wait their turn or the batch, so the race is then open again for those.
+
+## A stall's receives
+A tester then forked a full stall the same way. A receive gets no receipt, so hers waited in her neighbour's batch, and on an old disk she claimed the same payments in another order.
+A full node with a circuit on its route now sends its owner's receives ahead too. Having each neighbour do that would send a copy for each of them.
+
+The test is `nor_does_a_full_stall_sign_over_her_receives`. The cost is one more run along the route for each claim, or for all that she makes in 500 ms, with up to four earlier receives in it. A stall that claims counts among the 16 accounts.
+The simulation still counts only blocks with a receipt as in reach.
+
+## What remains
+`nor_does_a_payer_behind_a_crowd_of_others` is expected to fail: 128 accounts pay at once behind one circuit, and the next payer's block needs 8 s to leave.
+A higher rate was not tried. It would only move the limit to that of the road, and let a crowd of keys fill that. A cure must tell the ledger that blocks are waiting, so that it can say so in its answers.
