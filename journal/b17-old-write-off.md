@@ -15,3 +15,11 @@ The write-off was one total, taken from whatever losses the history had. The lig
 
 ## Cost
 The file grows by one id for each loss that is written off. An earlier build's file keeps its limit, but its total names no payment. So those losses count again until she next saves the limit, which errs towards "risky".
+
+## A change of role forgot a loss that was not written off
+A tester found the other half: after adding or dropping `--light`, or on a full node's empty disk, `lost` was 0 and she was told to hand over goods above her limit. There were two causes.
+
+- A light wallet never lists a payment that lost before its first leaf. A start now copies the other role's final losses to the wallet log, as `Lost` entries. Those are new in format 7.
+- The lattice does not link a receive to a send that arrives after it has lost. The owner's view now finds that receive in her chain, which it reads only for such a payment.
+
+The test is `a_loss_still_counts_after…` in `device/tests/light/roles.rs`. A light wallet that has lost its whole disk has neither source, and that case was not tried.

@@ -280,6 +280,7 @@ impl<D: Disk> Device<D> {
             requests,
         });
         self.retry_chain_state();
+        self.log_other_losses()?;
         self.insert_own_blocks(None);
         self.review_own_head();
         self.note_what_disk_had();

@@ -2,12 +2,14 @@
 //! device may be the only witness of. And the other role may have shown more as final, so until this one has got as far, the
 //! device answers as it does on a disk that is known to be old.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor};
 use kestrel_light::LightWallet;
 use kestrel_store::{Disk, Error, Log};
-use kestrel_wallet::Identity;
+use kestrel_wallet::full::FullAccount;
+use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
 use crate::role::AnyRole;
 use crate::{Device, ROOTS_FILE, light, stand_in_log};
@@ -22,6 +24,8 @@ pub(crate) struct OtherRole {
     finals: BTreeSet<BlockId>,
     /// The provisional payments that it has counted, and that the lattice lacked at the start.
     lacking: Vec<BlockId>,
+    /// What the owner has claimed and lost for good. That counts against her limit in either role.
+    losses: BTreeMap<BlockId, Loss>,
 }
 
 impl OtherRole {
@@ -48,6 +52,21 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn was_final_in_other_role(&self, send: &BlockId) -> bool {
         self.role.other_role().finals.contains(send)
+    }
+
+    /// Copies the other role's losses to the wallet log, since a light wallet stops reading the block log.
+    pub(crate) fn log_other_losses(&mut self) -> io::Result<()> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        for (send, loss) in &self.role.other_role().losses {
+            // A full disk must not stop the start. The other log is read again at the next.
+            if !account.owner.knows_of_loss(send)
+                && account.write(self.role.network(), LogEntry::Lost(*send, *loss)).is_ok()
+            {
+                account.sync()?;
+            }
+        }
+        account.owner.note_losses(self.role.other_role().losses.clone());
+        Ok(())
     }
 
     /// Ends a light wallet's wait for good, once it has got that far. Payments from `first_new` on are new in this run.
@@ -95,10 +114,16 @@ pub(crate) fn check_light_log(
             .map(|(send, _)| *send)
             .filter(|id| id.account != identity.address() && may_come(lattice, id))
             .collect(),
+        losses: losses(&wallet, &identity.address()),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
     })
+}
+
+fn losses(wallet: &LightWallet, owner: &Address) -> BTreeMap<BlockId, Loss> {
+    let (view, claimed) = (wallet.view(), wallet.entries().filter(|(_, entry)| entry.claim.is_some()));
+    claimed.filter_map(|(send, _)| Some((*send, Loss::of(&view.payment(send)?, owner)?))).collect()
 }
 
 /// Whether a block is not held, and has not lost for good.
@@ -141,6 +166,7 @@ pub(crate) fn check_block_log(
         Ok((theirs, log)) if theirs == *network => {
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
+            other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
@@ -150,6 +176,7 @@ pub(crate) fn check_block_log(
     if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
         unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
+        other.losses.extend(losses(&stand_in, &owner));
         if stand_in.held().last_root() > other.number {
             other.number = stand_in.held().last_root();
             other.successors = stand_in.held().network().successors().to_vec();

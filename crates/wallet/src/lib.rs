@@ -32,7 +32,7 @@ mod view;
 mod witness;
 
 pub use identity::{Credential, Identity};
-pub use log::LogEntry;
+pub use log::{LogEntry, Loss};
 pub use message::{HeadReply, Keep, Message, Receipt};
 pub use orders::{Order, Refusal};
 pub use owner::{Owner, RunSource};

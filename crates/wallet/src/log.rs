@@ -1,9 +1,9 @@
 //! What an owner must never forget.
 
-use kestrel_lattice::{Address, Block, BlockId, Hash, Signed};
+use kestrel_lattice::{Address, Block, BlockId, Hash, Signed, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::ChainState;
+use crate::{ChainState, Payment};
 
 /// One entry of the wallet log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,4 +38,24 @@ pub enum LogEntry {
     Accepted(BlockId),
     /// The payee of this [`crate::Order::request`] was not known to be enrolled. It goes before the block's entry.
     UncheckedPayee(Hash),
+    /// The log of the device's other role shows this loss, which the present role may never list.
+    Lost(BlockId, Loss),
+}
+
+/// A payment that the owner has claimed, and that is rejected for good.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The cents that were sent.
+    pub cents: u64,
+    /// Those that were recovered.
+    pub moved: u64,
+}
+
+impl Loss {
+    /// The loss in a payment that `owner` has claimed, if there is one.
+    pub fn of(payment: &Payment, owner: &Address) -> Option<Self> {
+        let Payment { payee, amount, judgement, .. } = payment;
+        let is_loss = payee == owner && judgement.is_final && judgement.verdict != Verdict::Applied;
+        if is_loss { Some(Self { cents: amount.cents(), moved: judgement.moved }) } else { None }
+    }
 }

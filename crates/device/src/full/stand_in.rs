@@ -18,7 +18,7 @@ use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
-use kestrel_wallet::{Identity, LogEntry, Payment, RunSource, View};
+use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::{Full, Intake};
 use crate::light::Light;
@@ -307,16 +307,9 @@ impl<D: Disk> Full<D> {
         sends.iter().all(|send| self.stand_in_keeps_word(send))
     }
 
-    /// The payments that she has claimed, and that the lattice has rejected for good. What she has lost by them counts against
-    /// her limit. A stand-in may never list them, and the lattice does not link a claim that came after its send had lost.
-    pub fn settled_losses(&self) -> BTreeMap<BlockId, Payment> {
-        let (Some(account), lattice) = (&self.account, &self.lattice) else { return BTreeMap::new() };
-        let (view, owner) = (account.view(lattice, true), lattice.address(account.account()));
-        let chain = (0..).map_while(|seq| lattice.winner(account.account(), seq));
-        let claimed = chain.filter_map(|at| lattice.block(at).source_id());
-        let is_loss =
-            |it: &Payment| it.payee == owner && it.judgement.is_final && it.judgement.verdict != Verdict::Applied;
-        claimed.filter_map(|send| Some((send, view.payment(&send).filter(is_loss)?))).collect()
+    /// What she has lost for good counts against her limit, and a stand-in may never list those payments.
+    pub fn settled_losses(&self) -> BTreeMap<BlockId, Loss> {
+        self.account.as_ref().map(|account| account.losses(&self.lattice)).unwrap_or_default()
     }
 
     fn stand_in_keeps_word(&self, send: &BlockId) -> bool {

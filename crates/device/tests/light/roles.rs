@@ -2,6 +2,7 @@
 
 use kestrel_device::Lookup;
 use kestrel_wallet::Refusal;
+use kestrel_wallet::page::Limit;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -86,4 +87,44 @@ fn going_back_to_a_full_node_denies_no_provisional_payment() {
     mesh.within(60, |mesh| mesh[OWNER].has_compared());
     assert!(mesh.is_applied(OWNER, &paid));
     mesh.submit(OWNER, &funded).unwrap();
+}
+
+fn lost(mesh: &mut Mesh) -> u64 {
+    while !mesh[OWNER].review_history() {}
+    mesh[OWNER].page(Limit { cents: 60, written_off: 0 }).summary().money.unwrap().lost
+}
+
+#[test]
+fn a_loss_still_counts_after_a_change_of_role_or_on_a_full_nodes_empty_disk() {
+    let mut counted = Vec::new();
+    for (kinds, is_wiped) in [("LGFF", false), ("LGlF", false), ("LGFF", true)] {
+        let (mut mesh, cheat) = (Mesh::new(kinds), 3);
+        let old = mesh.backup(cheat);
+        mesh.join(OWNER, cheat);
+        mesh.wait(10);
+        let send = mesh.pay(cheat, OWNER, 50);
+        mesh.within(100, |mesh| mesh.is_claimed(OWNER, &send));
+        mesh.start_from(cheat, old);
+        mesh.chain(&[LEDGER, GATEWAY, cheat]);
+        mesh.within(130, |mesh| mesh[cheat].may_sign());
+        let rival = mesh.pay(cheat, GATEWAY, 1);
+        mesh.within(10, |mesh| mesh.is_final(cheat, &rival));
+        mesh.cut_off(cheat);
+        mesh.join(OWNER, GATEWAY);
+        mesh.wait(60);
+        assert_eq!(lost(&mut mesh), 50);
+
+        if is_wiped {
+            mesh.lose_disk(OWNER)
+        } else {
+            change_role(&mut mesh)
+        }
+        for _ in 0..2 {
+            mesh.join(OWNER, GATEWAY);
+            mesh.wait(60);
+            counted.push(lost(&mut mesh));
+            mesh.cut_power(OWNER);
+        }
+    }
+    assert_eq!(counted, [50; 6]);
 }

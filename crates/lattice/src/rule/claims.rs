@@ -169,6 +169,17 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
+    /// An account's winning receive of a loser that it had named before that was held. [`Lattice::claim`] does not list such
+    /// a receive, so this reads the account's chain if there is one.
+    pub fn claim_while_dead(&self, send: Ref, account: Acct) -> Option<Ref> {
+        if !self.was_named_while_dead(Source::Other(send), account) {
+            return None;
+        }
+        let id = self.id(send);
+        let mut chain = (0..self.height(account)).rev().filter_map(|seq| self.winner(account, seq));
+        chain.find(|at| self.block(*at).source_id() == Some(id))
+    }
+
     /// What a block names, if it is a receive.
     pub(super) fn source_of(&self, at: Ref, fields: &Fields) -> Option<Source> {
         let LocalBody::Receive { source, offered } = fields.body else { return None };

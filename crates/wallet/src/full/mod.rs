@@ -5,6 +5,7 @@ mod inbox;
 mod index;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use inbox::Inbox;
 use index::Index;
@@ -13,7 +14,7 @@ use kestrel_proof::{FullProver, Judgement, Prover};
 use kestrel_sync::cap;
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
-use crate::{Balance, Check, Listing, Payment, Trace, View};
+use crate::{Balance, Check, Listing, Loss, Payment, Trace, View};
 
 /// What a full node keeps beside its lattice in order to find one account's payments.
 pub struct FullAccount {
@@ -57,6 +58,14 @@ impl FullAccount {
         self.index.scan(lattice, self.account, most)
     }
 
+    /// The payments that the account has claimed, and that are rejected for good. This reads its whole chain.
+    pub fn losses(&self, lattice: &Lattice<impl BlockStore>) -> BTreeMap<BlockId, Loss> {
+        let (view, owner) = (self.view(lattice, true), lattice.address(self.account));
+        let chain = (0..).map_while(|seq| lattice.winner(self.account, seq));
+        let claimed = chain.filter_map(|at| lattice.block(at).source_id());
+        claimed.filter_map(|send| Some((send, Loss::of(&view.payment(&send)?, &owner)?))).collect()
+    }
+
     /// The listed payment that arrived last.
     pub fn newest_listed(&self) -> Option<Ref> {
         self.index.payments.last().copied()
@@ -72,6 +81,8 @@ impl<S: BlockStore> FullView<'_, S> {
             LocalBody::Open | LocalBody::Receive { .. } => return None,
         };
         let status = lattice.status(at);
+        let claim =
+            if claim.is_none() && payee == self.account.account { lattice.claim_while_dead(at, payee) } else { claim };
         let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
         Some(Payment {
             payer: lattice.address(fields.account),

@@ -14,7 +14,7 @@ use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Listing, LogEntry, Payment, View};
+use crate::{ChainState, Listing, LogEntry, Loss, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -41,7 +41,7 @@ pub struct Owner {
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
     /// The payments that she has claimed and lost for good, which her store may not list as claimed.
-    losses: BTreeMap<BlockId, Payment>,
+    losses: BTreeMap<BlockId, Loss>,
     /// Her head at the last [`Owner::review_head`], once her store has caught up.
     reviewed_head: Option<BlockId>,
     /// The last head that the ledger has named in answer to a head query of this run.
@@ -143,6 +143,7 @@ impl Owner {
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
             LogEntry::Accepted(id) => self.accepted = Some(id),
             LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
+            LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
         Vec::new()
     }
@@ -212,8 +213,13 @@ impl Owner {
     }
 
     /// Tells her of the payments that she has claimed and lost for good.
-    pub fn note_losses(&mut self, losses: BTreeMap<BlockId, Payment>) {
-        self.losses = losses;
+    pub fn note_losses(&mut self, losses: BTreeMap<BlockId, Loss>) {
+        self.losses.extend(losses);
+    }
+
+    /// Whether she has been told of this one, or her wallet log has it.
+    pub fn knows_of_loss(&self, send: &BlockId) -> bool {
+        self.losses.contains_key(send)
     }
 
     /// The cents of those that her history does not count.
@@ -221,7 +227,7 @@ impl Owner {
         self.noted_losses().map(|send| self.unlisted_loss(view, send)).fold(0, u64::saturating_add)
     }
 
-    /// As given to [`Owner::note_losses`].
+    /// As given to [`Owner::note_losses`], or in her wallet log.
     pub(crate) fn noted_losses(&self) -> impl Iterator<Item = &BlockId> {
         self.losses.keys()
     }
@@ -232,8 +238,8 @@ impl Owner {
         if view.payment(send).is_some_and(|listed| listed.claimed_at.is_some()) {
             return 0;
         }
-        let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.amount.cents());
-        relied_on.saturating_sub(loss.judgement.moved)
+        let relied_on = self.recovered_when_claimed(send).unwrap_or(loss.cents);
+        relied_on.saturating_sub(loss.moved)
     }
 
     /// Whether she is about to claim this send.
