@@ -2,6 +2,7 @@
 
 use kestrel_device::Lookup;
 use kestrel_wallet::Refusal;
+use kestrel_wallet::page::Limit;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -61,4 +62,69 @@ fn a_change_of_role_takes_nothing_back_across_restarts_and_stops_no_trade() {
         mesh.within(150, |mesh| mesh[OWNER].has_compared());
         mesh.throughout(10, takes_nothing_back);
     }
+}
+
+/// No checkpoint has come since the full node last ran, and she is not the payment's witness.
+#[test]
+fn going_back_to_a_full_node_denies_no_provisional_payment() {
+    let (relay, payer, stranger, nobody) = (3, 4, 5, 6);
+    let mut mesh = Mesh::new("LGFFll");
+    change_role(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
+    mesh.cut_off(GATEWAY);
+    mesh.chain(&[payer, relay, OWNER]);
+    mesh.wait(30);
+    let paid = mesh.pay(payer, OWNER, 2000);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &paid));
+
+    change_role(&mut mesh);
+    mesh.join(OWNER, stranger);
+    mesh.throughout(200, |mesh| !mesh[OWNER].has_compared());
+    let funded = mesh.order(nobody, BALANCE + 1000);
+    assert_eq!(mesh.submit(OWNER, &funded), Err(Refusal::NotReady));
+    mesh.join(OWNER, relay);
+    mesh.within(60, |mesh| mesh[OWNER].has_compared());
+    assert!(mesh.is_applied(OWNER, &paid));
+    mesh.submit(OWNER, &funded).unwrap();
+}
+
+fn lost(mesh: &mut Mesh) -> u64 {
+    while !mesh[OWNER].review_history() {}
+    mesh[OWNER].page(Limit { cents: 60, written_off: 0 }).summary().money.unwrap().lost
+}
+
+#[test]
+fn a_loss_still_counts_after_a_change_of_role_or_on_a_full_nodes_empty_disk() {
+    let mut counted = Vec::new();
+    for (kinds, is_wiped) in [("LGFF", false), ("LGlF", false), ("LGFF", true)] {
+        let (mut mesh, cheat) = (Mesh::new(kinds), 3);
+        let old = mesh.backup(cheat);
+        mesh.join(OWNER, cheat);
+        mesh.wait(10);
+        let send = mesh.pay(cheat, OWNER, 50);
+        mesh.within(100, |mesh| mesh.is_claimed(OWNER, &send));
+        mesh.start_from(cheat, old);
+        mesh.chain(&[LEDGER, GATEWAY, cheat]);
+        mesh.within(130, |mesh| mesh[cheat].may_sign());
+        let rival = mesh.pay(cheat, GATEWAY, 1);
+        mesh.within(10, |mesh| mesh.is_final(cheat, &rival));
+        mesh.cut_off(cheat);
+        mesh.join(OWNER, GATEWAY);
+        mesh.wait(60);
+        assert_eq!(lost(&mut mesh), 50);
+
+        if is_wiped {
+            mesh.lose_disk(OWNER)
+        } else {
+            change_role(&mut mesh)
+        }
+        for _ in 0..2 {
+            mesh.join(OWNER, GATEWAY);
+            mesh.wait(60);
+            counted.push(lost(&mut mesh));
+            mesh.cut_power(OWNER);
+        }
+    }
+    assert_eq!(counted, [50; 6]);
 }
