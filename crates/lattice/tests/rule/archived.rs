@@ -62,27 +62,36 @@ proptest! {
 
     #[test]
     fn eviction_and_snapshots_change_no_answer(seed: u64) {
-        let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
-        let mut items = tangle(&fixture, &mut rng);
-        // Checkpoints and some blocks come early, so that there is something to evict while others still arrive.
-        for _ in 0..rng.random_range(0..3) {
-            let (from, to) = (rng.random_range(0..items.len()), rng.random_range(0..items.len()));
-            items.swap(from, to);
+        check_eviction(seed, IN_GRACE);
+    }
+
+    #[test]
+    fn nor_do_they_if_sends_are_forced_at_once(seed: u64) {
+        check_eviction(seed, PAST_GRACE);
+    }
+}
+
+fn check_eviction(seed: u64, choices: &[Forcing]) {
+    let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
+    let mut items = tangle(&fixture, &mut rng, choices);
+    // Checkpoints and some blocks come early, so that there is something to evict while others still arrive.
+    for _ in 0..rng.random_range(0..3) {
+        let (from, to) = (rng.random_range(0..items.len()), rng.random_range(0..items.len()));
+        items.swap(from, to);
+    }
+    items.sort_by_key(|item| matches!(item, Item::Block(_)));
+    let (mut lattice, mut whole, mut snapshots) = (empty(&fixture), empty(&fixture), Snapshots::default());
+    for batch in items.chunks(rng.random_range(1..8)) {
+        for lattice in [&mut lattice, &mut whole] {
+            batch.iter().for_each(|item| insert(lattice, item));
+            lattice.update();
         }
-        items.sort_by_key(|item| matches!(item, Item::Block(_)));
-        let (mut lattice, mut whole, mut snapshots) = (empty(&fixture), empty(&fixture), Snapshots::default());
-        for batch in items.chunks(rng.random_range(1..8)) {
-            for lattice in [&mut lattice, &mut whole] {
-                batch.iter().for_each(|item| insert(lattice, item));
-                lattice.update();
-            }
-            evict_below(&mut lattice, rng.random_range(0..=whole.len()));
-            snapshots.step(&mut lattice);
-            if rng.random_bool(0.1) {
-                (lattice, snapshots.0) = (Lattice::new(fixture.network.clone(), lattice.store().clone()), None);
-            }
-            assert_same(&lattice, &whole);
+        evict_below(&mut lattice, rng.random_range(0..=whole.len()));
+        snapshots.step(&mut lattice);
+        if rng.random_bool(0.1) {
+            (lattice, snapshots.0) = (Lattice::new(fixture.network.clone(), lattice.store().clone()), None);
         }
+        assert_same(&lattice, &whole);
     }
 }
 

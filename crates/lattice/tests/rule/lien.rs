@@ -5,7 +5,7 @@
 use super::*;
 
 /// Three accounts pay one another. The ledger hears one account's blocks at a time, so sources lag behind receives.
-fn history(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
+fn history(fixture: &Fixture, rng: &mut StdRng, choices: &[Forcing]) -> Vec<Item> {
     let id = |block: &Block| fixture.network.id(block);
     let mut blocks: Vec<Block> = (0..3).map(|n| fixture.open(n)).collect();
     let mut heads: Vec<BlockId> = blocks.iter().map(id).collect();
@@ -33,7 +33,7 @@ fn history(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
                 }
                 ledger.update();
                 checkpoints.push(match rng.random_bool(0.8) {
-                    true => anchor_by_policy(fixture, &mut ledger, rng),
+                    true => anchor_by_policy(fixture, &mut ledger, rng, choices),
                     false => anchor_anything(fixture, &mut ledger, rng),
                 });
             }
@@ -44,10 +44,19 @@ fn history(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
 
 #[test]
 fn forfeits_are_the_plain_rule_s_in_any_order() {
+    check_forfeits(IN_GRACE);
+}
+
+#[test]
+fn so_they_are_if_sends_are_forced_at_once() {
+    check_forfeits(PAST_GRACE);
+}
+
+fn check_forfeits(choices: &[Forcing]) {
     let mut most_forfeits = 0;
     for seed in 0..300 {
         let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
-        let mut items = history(&fixture, &mut rng);
+        let mut items = history(&fixture, &mut rng, choices);
         items.shuffle(&mut rng);
         if rng.random_bool(0.7) {
             // The agency's blocks come last, after the checkpoints that forced sends for want of them.

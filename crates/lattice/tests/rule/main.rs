@@ -13,13 +13,19 @@ use kestrel_lattice::{
     Address, Amount, Block, BlockId, BlockStore, Body, Checkpoint, Forcing, Hash, Lattice, MemoryStore, Posting,
     PostingHistory, Ref, Verdict, plain,
 };
-use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
+use proptest::prelude::{ProptestConfig, TestCaseError, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
 enum Item {
     Block(Block),
     Checkpoint(Checkpoint),
 }
+
+/// What a ledger draws its treatment of a send from, until a cheat's grace has ended.
+const IN_GRACE: &[Forcing] = &[Forcing::NotYet, Forcing::Alone, Forcing::Alone, Forcing::WithUpstream];
+/// The same, afterwards.
+const PAST_GRACE: &[Forcing] =
+    &[Forcing::NotYet, Forcing::Alone, Forcing::WithUpstream, Forcing::AtOnce, Forcing::AtOnce];
 
 fn empty(fixture: &Fixture) -> Lattice<MemoryStore> {
     Lattice::new(fixture.network.clone(), MemoryStore::default())
@@ -33,7 +39,7 @@ fn insert(lattice: &mut Lattice<MemoryStore>, item: &Item) {
 }
 
 /// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears some of them, late.
-fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
+fn tangle(fixture: &Fixture, rng: &mut StdRng, choices: &[Forcing]) -> Vec<Item> {
     let accounts = rng.random_range(1..5);
     let (forking, huge) = (rng.random_range(0.0..0.5), rng.random_bool(0.2));
     let mut blocks: Vec<Block> = (0..accounts).map(|n| fixture.open(n)).collect();
@@ -76,7 +82,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
             }
             ledger.update();
             checkpoints.push(match rng.random_bool(0.8) {
-                true => anchor_by_policy(fixture, &mut ledger, rng),
+                true => anchor_by_policy(fixture, &mut ledger, rng, choices),
                 false => anchor_anything(fixture, &mut ledger, rng),
             });
         }
@@ -93,39 +99,58 @@ fn anchor(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, heads: Vec<Block
     checkpoint
 }
 
-/// Anchors a proposal, which must change no decided outcome unless it forces a postponed send, and must foretell its own postings.
-fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &mut StdRng) -> Checkpoint {
+/// Anchors a proposal, which must foretell its own postings. It must change no decided outcome, unless it forces a
+/// postponed send that then moves less.
+fn anchor_by_policy(
+    fixture: &Fixture,
+    ledger: &mut Lattice<MemoryStore>,
+    rng: &mut StdRng,
+    choices: &[Forcing],
+) -> Checkpoint {
     let most = *[1, 3, 10, 1000].choose(rng).unwrap();
-    let choices = [Forcing::NotYet, Forcing::Alone, Forcing::Alone, Forcing::WithUpstream, Forcing::AtOnce];
     let forcings: [Forcing; 3] = std::array::from_fn(|_| *choices.choose(rng).unwrap());
     let forcing = |send: Ref| forcings[send.0 as usize % 3];
     let proposal = ledger.propose_forcing(most, forcing);
     let overdue: Vec<Ref> = ledger.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
-    let (at_once, others): (Vec<Ref>, _) = proposal.forced.iter().partition(|send| forcing(**send) == Forcing::AtOnce);
-    assert!(
-        !overdue.is_empty()
-            || others.len() <= usize::from(at_once.iter().all(|at| ledger.status(*at).verdict != Verdict::Waiting))
-    );
-    let overruled = Vec::from_iter(at_once.iter().copied().filter(|at| ledger.status(*at).verdict != Verdict::Waiting));
+    let (waited, overruled): (Vec<Ref>, Vec<Ref>) =
+        proposal.forced.iter().partition(|send| ledger.status(**send).verdict == Verdict::Waiting);
+    assert!(!overdue.is_empty() || waited.len() <= 1 || waited.iter().all(|send| forcing(*send) == Forcing::AtOnce));
+    assert!(overruled.iter().all(|send| forcing(*send) == Forcing::AtOnce), "it is not due");
     assert!(overruled.iter().all(|send| rests_on_open_loser(ledger, *send)), "it would not have been postponed");
-    let is_behind_overruled = |send: &Ref| overruled.iter().any(|other| is_in_past(ledger, *other, *send));
-    let excused = Vec::from_iter(ledger.refs(0..ledger.len()).filter(is_behind_overruled));
     assert!(proposal.postings.len() <= most);
     let outcome = |ledger: &Lattice<_>, at| (ledger.status(at).verdict, ledger.moved(at));
-    let before: Vec<_> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
+    let before: BTreeMap<_, _> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
     let checkpoint = anchor(fixture, ledger, proposal.heads);
-    for send in overdue.iter().filter(|send| !proposal.is_partial && !proposal.forced.contains(send)) {
-        assert!(rests_on_open_loser(ledger, *send) || excused.contains(send), "an overdue send is left");
+
+    let short = Vec::from_iter(overruled.iter().copied().filter(|send| ledger.moved(*send) < before[send].1));
+    let is_at_or_after_short = |at: Ref| short.iter().any(|send| is_in_past(ledger, *send, at));
+    let is_send = |at: Ref| matches!(ledger.block(at).body, Body::Send { .. });
+    if !proposal.is_partial {
+        for send in overdue.iter().filter(|send| !proposal.forced.contains(send)) {
+            assert!(rests_on_open_loser(ledger, *send), "an overdue send is left");
+        }
+        for (_, account) in ledger.accounts_in(0..=u64::MAX) {
+            let next = ledger.unanchored(account).iter().copied().find(|at| is_send(*at));
+            // One that waited behind a send that was forced for another reason goes into the next checkpoint.
+            let is_behind_other =
+                |send| ledger.lineage(send).any(|at| waited.contains(&at) && forcing(at) != Forcing::AtOnce);
+            let is_due = |send| forcing(send) == Forcing::AtOnce && !is_behind_other(send);
+            assert!(!next.is_some_and(is_due), "a send that is due at once is left");
+        }
     }
-    for (at, was) in before {
-        let is_rejected = was.0 == Verdict::Unfunded && proposal.postings.iter().any(|(posted, _)| *posted == at);
-        let is_rejected = is_rejected && !overruled.contains(&at);
+    for (&at, &was) in &before {
+        let (now, is_posted) = (outcome(ledger, at), proposal.postings.iter().any(|(posted, _)| *posted == at));
+        let is_rejected = was.0 == Verdict::Unfunded && is_posted && !overruled.contains(&at);
         assert!(!is_rejected || !follows_claim_of_open_loser(ledger, at), "a rejection rests on an open fork");
-        assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting || excused.contains(&at));
-        if proposal.forced.contains(&at) && !overruled.contains(&at) {
-            assert_eq!(was.0, Verdict::Waiting);
-            // What an overdue send waited for may have been forced before it, and may cover it.
-            assert!(!overdue.is_empty() || at_once.len() > 1 || outcome(ledger, at).0 == Verdict::Unfunded);
+        if now != was && was.0 != Verdict::Waiting {
+            assert!(is_at_or_after_short(at) && was.0 != Verdict::Lost, "a decided outcome has changed");
+            assert!(!is_send(at) || !is_posted || short.contains(&at), "a send is anchored short, and was not forced");
+            assert!(now.1 <= was.1, "it has gained by a send that moved less");
+        }
+        if waited.contains(&at) {
+            // What it waited for may have been forced before it, and may cover it.
+            let follows_another = waited.iter().any(|other| *other != at && is_in_past(ledger, *other, at));
+            assert!(follows_another || now.0 == Verdict::Unfunded, "a forced send is applied");
         }
     }
     let mut proposed = proposal.postings;
@@ -236,40 +261,50 @@ proptest! {
 
     #[test]
     fn any_order_gives_the_plain_rule_s_verdicts(seed: u64) {
-        let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
-        let mut items = tangle(&fixture, &mut rng);
-        let gaps = *[0.0, 0.0, 0.05].choose(&mut rng).unwrap();
-        items.retain(|_| !rng.random_bool(gaps));
-
-        let mut in_order = empty(&fixture);
-        items.iter().for_each(|item| insert(&mut in_order, item));
-        in_order.update();
-
-        let mut arrivals: Vec<&Item> = items.iter().chain(items.choose_multiple(&mut rng, 5)).collect();
-        let disorder = rng.random_range(1..=arrivals.len());
-        arrivals.chunks_mut(disorder).for_each(|chunk| chunk.shuffle(&mut rng));
-        let (mut shuffled, mut finals) = (empty(&fixture), plain::Outcome::default().statuses);
-        for batch in arrivals.chunks(rng.random_range(1..8)) {
-            batch.iter().for_each(|item| insert(&mut shuffled, item));
-            shuffled.update();
-            let (said, due) = plain::said_and_due(&shuffled);
-            prop_assert_eq!(&said, &due);
-            prop_assert!(finals.iter().all(|(id, status)| said.statuses[id] == *status), "final is for ever");
-            finals = said.statuses.into_iter().filter(|(_, status)| status.is_final).collect();
-            let waiting = shuffled.refs(0..shuffled.len()).filter(|at| shuffled.status(*at).verdict == Verdict::Waiting);
-            prop_assert!(shuffled.waiting().eq(waiting));
-            prop_assert_eq!(shuffled.provisional() as usize, shuffled.len() as usize - finals.len());
-        }
-
-        check_postings(&shuffled);
-        prop_assert_eq!(cheats(&shuffled), provable_cheats(&shuffled));
-        let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
-        for other in [&in_order, &restarted] {
-            prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);
-            prop_assert_eq!(other.digest(), shuffled.digest());
-            prop_assert_eq!(cheats(other), cheats(&shuffled));
-        }
+        check_any_order(seed, IN_GRACE)?;
     }
+
+    #[test]
+    fn so_it_does_if_sends_are_forced_at_once(seed: u64) {
+        check_any_order(seed, PAST_GRACE)?;
+    }
+}
+
+fn check_any_order(seed: u64, choices: &[Forcing]) -> Result<(), TestCaseError> {
+    let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
+    let mut items = tangle(&fixture, &mut rng, choices);
+    let gaps = *[0.0, 0.0, 0.05].choose(&mut rng).unwrap();
+    items.retain(|_| !rng.random_bool(gaps));
+
+    let mut in_order = empty(&fixture);
+    items.iter().for_each(|item| insert(&mut in_order, item));
+    in_order.update();
+
+    let mut arrivals: Vec<&Item> = items.iter().chain(items.choose_multiple(&mut rng, 5)).collect();
+    let disorder = rng.random_range(1..=arrivals.len());
+    arrivals.chunks_mut(disorder).for_each(|chunk| chunk.shuffle(&mut rng));
+    let (mut shuffled, mut finals) = (empty(&fixture), plain::Outcome::default().statuses);
+    for batch in arrivals.chunks(rng.random_range(1..8)) {
+        batch.iter().for_each(|item| insert(&mut shuffled, item));
+        shuffled.update();
+        let (said, due) = plain::said_and_due(&shuffled);
+        prop_assert_eq!(&said, &due);
+        prop_assert!(finals.iter().all(|(id, status)| said.statuses[id] == *status), "final is for ever");
+        finals = said.statuses.into_iter().filter(|(_, status)| status.is_final).collect();
+        let waiting = shuffled.refs(0..shuffled.len()).filter(|at| shuffled.status(*at).verdict == Verdict::Waiting);
+        prop_assert!(shuffled.waiting().eq(waiting));
+        prop_assert_eq!(shuffled.provisional() as usize, shuffled.len() as usize - finals.len());
+    }
+
+    check_postings(&shuffled);
+    prop_assert_eq!(cheats(&shuffled), provable_cheats(&shuffled));
+    let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
+    for other in [&in_order, &restarted] {
+        prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);
+        prop_assert_eq!(other.digest(), shuffled.digest());
+        prop_assert_eq!(cheats(other), cheats(&shuffled));
+    }
+    Ok(())
 }
 
 /// The agency's open, and two mints that compete to follow it, the lower hash first.
