@@ -89,3 +89,12 @@ Settled blocks reach a restored full node without their signatures. It therefore
 Such an anchor now proves the block, once the new key's first checkpoint counts and the node is not switching. The test is `a_restored_full_node_whose_last_block_stands…`.
 A restored node that has counted a void checkpoint, or lacks some that stand, still waits for the repeats. A review found that its owner could not overrule that, so in a cut-off village she could never pay.
 She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet log names the block that she has accepted, in a new entry. If that block was a forgery, her next one makes it hers.
+
+## A full disk in a merge showed a void payment as final
+**How it showed.** A tester found it. A stall's disk filled in a merge, and it then heard of a new ledger key. Its status named that key with `switching_ledger: false`, and it advised accepting a payment that only a void checkpoint had made final.
+
+**Cause.** The lattice follows a new key only once the rest of the bundle is in, and both answers came from the lattice alone.
+
+**Fix.** While a key waits for the lattice, the node answers 507 about payments and balances, and its status says `switching_ledger`. Test: `a_full_disk_in_a_merge_shows_no_verdict…` in `device/tests/stolen_ledger_key.rs`.
+
+**Cost.** Such a node shows no verdict until it has room, even if the new key voids nothing.

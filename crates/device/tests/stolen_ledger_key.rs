@@ -945,3 +945,19 @@ fn a_full_disk_in_a_merge_drops_neither_a_new_ledger_key_nor_the_proof_of_a_late
     }
     assert!(outcomes.iter().all(|(_, would_fork, has_key)| !would_fork && *has_key), "{outcomes:?}");
 }
+
+/// Its lattice cannot follow the new key yet, so what it has as final may rest on a void checkpoint.
+#[test]
+fn a_full_disk_in_a_merge_shows_no_verdict_under_a_replaced_key_and_says_that_it_is_switching() {
+    let mut mesh = Mesh::new("LGF");
+    fill_old_disk_in_a_merge(&mut mesh);
+    let state = |mesh: &mut Mesh| (mesh[PHONE].keep_final(), mesh[PHONE].is_switching_ledger());
+    assert_eq!(state(&mut mesh), (true, false));
+    let carrier = mesh[LEDGER].network().handover().unwrap().clone();
+    tell(&mut mesh, PHONE, vec![checkpoints(&carrier)]);
+    assert_eq!(state(&mut mesh), (false, true));
+
+    mesh.disk(PHONE).set_room(None);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.within(130, |mesh| agree(mesh, PHONE) && state(mesh) == (true, false));
+}

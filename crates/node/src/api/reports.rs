@@ -197,7 +197,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             archived: store.map_or(0, |it| it.archived()),
             equivocation: device.equivocation(),
             ledger: device.network().ledger().address().to_string(),
-            switching_ledger: lattice.is_some_and(|it| it.is_switching()),
+            switching_ledger: device.is_switching_ledger(),
             heard_bytes: device.heard().clone(),
             repeats: lattice.map_or(0, |it| it.repeats()),
             merge: device.merge_progress().map(|progress| Merge {
