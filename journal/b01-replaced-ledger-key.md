@@ -98,3 +98,12 @@ She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet l
 **Fix.** While a key waits for the lattice, the node answers 507 about payments and balances, and its status says `switching_ledger`. Test: `a_full_disk_in_a_merge_shows_no_verdict…` in `device/tests/stolen_ledger_key.rs`.
 
 **Cost.** Such a node shows no verdict until it has room, even if the new key voids nothing.
+
+## A thief's state root raised the alarm against the new key
+**How it showed.** A tester found it. A phone had counted a thief's checkpoint 3, and the new key followed the true checkpoint 3. The phone then reported `false_state_root: 3` until it restarted. Its verdicts were right.
+
+**Cause.** It kept the thief's root, since the handover does not void that number, and compared it with the true state.
+
+**Fix.** A replaced key's root that fails its check is dropped with no alarm. Test: `a_thief_s_root_raises_no_alarm…` in `device/tests/roots.rs`.
+
+**Cost.** A false root that the old ledger itself had signed is no longer reported after a restart under the new key.

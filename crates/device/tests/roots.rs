@@ -203,3 +203,31 @@ fn a_new_ledger_key_voids_only_the_roots_after_its_handover() {
         assert_eq!((node.run(None), node.roots.false_root()), (Some(3), None));
     }
 }
+
+/// The node has counted a thief's checkpoint 2. The new key follows the true checkpoint 2, so that number is not void.
+#[test]
+fn a_thief_s_root_raises_no_alarm_once_the_key_is_replaced() {
+    let mut node = Node::new();
+    let (_, shared) = node.town.lattice.last_checkpoint();
+    let first = node.town.lattice.checkpoints_numbered(1).next().unwrap();
+    let stolen = node.count();
+    node.receive(stolen);
+    assert_eq!(node.run(None), Some(2));
+
+    let (network, key) = (node.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let last = Checkpoint::sign(&network, &node.town.fixture.ledger, 2, shared, Vec::new());
+    let successor = Successor { key: key.public(), after: 2, repeats_to: 3 };
+    let milestones = vec![(1, shared), (2, last.hash(&network))];
+    let handover = Some(Handover::sign_with_milestones(&network, &node.town.keys[0], 1, successor, milestones).into());
+    let carrier = Checkpoint { handover, ..Checkpoint::sign(&network, &key, 3, last.hash(&network), Vec::new()) };
+    for checkpoint in [&carrier, &first, &last] {
+        node.town.lattice.insert_checkpoint(checkpoint);
+        node.town.lattice.update();
+    }
+    assert_eq!(node.town.lattice.last_checkpoint().0, 3);
+    assert_eq!((node.run(None), node.roots.false_root()), (None, None));
+
+    node.town.fixture.ledger = key;
+    node.receive(node.any_root(3));
+    assert_eq!((node.run(None), node.roots.false_root()), (None, Some(3)), "the new key's roots are still checked");
+}

@@ -266,12 +266,16 @@ impl<F: File> Roots<F> {
             self.held = self.held.split_off(&number);
             return;
         }
-        if !lattice.is_disputed() {
-            tracing::error!(number, "ALARM: the ledger has signed a state root that its checkpoints do not give");
-        }
         self.held.remove(&number);
         // False roots must not crowd the last true one out of what a start reads back.
         self.is_saved = false;
+        // A thief of a replaced key may have signed it, which says nothing of the ledger.
+        if lattice.network().is_before_handover(number) {
+            return;
+        }
+        if !lattice.is_disputed() {
+            tracing::error!(number, "ALARM: the ledger has signed a state root that its checkpoints do not give");
+        }
         if self.false_root() < Some(number) {
             self.false_root = Some(root);
         }
