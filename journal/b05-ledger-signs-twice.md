@@ -60,3 +60,13 @@ and could not get it. Its owner overruled, and forked.
 `a_wiped_light_wallet_gets_its_chain_back_from_a_ledger…` failed before. No format has changed.
 
 **Cost.** An old folder that nobody in reach can tell from a crashed one now also proves its last checkpoint to light wallets, as it already did to full nodes.
+
+## A listening ledger gave an old state today's date
+**How it showed.** A review of the last fix found it. A light wallet dates a proof by its state root. A ledger on a snapshot signed the root of its last checkpoint with today's minute, so a cut-off stall could take a proof of that old state for a fresh one.
+
+**Fix.** While it listens, the ledger gives a root the date of the newest earlier root that it holds. Test: `a_listening_ledger_does_not_date…` in `device/tests/light/tip_check.rs`.
+
+**Cost.** Proofs at such a root count as outdated sooner than they need to. No format has changed.
+
+**What remains.** A ledger that holds no earlier root still uses its clock (`nor_does_a_listening_ledger_that_holds_no_earlier_root`, which is expected to fail). Checkpoints have no date, and a date of zero would
+set back the clock by which wallets judge proofs and certificates. The database would have to keep the date of each checkpoint, which was not tried.

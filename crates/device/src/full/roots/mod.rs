@@ -44,6 +44,7 @@ pub struct Roots<F> {
     links: BTreeMap<Peer, Link>,
     /// The ledger's clock, in minutes since 1970.
     minute: u32,
+    is_listening: bool,
 }
 
 /// Changes whenever a new ledger key has changed what the lattice's checkpoints anchor, which voids the tree.
@@ -79,6 +80,7 @@ impl<F: File> Roots<F> {
             history: History::of(lattice),
             links: BTreeMap::new(),
             minute: 0,
+            is_listening: false,
         })
     }
 
@@ -117,6 +119,12 @@ impl<F: File> Roots<F> {
     /// Sets the time of day that the ledger writes in the roots that it signs, in minutes since 1970.
     pub fn set_minute(&mut self, minute: u32) {
         self.minute = minute;
+    }
+
+    /// Says whether the ledger still waits for a gateway. Its state may then be an old one, so a root that it signs gets
+    /// the date of the root before it, and no proof looks fresher than it is.
+    pub fn set_listening(&mut self, is_listening: bool) {
+        self.is_listening = is_listening;
     }
 
     /// Takes a root from any peer. One that is not authentic is no offence: it may be that of a ledger key that only
@@ -162,7 +170,11 @@ impl<F: File> Roots<F> {
                 && !self.held.contains_key(&number)
                 && may_sign(lattice, key, number)
             {
-                self.keep(StateRoot::sign(lattice.network(), key, number, hash, self.minute));
+                let minute = match self.held.range(..number).next_back() {
+                    Some((_, earlier)) if self.is_listening => earlier.minute,
+                    _ => self.minute,
+                };
+                self.keep(StateRoot::sign(lattice.network(), key, number, hash, minute));
             }
             self.check(lattice, clock, number, hash);
         }
