@@ -188,6 +188,8 @@ kinds! {
     DeniedOnOldDisk: "allowed: payments denied on an old disk that no answer had yet shown to be old",
     BeforePostponedSource: "allowed: receives anchored before a source that waited for a fork to be anchored",
     ForcedOnRivalsTime: "allowed: sends forced by the time that a send on a branch that they had beaten had waited",
+    ForcedTogether: "allowed: checkpoints that forced several waiting sends of cheats whose grace had ended",
+    ForcedThoughPostponed: "allowed: sends of such cheats forced, though they rested on a fork that was not anchored",
     SavedOnLostWitness: "allowed: answers of saved after the witness had lost its disk",
     SavedOnLyingWitness: "allowed: answers of saved on a hostile witness's receipt alone",
     GoneWithTwoDisks: "allowed: saved payments gone with the disks of both payer and witness",
@@ -195,7 +197,9 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 15] = [
+const RARE: [Event; 17] = [
+    Event::ForcedTogether,
+    Event::ForcedThoughPostponed,
     Event::ForcedOnRivalsTime,
     Event::DeniedOnOldDisk,
     Event::BeforePostponedSource,

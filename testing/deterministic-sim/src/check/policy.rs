@@ -59,12 +59,15 @@ impl World {
             self.oracle.exposed.extend(blocks.iter().map(|(id, _)| *id));
         }
         let view = View { host, number: lattice.last_checkpoint().0 + 1, outcomes, cheats, time };
-        let has_loser = view.outcomes.values().any(|outcome| outcome.verdict == Verdict::Lost);
-        for (id, outcome) in view.outcomes.iter().filter(|(_, outcome)| outcome.verdict != Verdict::Lost) {
-            let is_new = !self.oracle.waiting_since.contains_key(id);
-            if is_new && (outcome.is_waiting() || has_loser && self.rests_on_postponed_send(&view, &[], id)) {
-                self.oracle.waiting_since.insert(*id, time);
-            }
+        let is_new = |id: &BlockId| !self.oracle.waiting_since.contains_key(id);
+        let mut held_up = Vec::from_iter(view.outcomes.keys().copied().filter(|id| self.is_waiting_send(&view, id)));
+        if view.outcomes.values().any(|outcome| outcome.verdict == Verdict::Lost) {
+            // A clock starts only if the ledger does postpone the send, and has a reason to.
+            let postponed = lattice.propose(self.plan.settings.most).postponed.into_iter().map(|at| lattice.id(at));
+            held_up.extend(postponed.filter(|id| is_new(id) && self.rests_on_postponed_send(&view, &[], id)));
+        }
+        for id in held_up {
+            self.oracle.waiting_since.entry(id).or_insert(time);
         }
         view
     }
@@ -77,7 +80,7 @@ impl World {
         }
         let postings: Vec<Posting> = entry.postings(&network).collect();
         let (mut decision, mut posted) = (Decision::default(), BTreeSet::new());
-        let mut forced_alone = 0;
+        let (mut forced_alone, mut are_past_grace) = (0, true);
         for Posting { id, change, .. } in &postings {
             let outcome = view.outcomes.get(id).filter(|outcome| outcome.verdict != Verdict::Lost);
             let Some((outcome, block)) = outcome.zip(self.oracle.blocks.get(id)) else {
@@ -88,20 +91,40 @@ impl World {
             match block.body {
                 Body::Send { .. } if outcome.is_waiting() => {
                     decision.forced.push(*id);
-                    if !self.is_at_or_upstream_of_overdue(view, id) && !self.is_past_grace(view, id) {
+                    if !self.is_at_or_upstream_of_overdue(view, id) {
                         forced_alone += 1;
-                        ensure!(forced_alone == 1, "checkpoint {number} forces two sends before their deadline");
+                        are_past_grace &= self.is_past_grace(view, id);
+                        ensure!(
+                            forced_alone == 1 || are_past_grace,
+                            "checkpoint {number} forces two sends before their deadline"
+                        );
+                        self.coverage.note_if(forced_alone == 2, Event::ForcedTogether);
                     }
                     self.check_forced(view, id, &posted)?;
                 }
-                Body::Send { .. } if self.is_past_grace(view, id) && self.rests_on_postponed_send(view, &[], id) => {
-                    decision.forced.push(*id);
-                }
                 Body::Send { .. } => {
-                    ensure!(change.unsigned_abs() == outcome.moved, "{id:?} was {outcome}, and is posted as {change}");
                     let receives = self.oracle.chain(id).filter(|_| outcome.verdict == Verdict::Unfunded);
                     let has_lost = |it: &BlockId| view.outcomes.get(it).is_some_and(|it| it.verdict == Verdict::Lost);
-                    decision.written_off.extend(receives.filter_map(|(_, block)| block.source_id()).filter(has_lost));
+                    let mut losers =
+                        Vec::from_iter(receives.filter_map(|(_, block)| block.source_id()).filter(has_lost));
+                    let (cents, mut least) = (change.unsigned_abs(), outcome.moved);
+                    if self.is_past_grace(view, id) {
+                        let missing = self.postponed_money(view, &postings, id);
+                        let open_losers = losers.extract_if(.., |loser| !self.is_beaten(&postings, loser)).count();
+                        let is_forced = cents < outcome.moved
+                            || open_losers > 0
+                            || outcome.verdict == Verdict::Unfunded && missing.is_some();
+                        if is_forced {
+                            decision.forced.push(*id);
+                            self.coverage.note(Event::ForcedThoughPostponed);
+                        }
+                        least = least.saturating_sub(missing.unwrap_or(0));
+                    }
+                    ensure!(
+                        (least..=outcome.moved).contains(&cents),
+                        "{id:?} was {outcome}, and is posted as {change}"
+                    );
+                    decision.written_off.extend(losers);
                 }
                 Body::Receive { source } if outcome.moved > 0 => {
                     let is_posted = posted.contains(&source) || self.oracle.is_anchored(&source);
@@ -114,9 +137,8 @@ impl World {
             posted.insert(*id);
         }
         for loser in &decision.written_off {
-            let is_beaten = |(id, _): (&BlockId, _)| posted.range(super::place(id)).any(|winner| winner != id);
             ensure!(
-                self.oracle.chain(loser).any(is_beaten),
+                self.is_beaten(&postings, loser),
                 "checkpoint {number} rejects a send for want of {loser:?}, which could still win"
             );
         }
@@ -176,6 +198,28 @@ impl World {
             }
         }
         false
+    }
+
+    /// Whether these postings anchor a rival of a block, or of one before it.
+    fn is_beaten(&self, postings: &[Posting], loser: &BlockId) -> bool {
+        let has_rival = |id: &BlockId| postings.iter().any(|it| it.id != *id && super::place(id).contains(&it.id));
+        self.oracle.chain(loser).any(|(id, _)| has_rival(id))
+    }
+
+    /// How much of the money that was claimed before a send these postings lack, because its source is postponed or
+    /// moves less than it did. None if no source is or does.
+    fn postponed_money(&self, view: &View, postings: &[Posting], send: &BlockId) -> Option<u64> {
+        let mut missing = None;
+        for source in BTreeSet::from_iter(self.oracle.chain(send).filter_map(|(_, block)| block.source_id())) {
+            let Some(outcome) = view.outcomes.get(&source).filter(|it| it.verdict != Verdict::Lost) else { continue };
+            let is_paid = matches!(self.oracle.blocks[&source].body, Body::Send { to, .. } if to == send.account);
+            let posted = postings.iter().find(|it| it.id == source).map(|it| it.change.unsigned_abs());
+            let is_lacking = posted.is_none_or(|cents| cents < outcome.moved);
+            if is_paid && is_lacking && self.rests_on_postponed_send(view, postings, &source) {
+                missing = Some(missing.unwrap_or(0) + outcome.moved - posted.unwrap_or(0));
+            }
+        }
+        missing
     }
 
     fn is_past_grace(&self, view: &View, id: &BlockId) -> bool {
