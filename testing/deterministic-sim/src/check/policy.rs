@@ -69,7 +69,22 @@ impl World {
         for id in held_up {
             self.oracle.waiting_since.entry(id).or_insert(time);
         }
+        for id in self.held_up_fork_winners(&view) {
+            self.oracle.waiting_since.entry(id).or_insert(time);
+        }
         view
+    }
+
+    /// The blocks that have beaten a rival, in accounts with a block that has been held up and is not final.
+    fn held_up_fork_winners(&self, view: &View) -> Vec<BlockId> {
+        let (losers, others): (Vec<_>, Vec<_>) =
+            view.outcomes.keys().partition(|id| view.outcomes[id].verdict == Verdict::Lost);
+        let prev = |id: &BlockId| self.oracle.blocks.get(id).and_then(|block| block.prev_id());
+        let forks = BTreeSet::from_iter(losers.into_iter().filter_map(prev));
+        let held_up = others.iter().filter(|id| self.oracle.waiting_since.contains_key(id));
+        let accounts = BTreeSet::from_iter(held_up.map(|id| id.account));
+        let has_won = |id: &BlockId| accounts.contains(&id.account) && prev(id).is_some_and(|it| forks.contains(&it));
+        others.into_iter().copied().filter(has_won).collect()
     }
 
     /// Checks an entry that the database has taken, unless it only restores an earlier checkpoint.
@@ -228,12 +243,11 @@ impl World {
             && self.waited(view, id) >= settings.cheat_deadline + settings.interval * INTERVALS_OF_GRACE
     }
 
-    /// No ledger can have seen this send wait or be postponed for longer, or a send on a branch that it has beaten.
+    /// No ledger can have seen this send wait or be postponed for longer, or a block on a branch that it has beaten.
     fn waited(&self, view: &View, id: &BlockId) -> Duration {
         let (blocks, waiting_since) = (&self.oracle.blocks, &self.oracle.waiting_since);
         let is_beaten = |other: &BlockId| {
-            matches!(blocks[other].body, Body::Send { .. })
-                && self.oracle.chain(other).any(|(rival, block)| rival != id && block.prev_id() == blocks[id].prev_id())
+            self.oracle.chain(other).any(|(rival, block)| rival != id && block.prev_id() == blocks[id].prev_id())
         };
         let later = waiting_since.range(*super::place(id).start()..).take_while(|(it, _)| it.account == id.account);
         let beaten = later.filter(|(other, _)| is_beaten(other));
