@@ -44,3 +44,16 @@ Forcing them all at the hour would have been simpler. But an honest account may 
 
 **Cost.** A send that is forced at once is judged without money that is still waiting or postponed, and the lien forfeits that if it comes. A restart can lose up to 20 minutes of the wait of an account that was not yet known to cheat,
 as before. No format has changed.
+
+## A rival that beat a receive had an hour of its own
+**How it showed.** A tester found it. The cheat's winning rival was a receive behind a waiting send. Just before the hour ended he showed a lower rival, a waiting send, and the victim waited for nearly two hours.
+
+**Cause.** Only sends were timed, so the new winner had no wait to take over.
+
+**Fix.** In an account that is held up, the winner of every fork that is not anchored is timed, whatever its kind. The simulation's check counts in the same way. Test: `a_rival_that_beats_a_receive…` in `ledger/tests/deadline.rs`.
+
+**Cost.** One more note in the database for each such fork. No format has changed.
+
+## The checks of forcing at once were too weak
+A review found that they excused more than the policy allows. The simulation now lets such a send fall short only by the postponed money that its account has claimed, and counts each use of the exception.
+The rule's random tests have their old draws again, and run a second time with forcing at once. An outcome may then change only at or after a forced send that moved less, and each send that is due must be anchored.

@@ -8,12 +8,13 @@
 //!
 //! A rival takes over the longest wait of the sends that it has beaten, or a cheat could start his hour again with each.
 //! For the same reason a wait begins when a send is postponed too, and ends only when that is anchored or has lost.
+//! In an account that is held up, the winner of each fork has a wait as well, even if it is a receive.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, LocalBody, Ref, Verdict};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
 
 use crate::Settings;
 use crate::database::{Note, NoteCache};
@@ -33,9 +34,9 @@ pub(crate) struct Deadline {
     cheat_limit: Duration,
     grace: Duration,
     looked_at: Option<Duration>,
-    /// The sends that were held up at the last look, each with how long it had been.
+    /// The blocks that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
-    /// Those of them whose verdict was `waiting`.
+    /// The sends among them whose verdict was `waiting`.
     waiting: Vec<BlockId>,
     /// The sends that the last proposal postponed.
     postponed: Vec<BlockId>,
@@ -79,8 +80,9 @@ impl Deadline {
         };
         self.looked_at = Some(now);
         // A send that is not held keeps its note: the block log may have been lost, and gateways will bring it again.
+        let is_settled = |at| lattice.status(at).is_final || lattice.is_anchored(at);
         let is_over = |note: &Note| match note {
-            Note::Waiting(id) | Note::Forced(id) => lattice.find(id).is_some_and(|at| lattice.status(at).is_final),
+            Note::Waiting(id) | Note::Forced(id) => lattice.find(id).is_some_and(is_settled),
             _ => false,
         };
         let over: Vec<Note> = cache.notes.keys().copied().filter(is_over).collect();
@@ -91,11 +93,10 @@ impl Deadline {
         let mut held_up = BTreeSet::from_iter(lattice.waiting_sends());
         self.waiting = held_up.iter().map(|send| lattice.id(*send)).collect();
         let known = before.keys().chain(&self.postponed).filter_map(|id| lattice.find(id));
-        let is_open_send = |at: &Ref| {
-            let is_send = matches!(lattice.fields(*at).body, LocalBody::Send { .. });
-            is_send && lattice.is_winner(*at) && !lattice.is_anchored(*at)
-        };
-        held_up.extend(known.chain(inherited.keys().copied()).filter(is_open_send));
+        let is_open = |at: &Ref| lattice.is_winner(*at) && !lattice.is_anchored(*at);
+        held_up.extend(known.chain(inherited.keys().copied()).filter(is_open));
+        let accounts = BTreeSet::from_iter(held_up.iter().map(|at| lattice.fields(*at).account));
+        held_up.extend(accounts.into_iter().flat_map(|account| unanchored_fork_winners(lattice, account)));
         for send in held_up {
             let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
@@ -149,7 +150,14 @@ fn is_cheat<S: BlockStore>(lattice: &Lattice<S>, send: Ref) -> bool {
     lattice.is_cheat(lattice.fields(send).account)
 }
 
-/// For each winner of a fork, the longest that a send on one of the losing branches had waited.
+fn unanchored_fork_winners<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
+    let has_rival =
+        |at: &Ref| lattice.lineage(*at).nth(1).is_some_and(|parent| lattice.children(parent).nth(1).is_some());
+    let winners = if lattice.is_forked(account) { lattice.unanchored(account) } else { &[] };
+    winners.iter().copied().filter(has_rival)
+}
+
+/// For each winner of a fork, the longest that a block on one of the losing branches had waited.
 fn inherited_waits<S: BlockStore>(
     lattice: &Lattice<S>,
     cache: &NoteCache,

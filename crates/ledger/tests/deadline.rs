@@ -338,3 +338,29 @@ fn the_rival_of_a_postponed_send_has_no_hour_of_its_own() {
     assert!(case.is_final(&bounced));
     audit(&mut case.database, &case.process.lattice);
 }
+
+/// The rival that beats the victim's money is a receive behind a waiting send. Just before the hour ends, a send beats both.
+#[test]
+fn a_rival_that_beats_a_receive_does_not_start_the_cheat_s_hour_again() {
+    for restarts in [false, true] {
+        let mut case = Victim::new();
+        let claim = case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.invented_claim());
+        let fork = case.add(Victim::CHEAT, claim, case.pay(3, 1));
+        let rivals = case.rivals(fork, 1, 1000);
+        let receive = Body::Receive { source: BlockId { seq: 98, ..case.open(0) } };
+        let receive = case.add(Victim::CHEAT, fork, receive);
+        let loser = case.add(Victim::CHEAT, fork, rivals[0].clone());
+        let bounced = case.spend(loser);
+        case.wait(90);
+        let lowest = case.add(Victim::CHEAT, fork, rivals[999].clone());
+        assert!(lowest < receive && receive < loser);
+        if restarts {
+            case.restart();
+        }
+        case.wait(5);
+        assert!(!case.is_final(&bounced), "the hour is not cut short either");
+        case.wait(25);
+        assert!(case.is_final(&bounced), "the victim still waits");
+        audit(&mut case.database, &case.process.lattice);
+    }
+}
