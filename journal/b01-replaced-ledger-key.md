@@ -114,3 +114,21 @@ With the shipped sizes this takes a backlog of over 5.8 million blocks, and unde
 
 A missing set is now not widened if it would then be cut by its checkpoints (`MissingSet::widen`). `a_backlog_of_several_bundles_reaches_a_ledger…` in `device/tests/light/ledger_key.rs` failed before.
 The cost is that two wiped phones may be packed different bundles for such a backlog.
+
+## A full disk in a merge showed a void payment as final
+**How it showed.** A tester found it. A stall's disk filled in a merge, and it then heard of a new ledger key. Its status named that key with `switching_ledger: false`, and it advised accepting a payment that only a void checkpoint had made final.
+
+**Cause.** The lattice follows a new key only once the rest of the bundle is in, and both answers came from the lattice alone.
+
+**Fix.** While a key waits for the lattice, the node answers 507 about payments and balances, and its status says `switching_ledger`. Test: `a_full_disk_in_a_merge_shows_no_verdict…` in `device/tests/stolen_ledger_key.rs`.
+
+**Cost.** Such a node shows no verdict until it has room, even if the new key voids nothing.
+
+## A thief's state root raised the alarm against the new key
+**How it showed.** A tester found it. A phone had counted a thief's checkpoint 3, and the new key followed the true checkpoint 3. The phone then reported `false_state_root: 3` until it restarted. Its verdicts were right.
+
+**Cause.** It kept the thief's root, since the handover does not void that number, and compared it with the true state.
+
+**Fix.** A replaced key's root that fails its check is dropped with no alarm. Test: `a_thief_s_root_raises_no_alarm…` in `device/tests/roots.rs`.
+
+**Cost.** A false root that the old ledger itself had signed is no longer reported after a restart under the new key.
