@@ -252,6 +252,11 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | The same, with the new faults but for equivocations | 7,000 from 3200000 | 5: the first four rows below. |
 | With the fixes of B1, B3, B15 and B16, and equivocations | 3,000 from 3300000, and 4,000 from 3400000 | 3: the next two rows. |
 | The same, only the seeds that may equivocate | 583 of the first 12,000 | [Three bugs](b06-void-checkpoints-on-light-wallets.md), and 4505. |
+| 074adb8 | Some from 8200000 | 2 that were not explained then: [8200482](b01-replaced-ledger-key.md#a-peer-was-sent-the-old-keys-checkpoints-for-ever) and [8203772](b03-old-disk.md#a-neighbour-got-her-block-after-it-had-answered). Both causes are fixed. |
+| e823778 | 4,000 from 9300000 | 0 |
+| 57c575c, with those two fixes and the stand-in | 5,500 from 9310000 | 0 |
+| 6e8ab64 | 6,500 from 9340000 | 0 |
+| b01523a | 2,000 from 9400000 | 0 |
 
 The causes of [32742](b05-loser-anchored.md), [22490](b03-old-disk.md) and [35538](b04-witness-offers-late.md) are fixed.
 
