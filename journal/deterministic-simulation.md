@@ -257,6 +257,7 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | 57c575c, with those two fixes and the stand-in | 5,500 from 9310000 | 0 |
 | 6e8ab64 | 6,500 from 9340000 | 0 |
 | b01523a | 2,000 from 9400000 | 0 |
+| aae1817 | 4,000 from 9450000 | 0 |
 
 The causes of [32742](b05-loser-anchored.md), [22490](b03-old-disk.md) and [35538](b04-witness-offers-late.md) are fixed.
 
