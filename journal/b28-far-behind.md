@@ -39,21 +39,27 @@ A second review found these:
 The simulation found that the comparison passed over provisional payments that the lattice had archived, so one went from `applied` to `waiting` (seed 9109193). It now reads her own chain and
 the unclaimed sends (`an_archived_provisional_payment…`).
 
-## A full disk
-We first meant to let her sign while the block log could not be written. That would have split every rule on what must be durable in two. Instead the lattice
-[stops fetching](../docs/light-wallets.md#a-full-nodes-stand-in) while 16 MB are still free, so every log can be written and the node is merely far behind. A start does not use that room to finish a merge.
-The tests are `a_full_node_that_is_out_of_room…` and those after it, and the simulation leaves disks short of room in one seed of eight.
+A tester then found that `GET /v1/history/ID` answered 404 for her final payments just after she had gone over, since the stand-in gets those a page at a time. While only the lattice holds one,
+the answer is now 410 if it is final, and otherwise 503 (`a_payment_of_hers_that_only_the_lattice_holds…`).
 
-The cost is that such a node stops following the mesh, and stops answering light wallets, 16 MB sooner. It logs that, and `storage_full` stays false. A neighbour who claims a route to the ledger can stop its bundles that much sooner too.
-Each flush asks the file system for its free space. A quota or a limit on a file's size does not show there.
+## A full disk: tried, and undone
+To let her sign while the block log cannot be written would split every rule on what must be durable in two. So we had the lattice stop fetching while 16 MB were still free, and a stand-in serve her.
+
+A tester showed on real processes that this was worse than the bug:
+- The node relayed nothing, so the full nodes behind it saw no finality for as long as it was short of room. In one run an accepted payment lost to a later double spend for that reason.
+- It said that it had caught up, answered 404 for other people's final payments, and told their stale balances.
+- It could not change to `--light`, since the payments that it witnessed never became final in its lattice.
+
+The reserve is gone. A node uses all its room (`a_node_that_is_short_of_room_uses_all_of_that`), and its owner cannot pay once that is used up (`a_full_node_that_is_out_of_room…`, expected to fail).
 
 ## What remains
 - **After void checkpoints** a stand-in may have no proof of her money until a certified node answers (`so_has_that_of_a_new_node`), like any light wallet whose leaves are all void. It is given the lattice's leaf when
   she goes over, which cures that until it next compacts, if the lattice has one. To give it later does not work, since no root of a replaced key is believed. To send her back to the lattice would take back finality.
-- **A gateway or a certified node** keeps no reserve, since others depend on its lattice (`so_does_a_certified_node_that_is_out_of_room`). Nor does a node with no ledger in reach, which could have no stand-in. What neighbours
-  hand to a node uses up its reserve in the end, and so can another program. With no room to log a block, no wallet can sign one.
+- **Two nodes with stand-ins** that are cut off may be unable to trade (`two_nodes_with_stand_ins_trade…`). A full payer sends a full payee no proof of funds, and neither lattice has the payment that brought the money.
+  The payment is saved, and reaches the payee's page when she has caught up. The cure would be for the payee to ask for that proof, as a light wallet does.
+- Just after she has gone over, the list of her history may lack older final payments, as a restored light wallet's does.
+- A reader found the simulation's checks weaker while a stand-in serves. Her new blocks get a light wallet's check of durability. Between changes of store, nothing catches a final payment that becomes
+  provisional, or a wrong provisional verdict. Finality across a restart is not checked after any new ledger key.
 - With no certified node in reach, a new node's owner waits for the download, as a new light wallet's waits for such a node.
 - She stays with the lattice while it has refused some account's blocks, or while one of her provisional payments has a proof that a light wallet has no room for.
 - A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check. It does not hear of blocks that the lattice refuses after she has gone over.
-- A lattice does not link a claim that came after its send had lost. Such a loss counts against her limit when she goes back, but not after the next restart, as on any full node that was restored.
-- A settled loss that her store does not list cannot be written off, so it counts against her limit until she has changed store again.

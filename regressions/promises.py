@@ -815,6 +815,50 @@ def old_disk_may_sign_and_cannot_pay_at_a_terminal(binary, trigger):
         return paid.returncode and f"she may sign, and is told: {paid.stderr.strip()[-80:]}"
 
 
+@case
+def changes_miss_a_late_claim(binary, trigger):
+    """P43. A full phone's payment is final before its payee claims it. In the control it is claimed first."""
+    with running(binary, "fa-G fb-G") as mesh:
+        a, b = mesh["fa fb"]
+        page, cursor = {}, ""
+
+        def follow(seconds):
+            nonlocal cursor
+            for _ in range(seconds * 4):
+                got = a.call(f"changes?since={cursor}")
+                cursor = got["cursor"]
+                page.update({e["id"]: e for e in (a.call("history")["payments"] if got["reset"] else [c["payment"] for c in got["changed"]])})
+                time.sleep(0.25)
+
+        follow(1)
+        b.stop() if trigger else mesh.cut("G-L")
+        id = a.pay(b, 500)
+        follow(5)
+        mesh.heal()
+        a.see_final(id)
+        follow(2)
+        if trigger:
+            b.start()
+        rig.wait_for(lambda: a.call(f"history/{id}")["claimed"], 90, "claim")
+        follow(10)
+        return not page[id]["claimed"] and "the history says claimed, and the changes never did"
+
+
+@case
+def a_page_of_an_earlier_run_is_continued(binary, trigger):
+    """P47. After a restart the payments may be in another order, so a later page could miss one."""
+    with running(binary, "fs-G") as mesh:
+        stall, gateway = mesh["fs G"]
+        for cents in range(1, 6):
+            stall.pay(gateway, cents)
+        older = stall.call("history?limit=3")["next"]
+        if trigger:
+            stall.restart()
+            rig.wait_for(stall.money, START_S, "balance")
+        status, _ = stall.ask(f"history?limit=3&before={older}")
+        return status != (422 if trigger else 200) and f"it answers {status}"
+
+
 def attempt(name, binary, trigger):
     rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
     try:

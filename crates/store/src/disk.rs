@@ -19,9 +19,6 @@ pub trait Disk: 'static {
     /// The names of its files.
     fn names(&self) -> io::Result<Vec<String>>;
 
-    /// How many more bytes it can take, if it can tell.
-    fn room(&self) -> Option<u64>;
-
     /// Opens a file, which is created if it is missing. Its name is durable once its content is.
     fn open(&mut self, name: &str) -> io::Result<Self::File>;
 

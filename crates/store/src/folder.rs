@@ -64,12 +64,6 @@ impl Disk for Folder {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
     }
 
-    fn room(&self) -> Option<u64> {
-        // Some file systems that have no fixed size report zeros.
-        let stats = rustix::fs::fstatvfs(&self.directory).ok().filter(|stats| stats.f_blocks > 0)?;
-        Some(stats.f_bavail.saturating_mul(stats.f_frsize))
-    }
-
     fn open(&mut self, name: &str) -> io::Result<MappedFile> {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;

@@ -83,10 +83,6 @@ impl Disk for MemoryDisk {
         Ok(self.0.borrow().files.keys().cloned().collect())
     }
 
-    fn room(&self) -> Option<u64> {
-        self.0.borrow().room.map(|room| room as u64)
-    }
-
     fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
         let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
         Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })

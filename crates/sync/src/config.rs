@@ -40,8 +40,6 @@ pub struct Config {
     pub recent_blocks: u32,
     /// A full node that has been behind for this long starts a light wallet for its owner.
     pub stand_in_after: Duration,
-    /// It keeps so much of its disk for that wallet.
-    pub reserve_bytes: u64,
     /// A light wallet compacts once it has taken on this much heap, or written this many bytes, since it last did.
     pub light_slack_bytes: usize,
     /// It then keeps this many bytes of the blocks that it only carries for others.
@@ -76,7 +74,6 @@ impl Config {
         snapshot_blocks: 4_000_000 / 3,
         recent_blocks: 8_000_000,
         stand_in_after: Timer::StandIn.period(),
-        reserve_bytes: 16 << 20,
         light_slack_bytes: 3 << 20,
         light_carried_bytes: 1 << 20,
         light_witnessed_bytes: 2 << 20,

@@ -115,19 +115,26 @@ impl<'a> Page<'a> {
         if payment.payer == self.owner.address() { payment.payee } else { payment.payer }
     }
 
+    /// How a payment in the history stands. That costs far less than its [`Page::row`].
+    pub fn state(&self, number: u32) -> State {
+        let state = self.history().entries()[&number].state;
+        let payment = self.view.listed(number).expect("the history has just been reviewed");
+        // The history stops following a payment that is final, and these two can change later.
+        let claimed = state.claimed || state.moved > 0 && payment.claimed_at.is_some();
+        State { claimed, payer_cheated: payment.payer_cheated, ..state }
+    }
+
     /// A payment in the history.
     pub fn row(&self, number: u32) -> Row {
         let (entry, id) = (self.history().entries()[&number], self.view.id_of(number));
         let payment = self.view.listed(number).expect("the history has just been reviewed");
-        // The history stops following a payment that is final, and these two can change later.
-        let claimed = entry.state.claimed || entry.state.moved > 0 && payment.claimed_at.is_some();
-        let state = State { claimed, payer_cheated: payment.payer_cheated, ..entry.state };
+        let state = self.state(number);
         let advice = match entry.direction {
             Direction::In => Some(self.advise(&id, &state)),
             Direction::Out | Direction::Mint => None,
         };
         let is_her_choice = advice.is_some_and(|(trace, _)| is_owners_choice(&trace));
-        let is_withheld = is_her_choice && state.moved > 0 && !claimed && self.owner.is_withheld(&id);
+        let is_withheld = is_her_choice && state.moved > 0 && !state.claimed && self.owner.is_withheld(&id);
         let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
         Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice, is_withheld }
     }

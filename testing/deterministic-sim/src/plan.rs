@@ -70,7 +70,7 @@ pub struct Plan {
     pub has_equivocation: bool,
     /// In the fault phase no light wallet's receipt reaches a full node, and two of those are left with one between them.
     pub withholds_receipts: bool,
-    /// How often a disk has less room than the reserve for a stand-in, and is not full.
+    /// How often a disk has little room, and is not yet full.
     pub shortages: u64,
     pub edges: Vec<[usize; 2]>,
 }
@@ -100,9 +100,6 @@ impl Plan {
         }
         if plan.config.stand_in_after < Config::DEFAULT.stand_in_after && rare.percent(25) {
             plan.shortages = rare.within(1..=6);
-        } else {
-            // A disk that is nearly full should fill up, at any write.
-            plan.config.reserve_bytes = 0;
         }
         (plan, random)
     }

@@ -20,7 +20,7 @@ use kestrel_sync::{Clock, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
-use super::{Full, Intake};
+use super::Full;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device};
@@ -62,7 +62,7 @@ fn marker(owner: &Address) -> String {
     format!("stand-in-{owner}.serving")
 }
 
-pub(super) fn was_serving(disk: &impl Disk, owner: &Address) -> io::Result<bool> {
+fn was_serving(disk: &impl Disk, owner: &Address) -> io::Result<bool> {
     Ok(disk.names()?.contains(&marker(owner)))
 }
 
@@ -276,10 +276,8 @@ impl<D: Disk> Full<D> {
         if !is_restored || !stand_in.pending.is_empty() || !wallet.has_first_verdicts(&cx.clock, u32::MAX) {
             return false;
         }
-        // A lattice that is short of room is about to fall behind, and a merge that it has stopped may never end.
-        let is_short = self.intake != Intake::All;
-        let is_busy = self.sessions.is_admitting() && !is_short || self.roots.is_busy(lattice);
-        let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0 || is_short;
+        let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
+        let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
         // The lattice calls an account's money untraced if it has refused some of its blocks, and a stand-in would not.
         let has_refused = lattice.refused().next().is_some();
         if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
@@ -346,6 +344,17 @@ impl<D: Disk> Device<D> {
         self.full().is_some_and(|full| full.serving_stand_in().is_some())
     }
 
+    /// While one does: how the lattice has a payment from or to her. The stand-in may not list that yet.
+    pub fn payment_behind_stand_in(&self, send: &BlockId) -> Option<Judgement> {
+        let full = self.full().filter(|full| full.serving_stand_in().is_some())?;
+        let payment = full.account.as_ref()?.view(&full.lattice, true).payment(send)?;
+        if [payment.payer, payment.payee].contains(&self.cx.identity.address()) {
+            Some(payment.judgement)
+        } else {
+            None
+        }
+    }
+
     /// Whether it runs one, even if that does not serve her yet.
     pub fn runs_stand_in(&self) -> bool {
         self.full().is_some_and(|full| full.stand_in.is_some())
@@ -367,7 +376,7 @@ impl<D: Disk> Device<D> {
             self.cx.clock.wake_after(Timer::NextSlice);
             return Ok(());
         }
-        let (is_level, is_long_behind, can_ask) = (self.stays_level(), self.is_long_behind(), self.can_ask_for_more());
+        let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
         let last_repeat = self.last_repeat();
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
         let Some(stand_in) = &full.stand_in else {
@@ -400,14 +409,9 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Whether the lattice is level, and has room to stay so.
-    fn stays_level(&self) -> bool {
-        self.is_level() && self.full().is_some_and(|full| full.intake == Intake::All)
-    }
-
     /// Whether the lattice has long not been level, or has long lacked the checkpoint of a state root.
     fn is_long_behind(&mut self) -> bool {
-        let (is_level, root) = (self.stays_level(), self.state_root().map_or(0, |root| root.number));
+        let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
         let (AnyRole::Full(full), clock) = (&mut self.role, &self.cx.clock) else { return false };
         // After an equivocation it counts no checkpoint on purpose, and must not show their verdicts in another way.
         if full.lattice.equivocation().is_some() {

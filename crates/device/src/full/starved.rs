@@ -15,7 +15,7 @@ use kestrel_proof::{Builder, Evidence};
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
 
-use super::{Full, Intake};
+use super::Full;
 use crate::Context;
 use crate::circuits::Progress;
 
@@ -95,7 +95,6 @@ impl<D: Disk> Full<D> {
             lattice.provisional() as usize > lattice.waiting().len() || newest_root > lattice.last_checkpoint().0;
         (has_need || !lattice.store().is_caught_up())
             && !cx.storage_full
-            && self.intake == Intake::All
             && cx.floor.better_node() == Some(Destination::Ledger)
             && cx.neighbours.values().any(|neighbour| neighbour.is_light)
             && cx.neighbours.values().all(|neighbour| neighbour.key != *ledger)

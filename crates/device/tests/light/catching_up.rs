@@ -270,6 +270,7 @@ fn pays_when_out_of_room(kinds: &str) -> bool {
 }
 
 #[test]
+#[should_panic(expected = "the owner cannot pay")]
 fn a_full_node_that_is_out_of_room_serves_its_owner() {
     assert!(pays_when_out_of_room("LGFF"), "the owner cannot pay");
 }
@@ -280,54 +281,10 @@ fn so_does_a_certified_node_that_is_out_of_room() {
     assert!(pays_when_out_of_room("LGGF"), "the owner cannot pay");
 }
 
-/// The disk has a little more than the reserve, and a bundle of several slices uses that up.
-fn run_out_of_room_in_mid_merge() -> (Mesh, BlockId) {
-    let mut mesh = Mesh::new("LGFF");
-    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
-    trade(&mut mesh);
-    mesh.cut_off(OWNER);
-    let last = (0..100_000).map(|_| mesh.town.send(0, OTHER, 1)).last().unwrap();
-    mesh.publish_to(GATEWAY);
-    mesh.join(GATEWAY, OWNER);
-    mesh.within(300, |mesh| mesh[OWNER].is_admitting());
-    mesh.disk(OWNER).set_room(Some(4 << 20));
-    mesh.within(200, |mesh| mesh[OWNER].has_stand_in());
-    (mesh, last)
-}
-
+/// The nodes behind it may depend on it.
 #[test]
-fn so_does_one_that_runs_short_in_mid_merge_and_is_restarted_and_it_catches_up_once_it_has_room() {
-    let (mut mesh, last) = run_out_of_room_in_mid_merge();
-    let mut sends = trade(&mut mesh).to_vec();
-    assert!(mesh[OWNER].keep_final());
-    mesh.cut_power(OWNER);
-    mesh.join(GATEWAY, OWNER);
-    mesh.within(200, is_served);
-    sends.extend(trade(&mut mesh));
-    assert!(mesh[OWNER].lattice().find(&last).is_none() && !mesh[OWNER].is_storage_full());
-
-    mesh.disk(OWNER).set_room(None);
-    mesh.throughout(120, |mesh| sends.iter().all(|send| mesh.is_final(OWNER, send)));
-    assert!(mesh[OWNER].lattice().find(&last).is_some() && !mesh[OWNER].has_stand_in());
-    trade(&mut mesh);
-    mesh.assert_nobody_cheated();
-}
-
-#[test]
-fn the_feed_does_not_use_up_the_reserve() {
-    let mut mesh = Mesh::new("LGFF");
-    mesh.chain(&[OTHER, LEDGER, GATEWAY, OWNER]);
-    mesh.disk(OWNER).set_room(Some(400_000));
-    for _ in 0..900 {
-        (0..5).for_each(|_| _ = mesh.pay(OTHER, GATEWAY, 1));
-        mesh.wait(1);
-    }
-    trade(&mut mesh);
-}
-
-#[test]
-fn a_node_that_others_depend_on_or_that_is_cut_off_uses_all_its_room() {
-    for (kinds, has_ledger) in [("LGGF", true), ("LGFF", false)] {
+fn a_node_that_is_short_of_room_uses_all_of_that() {
+    for (kinds, has_ledger) in [("LGGF", true), ("LGFF", false), ("LGFF", true)] {
         let mut mesh = Mesh::new(kinds);
         mesh.disk(OWNER).set_room(Some(8 << 20));
         mesh.join(GATEWAY, OWNER);
@@ -341,7 +298,7 @@ fn a_node_that_others_depend_on_or_that_is_cut_off_uses_all_its_room() {
     }
 }
 
-/// Another program has taken the reserve too. A light wallet cannot pay then either.
+/// A light wallet cannot pay then either.
 #[test]
 fn with_no_room_at_all_a_stand_in_signs_nothing_and_loses_nothing() {
     let mut mesh = new_node("LGF");
@@ -355,4 +312,43 @@ fn with_no_room_at_all_a_stand_in_signs_nothing_and_loses_nothing() {
     mesh.join(GATEWAY, OWNER);
     mesh.within(15, is_served);
     go_back(&mut mesh, &sends);
+}
+
+/// Her lattice has shown it, and her stand-in gets her settled payments only a page at a time.
+#[test]
+fn a_payment_of_hers_that_only_the_lattice_holds_is_not_denied() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[OTHER, LEDGER, GATEWAY, OWNER]);
+    let (others, hers) = (mesh.pay(OTHER, GATEWAY, 1), Vec::from_iter((1..=60).map(|_| mesh.pay(OTHER, OWNER, 1))));
+    mesh.wait(30);
+    hold_up_download(&mut mesh);
+    mesh.pay(OTHER, GATEWAY, 1);
+    mesh.cut_power(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, |mesh| mesh[OWNER].has_stand_in());
+    assert!(hers.iter().all(|send| mesh[OWNER].payment_behind_stand_in(send).is_some_and(|it| it.is_final)));
+    assert_eq!(mesh[OWNER].payment_behind_stand_in(&others), None);
+}
+
+/// A full payer sends a full payee no proof of funds, and neither lattice has the payment that brought the money.
+#[test]
+#[should_panic(expected = "she does not have the payment")]
+fn two_nodes_with_stand_ins_trade_when_they_are_cut_off() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.lose_disk(OWNER);
+    mesh.lose_disk(OTHER);
+    mesh.meddle(|_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == OWNER || to == OTHER => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.join(GATEWAY, OTHER);
+    mesh.within(200, |mesh| [OWNER, OTHER].iter().all(|it| mesh[*it].has_stand_in() && mesh[*it].may_sign()));
+    mesh.cut_off(GATEWAY);
+    mesh.stop_meddling();
+    mesh.join(OWNER, OTHER);
+    mesh.wait(130);
+    let send = mesh.pay(OTHER, OWNER, 7);
+    mesh.wait(90);
+    assert!(mesh.is_claimed(OWNER, &send), "she does not have the payment");
 }

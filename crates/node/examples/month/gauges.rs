@@ -29,10 +29,6 @@ impl Disk for Gauged {
         self.0.names()
     }
 
-    fn room(&self) -> Option<u64> {
-        self.0.room()
-    }
-
     fn open(&mut self, name: &str) -> io::Result<Self::File> {
         let mut file = Counted(self.0.open(name)?, 0);
         file.recount();

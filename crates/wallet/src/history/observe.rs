@@ -13,7 +13,7 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
     let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
     let saved = if entry.direction == Direction::In {
         // A block is on its payer's disk before it leaves there.
-        let was_saved = entry.state.saved == Some(true) && entry.state.moved == moved;
+        let was_saved = entry.state.saved == Some(true) && moved <= entry.state.moved;
         Some(is_durable || was_saved)
     } else {
         // The ledger, or a payee that claims, first makes the send durable.

@@ -207,3 +207,15 @@ fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_f
     town.anchor();
     assert_eq!(advice(&town), [Advice::Accept, Advice::Accept, Advice::Accept, Advice::Accept, Advice::Risky]);
 }
+
+#[test]
+fn a_payment_to_the_owner_stays_saved_if_it_loses_while_her_disk_is_full() {
+    let mut town = Town::new(&[60, 0]);
+    let mut stall = wallet(&town, 2);
+    let paid = town.send(1, 2, 60);
+    assert_eq!(look(&town, &mut stall, true).state.saved, Some(true));
+    town.fork(1, &paid, true);
+    look(&town, &mut stall, false);
+    let state = stall.owner.history().entries()[&0].state;
+    assert_eq!((state.stage(), state.saved), (Stage::Rejected, Some(true)));
+}

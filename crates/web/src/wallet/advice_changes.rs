@@ -2,18 +2,21 @@
 //!
 //! The history knows when a payment's own state changes. Its advice also rests on other people's blocks, on checks and on the
 //! owner's limit, and is worked out only when somebody asks. So while a client follows the changes, it is worked out again.
+//! The same goes for a final payment that is claimed late, or whose payer cheats.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use kestrel_wallet::history::{Direction, History};
+use kestrel_wallet::history::{Direction, History, State};
 
 use super::view::View;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Each look takes so many of the latest payments to the owner, and as many of those that are not settled, in turn.
 const AT_ONCE: usize = 16;
+/// It also checks so many of all the payments, in turn, for a change that the history has not followed.
+const CHECKED_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub struct AdviceChanges {
@@ -25,6 +28,9 @@ pub struct AdviceChanges {
     looked_at: Option<Instant>,
     /// The lowest number whose turn has not come.
     next_turn: u32,
+    next_checked: u32,
+    /// The final payments that have changed since the history stopped following them, as they were last found.
+    changed_late: BTreeMap<u32, State>,
 }
 
 struct Seen {
@@ -54,7 +60,11 @@ impl AdviceChanges {
         let latest = Vec::from_iter(latest);
         let mut unsettled = Vec::from_iter(history.unsettled().filter(is_incoming));
         unsettled.sort_unstable();
-        self.seen.retain(|number, _| latest.contains(number) || unsettled.binary_search(number).is_ok());
+        self.changed_late.retain(|number, _| history.entries().contains_key(number));
+        self.seen.retain(|number, _| {
+            latest.contains(number) || unsettled.binary_search(number).is_ok() || self.changed_late.contains_key(number)
+        });
+        self.check_in_turn(view);
 
         let in_turn = &unsettled[unsettled.partition_point(|number| *number < self.next_turn)..];
         self.next_turn = in_turn.get(AT_ONCE).copied().unwrap_or(0);
@@ -63,11 +73,19 @@ impl AdviceChanges {
         }
     }
 
+    fn check_in_turn(&mut self, view: &View<'_>) {
+        let mut entries = view.history().entries().range(self.next_checked..);
+        for (&number, entry) in entries.by_ref().take(CHECKED_AT_ONCE) {
+            let state = view.page.state(number);
+            if state != entry.state && self.changed_late.insert(number, state) != Some(state) {
+                self.note(view, number);
+            }
+        }
+        self.next_checked = entries.next().map_or(0, |(number, _)| *number);
+    }
+
     /// Looks at one payment. Call it for each that a client is told of, or a change back would go unnoticed.
     pub fn note(&mut self, view: &View<'_>, number: u32) {
-        if view.history().entries()[&number].direction != Direction::In {
-            return;
-        }
         let hash = self.hasher.hash_one(view.payment(number).ok());
         if self.seen.get(&number).is_none_or(|seen| seen.hash != hash) {
             self.version += 1;

@@ -56,13 +56,19 @@ pub struct Page {
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
     let with: Option<Address> = filter.with.map(|text| text.parse()).transpose()?;
-    let (end, version) = filter
+    let (end, version, history) = filter
         .before
         .as_deref()
-        .map_or(Some((History::END, u64::MAX)), cursor)
+        .map_or(Some((History::END, u64::MAX, None)), cursor)
         .ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
+    let run = wallet.run;
     let page = wallet.look(move |view| {
+        let this_history = format!("{run:x}.{}", view.store_changes());
+        if history.is_some_and(|history| history != this_history) {
+            let detail = "the history has begun again since that page, as after a restart: start from the first page";
+            return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+        }
         let is_asked_for = |number: u32, entry: &Entry| {
             direction.is_none_or(|direction| direction == entry.direction as usize)
                 && with.is_none_or(|with| with == view.page.other_party(number))
@@ -84,7 +90,10 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
             return Err(Problem::not_caught_up());
         }
         let has_more = wanted.next().is_some();
-        let next = places.last().filter(|_| has_more).map(|(turn, number)| format!("{turn}-{number}-{version}"));
+        let next = places
+            .last()
+            .filter(|_| has_more)
+            .map(|(turn, number)| format!("{turn}-{number}-{version}-{this_history}"));
         Ok(Page { payments, next, undecided })
     });
     page.await?.map(Json)
@@ -102,7 +111,7 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let lookup = await_look_up(&wallet.handle, id).await?;
-    let payment = wallet.look(move |view| match (view.page.number_of(&id), lookup) {
+    let payment = wallet.look(move |view| match (view.page.number_of(&id), lookup.or(view.behind_stand_in(&id))) {
         (Some(number), _) => view.payment(number),
         (None, _) if !view.has_compared() => Err(Problem::not_caught_up()),
         (None, Some(Lookup::Pending)) => Err(Problem::looking_up()),
@@ -145,11 +154,10 @@ pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Paymen
     payees.await?.map(Json)
 }
 
-/// The turn and the number of a page's last payment, and the history's version at the first page.
-fn cursor(text: &str) -> Option<((u32, u32), u64)> {
-    let (turn, rest) = text.split_once('-')?;
-    let (number, version) = rest.split_once('-')?;
-    Some(((turn.parse().ok()?, number.parse().ok()?), version.parse().ok()?))
+/// The turn and the number of a page's last payment, the history's version at the first page, and which history that was.
+fn cursor(text: &str) -> Option<((u32, u32), u64, Option<String>)> {
+    let [turn, number, version, history] = Vec::from_iter(text.split('-'))[..] else { return None };
+    Some(((turn.parse().ok()?, number.parse().ok()?), version.parse().ok()?, Some(history.into())))
 }
 
 fn one_of(names: &[&str], given: Option<String>) -> Result<Option<usize>, Problem> {

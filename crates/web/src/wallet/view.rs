@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::BlockId;
-use kestrel_node::Device;
 use kestrel_node::api::Problem;
+use kestrel_node::{Device, Lookup};
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, History};
 use kestrel_wallet::page::{Limit, Page, Row};
@@ -155,6 +155,12 @@ impl<'a> View<'a> {
     /// See [`Device::has_compared`].
     pub fn has_compared(&self) -> bool {
         self.device.has_compared()
+    }
+
+    /// See [`Device::payment_behind_stand_in`].
+    pub fn behind_stand_in(&self, id: &BlockId) -> Option<Lookup> {
+        let judgement = self.device.payment_behind_stand_in(id)?;
+        Some(if judgement.is_final { Lookup::Found(judgement) } else { Lookup::Pending })
     }
 
     /// See [`Device::store_changes`].
