@@ -57,3 +57,9 @@ as before. No format has changed.
 ## The checks of forcing at once were too weak
 A review found that they excused more than the policy allows. The simulation now lets such a send fall short only by the postponed money that its account has claimed, and counts each use of the exception.
 The rule's random tests have their old draws again, and run a second time with forcing at once. An outcome may then change only at or after a forced send that moved less, and each send that is due must be anchored.
+
+## A cheat who is exposed late has no grace
+A review found this, and it is open. A wait counts from before its account is known to cheat, so sends that have waited for over an hour are forced together as soon as the fork is seen. A send that needs money which an honest account
+pays back out of an earlier one is then rejected, and the lien forfeits that money. `a_cheat_who_is_exposed_after_his_hour…` in `ledger/tests/deadline.rs` is expected to fail.
+
+Counting the grace from the exposure was not tried. It would let each accomplice who forks in turn add ten seconds to a victim's wait.

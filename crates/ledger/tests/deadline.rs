@@ -364,3 +364,29 @@ fn a_rival_that_beats_a_receive_does_not_start_the_cheat_s_hour_again() {
         audit(&mut case.database, &case.process.lattice);
     }
 }
+
+/// The payer's first send waits for an invented source, and its second for money that account 3 pays back out of the first.
+/// The payer forks after so many seconds. Says whether the second send is applied in the end.
+fn is_paid_back_in_time(exposed_after: u64) -> bool {
+    let mut case = Victim::new();
+    let grant = case.add(0, case.economy.blocks[ACCOUNTS as usize].0, case.pay(Victim::CHEAT, 5));
+    let head = case.add(Victim::CHEAT, case.open(Victim::CHEAT), Body::Receive { source: grant });
+    let head = case.add(Victim::CHEAT, head, case.invented_claim());
+    let first = case.add(Victim::CHEAT, head, case.pay(3, 10));
+    let claim = case.add(3, case.open(3), Body::Receive { source: first });
+    let back = case.add(3, claim, case.pay(Victim::CHEAT, 1));
+    let head = case.add(Victim::CHEAT, first, Body::Receive { source: back });
+    let second = case.add(Victim::CHEAT, head, case.pay(1, 1));
+    case.wait(exposed_after);
+    case.add(Victim::CHEAT, case.open(Victim::CHEAT), case.pay(4, 1));
+    case.wait(120);
+    assert!(case.is_final(&second));
+    case.process.lattice.status(case.process.lattice.find(&second).unwrap()).verdict == Verdict::Applied
+}
+
+#[test]
+#[should_panic(expected = "it has had no grace")]
+fn a_cheat_who_is_exposed_after_his_hour_still_has_the_grace() {
+    assert!(is_paid_back_in_time(10));
+    assert!(is_paid_back_in_time(200), "it has had no grace");
+}
