@@ -107,3 +107,28 @@ She now can (`the_owner_of_a_restored_full_phone_can_overrule…`). Her wallet l
 **Fix.** A replaced key's root that fails its check is dropped with no alarm. Test: `a_thief_s_root_raises_no_alarm…` in `device/tests/roots.rs`.
 
 **Cost.** A false root that the old ledger itself had signed is no longer reported after a restart under the new key.
+
+## The audit believed the thief
+A tester found this by reading. The audit took the heads of every signed checkpoint as proof, even of an old key's rival that the lattice then ignored. So the thief could add
+a payment that nobody had signed to a true export, and with it a double spend and a loss. The audit now asks `believes_checkpoints`, as a node does.
+The test is `an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key`.
+
+**Cost.** The export of a node that has heard of the handover, and lacks the checkpoints that lead up to it, fails, and says why.
+An export that leaves the handover out is just what the old ledger could have made, and only the comparison of its last hash with a running node's shows it up.
+
+## A later `replace-ledger` brought the forgeries back
+A tester found this by reading. A gateway keeps void checkpoints and dropped blocks in its log, so that a side which the agency missed can be recovered. Any later `replace-ledger`
+that was given that folder repeated them, and so made a thief's forgeries final under the third key. A gateway that had not heard of the handover did the same.
+
+The two cannot be told apart, so the operator must say which it is. By default dropped blocks are not merged, which makes their checkpoints incomplete, and a side that has yet to change over is refused.
+`--trust-replaced-key` does what the command did before. The test is `a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_agency_says_so`.
+
+**Cost.** Recovering a missed side needs that flag. A side that merely lags behind the last handover must be left out.
+
+## A peer was sent the old key's checkpoints for ever
+The simulation found this, in seed 8200482 at 074adb8. After a new key, the ledger counted every checkpoint but held next to none of a gateway's blocks. The gateway therefore packed it *all* that it held, from the first checkpoint.
+That was too much for one bundle, and a replaced key's checkpoints must go first, so the bundle had only those and the blocks that they anchor. The ledger held all of it, and every later session brought the same bundle. Nothing settled again.
+With the shipped sizes this takes a backlog of over 5.8 million blocks, and under a thirtieth as many anchored.
+
+A missing set is now not widened if it would then be cut by its checkpoints (`MissingSet::widen`). `a_backlog_of_several_bundles_reaches_a_ledger…` in `device/tests/light/ledger_key.rs` failed before.
+The cost is that two wiped phones may be packed different bundles for such a backlog.

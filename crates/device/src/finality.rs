@@ -68,7 +68,8 @@ impl EarlierFinality {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner, and may.
+    /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner,
+    /// and may unless it knows that it has gone back in time.
     pub fn has_compared(&self) -> bool {
         self.has_compared_chain() && !self.lacks_earlier_finality() && !self.is_behind_other_role()
     }
@@ -194,7 +195,9 @@ impl<D: Disk> Device<D> {
     }
 
     fn lacks_earlier_finality(&self) -> bool {
-        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        let Some(Account { earlier_finality: earlier, .. }) = &self.account else {
+            return self.has_gone_back_in_time();
+        };
         if let (None, Some(full)) = (self.role.wallet(), self.full()) {
             return self.lacks_earlier_checkpoints(full);
         }

@@ -2,17 +2,19 @@
 //! device may be the only witness of. And the other role may have shown more as final, so until this one has got as far, the
 //! device answers as it does on a disk that is known to be old.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor};
 use kestrel_light::LightWallet;
 use kestrel_store::{Disk, Error, Log};
-use kestrel_wallet::Identity;
+use kestrel_wallet::full::FullAccount;
+use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
 use crate::role::AnyRole;
 use crate::{Device, ROOTS_FILE, light, stand_in_log};
 
-/// What the other role's log shows that the device may have called final.
+/// What the other role's log shows that the device may have said.
 #[derive(Default)]
 pub(crate) struct OtherRole {
     /// The last checkpoint that this can rest on, and the ledger keys that the log knew of.
@@ -20,6 +22,10 @@ pub(crate) struct OtherRole {
     successors: Vec<Successor>,
     /// A light wallet's final payments. A full node may get them as news, from a neighbour that is behind.
     finals: BTreeSet<BlockId>,
+    /// The provisional payments that it has counted, and that the lattice lacked at the start.
+    lacking: Vec<BlockId>,
+    /// What the owner has claimed and lost for good. That counts against her limit in either role.
+    losses: BTreeMap<BlockId, Loss>,
 }
 
 impl OtherRole {
@@ -31,18 +37,36 @@ impl OtherRole {
 }
 
 impl<D: Disk> Device<D> {
-    /// Whether the other role may have shown something as final that this one cannot yet.
+    /// Whether the other role may have shown a payment, or shown it as final, and this one cannot yet.
     pub(crate) fn is_behind_other_role(&self) -> bool {
         let awaited = self.role.other_role().awaited(self.role.network());
         match &self.role {
             _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited,
+            AnyRole::Full(full) => {
+                let lattice = &full.lattice;
+                lattice.last_checkpoint().0 < awaited || full.other_role.lacking.iter().any(|id| may_come(lattice, id))
+            }
             AnyRole::Light(_) => awaited > 0,
         }
     }
 
     pub(crate) fn was_final_in_other_role(&self, send: &BlockId) -> bool {
         self.role.other_role().finals.contains(send)
+    }
+
+    /// Copies the other role's losses to the wallet log, since a light wallet stops reading the block log.
+    pub(crate) fn log_other_losses(&mut self) -> io::Result<()> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        for (send, loss) in &self.role.other_role().losses {
+            // A full disk must not stop the start. The other log is read again at the next.
+            if !account.owner.knows_of_loss(send)
+                && account.write(self.role.network(), LogEntry::Lost(*send, *loss)).is_ok()
+            {
+                account.sync()?;
+            }
+        }
+        account.owner.note_losses(self.role.other_role().losses.clone());
+        Ok(())
     }
 
     /// Ends a light wallet's wait for good, once it has got that far. Payments from `first_new` on are new in this run.
@@ -84,11 +108,27 @@ pub(crate) fn check_light_log(
     if stranded > 0 {
         return Err(Error::UnsettledInLightLog(stranded));
     }
+    let counted = wallet.entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
     Ok(OtherRole {
+        lacking: counted
+            .map(|(send, _)| *send)
+            .filter(|id| id.account != identity.address() && may_come(lattice, id))
+            .collect(),
+        losses: losses(&wallet, &identity.address()),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
     })
+}
+
+fn losses(wallet: &LightWallet, owner: &Address) -> BTreeMap<BlockId, Loss> {
+    let (view, claimed) = (wallet.view(), wallet.entries().filter(|(_, entry)| entry.claim.is_some()));
+    claimed.filter_map(|(send, _)| Some((*send, Loss::of(&view.payment(send)?, owner)?))).collect()
+}
+
+/// Whether a block is not held, and has not lost for good.
+fn may_come(lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
+    lattice.find(id).is_none() && !lattice.is_dead(id)
 }
 
 /// The light wallet that a log describes, if there is one of this network.
@@ -126,6 +166,7 @@ pub(crate) fn check_block_log(
         Ok((theirs, log)) if theirs == *network => {
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
+            other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
@@ -135,6 +176,7 @@ pub(crate) fn check_block_log(
     if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
         unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
+        other.losses.extend(losses(&stand_in, &owner));
         if stand_in.held().last_root() > other.number {
             other.number = stand_in.held().last_root();
             other.successors = stand_in.held().network().successors().to_vec();

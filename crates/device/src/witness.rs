@@ -101,6 +101,7 @@ impl<D: Disk> Device<D> {
         }
         let neighbour = self.cx.neighbours.get_mut(&peer).expect("only a neighbour is heard");
         neighbour.witnessing.add(&self.cx.clock, keep.id);
+        neighbour.head_exchange.note_shown(&keep.id);
         let verified = self.role.admit_keep(&mut self.cx, peer, keep)?;
         self.note_own_blocks(&verified);
         Ok(())
@@ -118,7 +119,7 @@ impl<D: Disk> Device<D> {
                     let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
                     self.cx.promises.push(Action::Send(peer, receipt.into()));
                     if self.full().is_some() {
-                        self.deliver(peer, id);
+                        self.deliver(Some(peer), id);
                     }
                 }
                 Some(Answer::NoRoom) => self.cx.send(peer, Message::NoRoom),

@@ -1,6 +1,7 @@
 //! The one step of settlement that touches the database.
 
 use kestrel_lattice::{BlockStore, Lattice};
+use kestrel_node::GatewayList;
 
 use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
 
@@ -9,16 +10,17 @@ pub struct Request {
     /// These are written first, so that a gateway is on record before the next checkpoint can reach it.
     pub(crate) notes: NoteChanges,
     pub(crate) task: Task,
-    /// Whether to read the notes afterwards.
-    pub(crate) reads_notes: bool,
+    /// Whether to read all the notes afterwards, and not only the gateways.
+    pub(crate) reads_all_notes: bool,
 }
 
 pub(crate) enum Task {
     Commit(Box<Entry>),
     /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
-    /// `read_through` and have evidence that still matters.
+    /// `read_through` and have evidence that still matters. The ledger has been `shown` checkpoints up to that number.
     Read {
         counted: u64,
+        shown: u64,
         read_through: u64,
         most: usize,
     },
@@ -30,7 +32,14 @@ pub struct Response(pub(crate) Result<Outcome, DatabaseError>);
 pub(crate) struct Outcome {
     pub written: NoteChanges,
     pub done: Done,
-    pub notes: Option<Notes>,
+    pub notes: StoredNotes,
+}
+
+/// Every request reads at least the gateways, since the operator may have given one up at another process while it is
+/// linked to this one. It must then be listed again.
+pub(crate) enum StoredNotes {
+    All(Notes),
+    Gateways(GatewayList),
 }
 
 pub(crate) enum Done {
@@ -49,7 +58,11 @@ impl Request {
             database.write_notes(&self.notes)?;
         }
         let done = self.task.run(database)?;
-        let notes = if self.reads_notes { Some(database.notes()?) } else { None };
+        let notes = if self.reads_all_notes {
+            StoredNotes::All(database.notes()?)
+        } else {
+            StoredNotes::Gateways(database.gateway_list()?)
+        };
         Ok(Outcome { written: self.notes, done, notes })
     }
 }
@@ -58,9 +71,13 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Self::Read { counted, read_through, most } => {
-                let (tip, entries) = read(database, counted, read_through, most)?;
-                Ok(Done::Read(tip, entries))
+            Self::Read { counted, shown, read_through, most } => {
+                let mut tip = database.tip()?;
+                // The ledger would conclude that the database has gone back in time.
+                if tip.number < shown {
+                    tip = database.confirmed_tip()?;
+                }
+                Ok(Done::Read(tip, read(database, tip, counted, read_through, most)?))
             }
         }
     }
@@ -68,11 +85,11 @@ impl Task {
 
 fn read(
     database: &mut dyn Database,
+    tip: Tip,
     counted: u64,
     read_through: u64,
     most: usize,
-) -> Result<(Tip, Vec<Entry>), DatabaseError> {
-    let tip = database.tip()?;
+) -> Result<Vec<Entry>, DatabaseError> {
     let mut after = counted;
     // Only a checkpoint that counts here may excuse an entry. Until the one that decides a fork does, that fork's entry
     // may be the only source of blocks that later evidence follows.
@@ -89,7 +106,7 @@ fn read(
             break;
         }
     }
-    Ok((tip, entries))
+    Ok(entries)
 }
 
 /// Gives a lattice the next entries that it lacks, up to about `most` blocks. False if there were none to give.
@@ -100,7 +117,8 @@ pub fn catch_up<S: BlockStore>(
 ) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
     if database.network().ledger() == lattice.network().ledger() {
-        insert_entries(lattice, &read(database, before, before, most)?.1);
+        let tip = database.tip()?;
+        insert_entries(lattice, &read(database, tip, before, before, most)?);
     }
     Ok(lattice.last_checkpoint().0 > before)
 }

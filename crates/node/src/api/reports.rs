@@ -232,7 +232,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
         // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
         let is_beyond_stand_in =
             !is_owners && !is_known || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());
-        if !may_answer || device.has_stand_in() && is_beyond_stand_in {
+        if !may_answer || device.has_gone_back_in_time() || device.has_stand_in() && is_beyond_stand_in {
             return Err(Problem::not_caught_up());
         }
         if !device.keep_final() {
