@@ -108,3 +108,12 @@ A tester then stopped a process for 8 or 20 s, which used up the 6 s that furthe
 The device now runs every second while it counts, and whatever it oversleeps is added to each wait. A pause may also cost it its links, so one of 4 s makes the wait begin again.
 That threshold doubles each time, and every run counts for up to a second, so the wait ends on a machine that is always late. The tests are `nor_does_a_shorter_pause…` and `a_phone_that_is_always_late…`.
 The cost is a wake-up each second during the wait, and a longer wait on a loaded machine. Nothing more is sent, but for the questions after a pause of 4 s or more.
+
+## A ledger that was checking its tip
+The simulation found two forks with one cause, in seeds 8811282 and 8811673 at 79598bb4. Later changes have moved both seeds. Only the ledger held the forgotten block, and it had just started.
+Its gateway lacked its last checkpoint, so it [kept silent on that link](b05-old-folder.md) for 6 s, and claimed no route.
+
+- The gateway's owner was ready, and gave the new link only 3 s. A silent link to the ledger's key now counts as a claimed route, so it gets what is left of her 120 s.
+  The test is `a_gateway_on_an_old_disk_waits_for…`. It costs her up to 3 s more beside such a ledger.
+- A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. **This is open**, and `so_does_a_wallet_behind_that_gateway` is expected to fail.
+  The ledger could claim its route on an unchecked link. That was not tried, and would hold up every query for those 6 s.

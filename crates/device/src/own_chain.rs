@@ -39,6 +39,10 @@ pub(crate) struct HeadExchange {
 }
 
 impl HeadExchange {
+    pub fn has_answered(&self) -> bool {
+        self.answered_height.is_some()
+    }
+
     /// The neighbour has itself shown this block of its owner's, so she need not be told of it.
     pub fn note_shown(&mut self, id: &BlockId) {
         self.known_height = self.known_height.map(|known| known.max(id.seq.saturating_add(1)));

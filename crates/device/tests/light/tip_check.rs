@@ -351,3 +351,51 @@ fn a_listening_ledger_does_not_date_its_state_root_today() {
 fn nor_does_a_listening_ledger_that_holds_no_earlier_root() {
     assert!(date_of_root(SettlementState::Listening, false) < 9000, "an old state has today's date");
 }
+
+/// Only the ledger has the payer's last payment, and it has just started. Device 1 is its gateway, and device 2 a light wallet.
+fn forget_settled_payment(payer: usize) -> (Mesh, kestrel_lattice::BlockId) {
+    let mut mesh = Mesh::new("LGl");
+    let old = [1, 2].map(|node| {
+        mesh[node].sync().unwrap();
+        (node, mesh.backup(node))
+    });
+    mesh.chain(&[LEDGER, 1, 2]);
+    mesh.wait(5);
+    let paid = mesh.pay(payer, 3, 5);
+    mesh.within(10, |mesh| mesh.is_final(1, &paid));
+    mesh[LEDGER].sync().unwrap();
+    let folder = mesh.backup(LEDGER);
+    start_listening(&mut mesh, folder);
+    old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
+    mesh.join(1, 2);
+    (mesh, paid)
+}
+
+fn assert_never_signs_over(mesh: &mut Mesh, payer: usize, paid: kestrel_lattice::BlockId) {
+    for _ in 0..2000 {
+        let is_free = mesh[payer].may_sign() && !mesh[payer].view().unwrap().holds(&paid);
+        assert!(!is_free, "the payer may sign over a final payment");
+        mesh.step();
+    }
+    assert!(mesh[payer].may_sign());
+}
+
+#[test]
+fn a_gateway_on_an_old_disk_waits_for_a_linked_ledger_that_is_checking_its_tip() {
+    let (mut mesh, paid) = forget_settled_payment(1);
+    mesh.within(10, |mesh| mesh[1].may_sign());
+    mesh.join(LEDGER, 1);
+    // Her pause for a new link does not show in `may_sign`.
+    mesh.wait(4);
+    assert_never_signs_over(&mut mesh, 1, paid);
+}
+
+/// B3: her gateway claims no route to the ledger meanwhile.
+#[test]
+#[should_panic(expected = "the payer may sign over a final payment")]
+fn so_does_a_wallet_behind_that_gateway() {
+    let (mut mesh, paid) = forget_settled_payment(2);
+    mesh.wait(1);
+    mesh.join(LEDGER, 1);
+    assert_never_signs_over(&mut mesh, 2, paid);
+}
