@@ -63,3 +63,10 @@ The reserve is gone. A node uses all its room (`a_node_that_is_short_of_room_use
 - With no certified node in reach, a new node's owner waits for the download, as a new light wallet's waits for such a node.
 - She stays with the lattice while it has refused some account's blocks, or while one of her provisional payments has a proof that a light wallet has no room for.
 - A stand-in hears of a cheat only when the lattice holds the proof, when a light neighbour shows it one, or from a certified node's check. It does not hear of blocks that the lattice refuses after she has gone over.
+
+## A starved node was sent the same bundle for ever
+`it_says_so_only_once_it_has_all…` in `device/tests/light/floor.rs` began to fail when other fixes changed its timing. A starved node always asked for all that its last checkpoint did not anchor. If more than a bundle's worth of
+blocks lay before the gateway's next checkpoint, the answer had no checkpoint, so the next request and its answer were the same.
+
+A second request from the same checkpoint now names where the last bundle ended (`Sessions::request_from_afar`). `it_catches_up_though_several_bundles…` failed before. No message changed.
+If either node restarts between two checkpoints, the bundles since the first of them are sent again.
