@@ -151,3 +151,19 @@ Still wider than need be, and not counted:
 | `circuit-receipt-at-once` (6e905de) | 1580 | not in that seed |
 | `damage-ends-the-wait` (46e3b0b) | 798 | not in that seed |
 | `rival-not-anchored`, `receive-before-source`, `bounded-store`, which were replaced or refitted | 5, 1 and 8 | |
+
+## A third reading
+By testers who wrote none of these, and by reading only.
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| c6067c0, 082a4d3 | The deadline tests go on at once after a full checkpoint | No: time is free after such a checkpoint, as it is in the ledger's own driver. The one test that could pass for that reason now has checkpoints of the shipped size. |
+| 1468bbc, 074adb8 | The checks allow a cheat's sends to be forced at once | No, in seven ways. They were narrowed in 6cad6c5 and 00fe1d7. No seed of 3,000 reaches the allowance for a postponed send, so only the rule's own tests try that. |
+| e16da56 | A false distance is withdrawn during the check | It dropped the old case, which is back (c379f1e). |
+| cff65f4 | Four wallet tests compare the chain again | Yes, with one more assertion. |
+| f27a2b6 | A witnessed block counts as in reach | Mostly stricter, but its longer time could excuse a nearer holder. The two are now timed apart. Its limit is too long to catch the bug that it was written for, so only the directed tests guard that. |
+| The stand-in's checks | | Yes for every node with no stand-in. While one serves they are [weaker](b28-far-behind.md#what-remains). |
+| f886fd3 | A start is timed by its processor time | Stricter, since it must now pass, but time spent waiting no longer counts. It now fails where the system tells no such time. |
+| 83c5104 | A directed test replaces seed 4505 | Stricter for that bug. |
+| 12caacb | The limits from before the back-off | Stricter. One new test allows 600 s, where the documents say five minutes. |
+| b4ac392 | A long branch, dead and winning | The same limits, and no longer by chance. An ordinary cheat's dead branch is left to the tests of the caps, and nothing asserts which branch won. |
