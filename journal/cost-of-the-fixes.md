@@ -24,5 +24,19 @@ to a stranger. It was 1.7-1.8 s at 998f3b3, when that question gave up after 1.5
 
 On a road of 1,000 phones the cost is far higher, and [that run no longer settled in time](b26-floor-under-routes.md#road). The causes of both were [found later](congestion-on-the-road.md).
 
+## After the later fixes
+The same commands in the same way, at 7f72d3e. Every answer was right, and all 677 orders of each run were saved.
+
+| | 30086d5 | 7f72d3e |
+|---|---|---|
+| `halves` at 5% size: time to agree | 20.2-20.8 s | 21.0-21.9 s |
+| The same: bytes on the link | 333-334 KB | 337-340 KB |
+| 200 phones: time to saved, at the median | 0.13 s | 0.23-0.24 s |
+| The same, at p99 | 0.48-0.52 s | 0.81-1.01 s |
+| Time to final, at the median | 7.6-7.7 s | 7.6-7.8 s |
+| The same, at p99 | 14.3-14.7 s | 14.0-16.0 s |
+| The median light wallet's radio | 56-64 KB | 56-59 KB |
+| The largest light wallet's heap | 2.6 MB | 3.0 MB |
+
 ## Formats
 The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.
