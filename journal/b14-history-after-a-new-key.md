@@ -10,6 +10,8 @@
 **Fix.** A light wallet does so whenever a final judgement changes. A full node goes by `Lattice::verdict_resets`, which grows at both ends of a switch.
 The list of sends to claim and the agency's search for losses used the same count, and now use the new one. No run showed a fault in those two.
 
-**Tests.** The two `…_history_keeps_final_after_new_key` in `regressions/promises.py`.
+A second tester found that `/v1/changes` said nothing of a payment that a full node had dropped, to a client that was silent during the switch. Its cursor now counts the dropped blocks, so that is a `reset`.
+
+**Tests.** The two `…_history_keeps_final_after_new_key` in `regressions/promises.py`, and `changes_keep_a_dropped_payment` in `regressions/ledger.py`.
 
 **Cost.** One more pass over the owner's history for each new ledger key.

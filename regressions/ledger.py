@@ -780,6 +780,121 @@ def a_restored_ledger_denies_a_final_payment(world, trigger):
     return wrong and f"it has taken back its answers for {wrong}"
 
 
+def new_key(world, name, *sides):
+    words = [word for side in sides for word in ("--side", side)]
+    world.run("replace-ledger", name, "--network", "net/network.json", "--key", "net/keys/0.key", *words)
+    shutil.copy(world.root / name / "ledger.key", world.net / f"keys/{name}.key")
+
+
+def follows(ledger, gateway):
+    rig.wait_for(lambda: (it := gateway.status())["ledger"] == ledger.status()["ledger"] and not it["switching_ledger"], PATIENCE, "switch")
+
+
+@case
+def a_later_key_repeats_the_thiefs_rejection(world, trigger):
+    """Honest 1 pays honest 2, who pays it on to 3. That send waits in town for its source, which is still in the valley."""
+    world.forge([("all", 0, 1, 10_000), ("b", 1, 2, 10_000, 0)], range(9))
+    world.copy("net/all", "kiosk")
+    ledger, kiosk = world.ledger(), world.gateway(7, "kiosk")
+    world.settled(ledger, kiosk)
+    ledger.stop()
+    # The key is stolen, and the agency replaces it as docs/ledger.md says: from the ledger's own folder.
+    world.copy("net/ledger", "thief")
+    new_key(world, "new", "net/ledger")
+
+    world.copy("net/b", "two")
+    witness = world.start("net/b", 6, "node", [])
+    two = world.start("two", 2, "node", ["--peer", f"{rig.HOST}:{witness.port}"])
+    order = {"to": world.address[3], "amount": 10_000}
+    sale = rig.wait_for(lambda: two.call("payments", order, "rice"), PATIENCE, "payment")["id"]
+    two.stop(), witness.stop()
+    for name in ("blocks.log", "lattice.snapshot"):
+        (world.root / "two" / name).unlink(missing_ok=True)
+    world.start("two", 2, "node", ["--peer", f"{rig.HOST}:{kiosk.port}"])
+    view = lambda node: node.call(f"payments/{sale}") or {}
+
+    # The thief reaches the kiosk before the handover does, and anchors the send while it lacks its money.
+    thief = world.ledger(data="thief")
+    rig.wait_for(lambda: not world.run("settlement", "force", sale, "--data", "thief", must=False).returncode, PATIENCE, "force")
+    rig.wait_for(lambda: view(kiosk).get("final"), PATIENCE, "forced send")
+    thief.stop()
+    ledger = world.ledger(data="new/ledger", key="new")
+    follows(ledger, kiosk)
+    rig.wait_for(lambda: view(kiosk).get("verdict") == view(ledger).get("verdict") == "waiting", PATIENCE, "the thief's work to be undone")
+
+    # Later the key is replaced again, with no flag. In the trigger the kiosk's folder is one of the sides.
+    ledger.stop(), kiosk.stop()
+    new_key(world, "newer", "new/ledger", *["kiosk"] * trigger)
+    ledger, kiosk = world.ledger(data="newer/ledger", key="newer"), world.gateway(7, "kiosk")
+    follows(ledger, kiosk)
+    world.start("net/b", 6, "node", ["--peer", f"{rig.HOST}:{kiosk.port}"])
+    end = rig.wait_for(lambda: (it := view(ledger)).get("final") and it, PATIENCE, "verdict")
+    conflicts = len(rows_of((world.root / "newer/conflicts.csv").read_text()))
+    return end["verdict"] != "applied" and f"an honest saved payment is {end['verdict']} and final under the third key; conflicts.csv has {conflicts} rows"
+
+
+@case
+def changes_keep_a_dropped_payment(world, trigger):
+    """The stall gets a payment once it is final. `replace-ledger` is not given her side (or a thief forged it).
+    In the trigger her till does not poll during the switch."""
+    world.forge([("all", 0, n, 1000) for n in (1, 2, 3)] + [("s1", 1, 3, 500, 0), ("s2", 2, 5, 10)], [0, 1, 2, 3])
+    ledger = world.ledger()
+    world.upload(ledger, 2, "s2")
+    world.upload(ledger, 1, "s1")
+    world.copy("net/all", "stall")
+    stall = world.gateway(3, "stall")
+    rig.wait_for(lambda: (stall.call(f"accounts/{world.address[3]}") or {}).get("final_balance") == 1500, PATIENCE, "claim")
+    world.settled(ledger, stall)
+    time.sleep(3)
+    till = {"cursor": "", "rows": {}, "resets": 0}
+
+    def follow():
+        """A till as openapi describes it: it fetches the history on `reset`, and otherwise applies the changes."""
+        changes = stall.call(f"changes?since={till['cursor']}")
+        till["cursor"] = changes["cursor"]
+        if changes["reset"]:
+            till["rows"] = {it["id"]: it for it in stall.call("history")["payments"]}
+            till["resets"] += 1
+        till["rows"] |= {it["payment"]["id"]: it["payment"] for it in changes["changed"]}
+        time.sleep(1)
+
+    follow(), follow()
+    (sale,) = [id for id, it in till["rows"].items() if it["amount"] == 500]
+    ledger.stop()
+    sides = ["--side", "net/s2"]
+    world.run("replace-ledger", "new", "--network", "net/network.json", "--key", "net/keys/0.key", *sides)
+    shutil.copy(world.root / "new/ledger.key", world.net / "keys/new.key")
+    old = stall.status()["ledger"]
+    world.ledger(data="new/ledger", key="new")
+    rig.wait_for(lambda: not trigger and follow() or (it := stall.status())["ledger"] != old and not it["switching_ledger"], PATIENCE, "switch")
+    time.sleep(30 * trigger)
+    holds_within(15, follow)
+    told = till["rows"].get(sale, {})
+    assert not stall.call(f"history/{sale}"), "the payment was not dropped"
+    return told and f"the payment is gone, and the changes' last word is {told['stage']} and {told['advice']}"
+
+
+@case
+def a_backup_with_a_rotten_last_entry_is_replaced_by_less(world, trigger):
+    """The database has gone back to a snapshot. In the control it is the backup's first entry that has rotted."""
+    three_valleys(world)
+    ledger = world.ledger()
+    world.upload(ledger, 1, "s1")
+    ledger.stop()
+    world.copy("net/ledger", "old")
+    ledger = world.ledger("--wait-for-gateways", "1")
+    world.upload(ledger, 2, "s2"), world.upload(ledger, 3, "s3")
+    ledger.stop()
+    world.run("backup", "saved", "--data", "net/ledger")
+    file = world.root / "saved/ledger.sqlite"
+    with contextlib.closing(sqlite3.connect(file)) as database:
+        entry = database.execute(f"SELECT entry FROM checkpoints ORDER BY number {'DESC' if trigger else 'ASC'}").fetchone()[0]
+    data = bytearray(file.read_bytes())
+    data[data.index(entry[-40:]) + 20] ^= 1
+    file.write_bytes(data)
+    return not world.run("backup", "saved", "--data", "old", must=False).returncode and "a backup was replaced by one with fewer checkpoints"
+
+
 def main():
     if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(CASES):
         sys.exit(f"{__doc__}\nCases:\n  " + "\n  ".join(CASES))

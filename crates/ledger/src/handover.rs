@@ -40,7 +40,9 @@ pub struct Change {
 
 impl<'a, S: BlockStore> HandoverPlan<'a, S> {
     /// Plans for at least one side. `merged` holds the blocks of them all, and no checkpoint.
-    pub fn new(sides: &'a [Lattice<S>], merged: &Lattice<impl BlockStore>) -> Self {
+    ///
+    /// A checkpoint that an earlier handover has voided may be a thief's, so it is repeated only `with_void`.
+    pub fn new(sides: &'a [Lattice<S>], merged: &Lattice<impl BlockStore>, with_void: bool) -> Self {
         let (first, network) = (&sides[0], sides[0].network());
         let kept = counted(first);
         let mut known: BTreeSet<Hash> = kept.iter().map(|at| first.store().checkpoint(*at).hash(network)).collect();
@@ -68,7 +70,9 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
             let is_news = checkpoint.heads.iter().any(|head| !first.find(head).is_some_and(|at| first.is_anchored(at)));
             if known.contains(&checkpoint.prev) && checkpoint.heads.iter().all(|head| merged.find(head).is_some()) {
                 known.insert(hash);
-                others.extend(is_news.then_some((side, at)));
+                if is_news && (with_void || standing[side].contains(&at)) {
+                    others.push((side, at));
+                }
             } else if is_news {
                 incomplete.insert(hash, number);
             }

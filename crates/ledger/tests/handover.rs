@@ -56,7 +56,7 @@ fn go_on(economy: &mut Economy, from: &Node, key: &SecretKey, runs: usize) -> No
 fn hand_over(economy: &Economy, sides: &[Node], key: &SecretKey) -> Node {
     let mut merged = Lattice::new(economy.fixture.network.clone(), MemoryStore::default());
     sides.iter().for_each(|side| copy_blocks(side, &mut merged));
-    let plan = HandoverPlan::new(sides, &merged);
+    let plan = HandoverPlan::new(sides, &merged, true);
     assert!(plan.incomplete.is_empty());
     plan.sign(&mut merged, &economy.fixture.key(0), key, 1);
     let (said, due) = plain::said_and_due(&merged);

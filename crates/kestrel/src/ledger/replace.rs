@@ -80,7 +80,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut merged = Lattice::new(network.clone(), Log::open(&mut new_folder, &network)?);
     let copy = |side| copy_blocks(side, &mut merged, *trust_replaced_key);
     busy("merging their blocks", || sides.iter().try_for_each(copy))?;
-    let plan = HandoverPlan::new(&sides, &merged);
+    let plan = HandoverPlan::new(&sides, &merged, *trust_replaced_key);
     if let Some(number) = plan.incomplete.last().filter(|_| !even_if_incomplete) {
         fs::remove_dir_all(&data)?;
         ensure!(

@@ -112,10 +112,11 @@ impl Changes {
         let (wallet, version) = (view.summary(), view.history().version());
         // A device that restarts, or changes its kind or its owner's store, starts a new history.
         // So does the owner's first comparison, since what is not final has been left out until then.
-        // An equivocation changes the advice on every payment.
+        // An equivocation changes the advice on every payment, and no event tells of one that a new ledger key has dropped.
         let kind = if wallet.light.is_some() { "light" } else { "full" };
         let compared = if view.has_compared() { "compared" } else { "early" };
-        let history = format!("{run:x}-{kind}{}-{compared}-{}-", view.store_changes(), wallet.equivocation);
+        let (stores, void) = (view.store_changes(), view.void_blocks());
+        let history = format!("{run:x}-{kind}{stores}-{void}-{compared}-{}-", wallet.equivocation);
         let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
 
         advice.look(view);

@@ -163,6 +163,11 @@ impl<'a> View<'a> {
         Some(if judgement.is_final { Lookup::Found(judgement) } else { Lookup::Pending })
     }
 
+    /// How many blocks a full node has dropped under a new ledger key.
+    pub fn void_blocks(&self) -> u32 {
+        self.device.lattice_if_full().map_or(0, |lattice| lattice.void_blocks())
+    }
+
     /// See [`Device::store_changes`].
     pub fn store_changes(&self) -> u32 {
         self.device.store_changes()
