@@ -38,6 +38,18 @@ and meets the ledger days later. If its contact ends first, that lasts until the
 
 The phone holds the same bytes and hears the same messages. In the second run it must show its owner her balance and her payments, since the checkpoints may be weeks away. So it does in the first.
 A wait is not kept across a restart, so a second restart with nobody better in reach ends it. That is a choice: nothing else would free a phone whose contact with a gateway was too short.
+The two runs do not cover a phone that had proof that its disk was old, which is the next case.
+
+## A further restart forgets that the disk was old
+**Seen.** A tester saw it once, on real processes (P17, P18). A wallet on an old disk withheld its balance, since blocks of its owner's had come back. After a further plain restart it told a stale one,
+and showed a final payment as provisional.
+
+**Cause.** `is_old_disk`, in `device/src/finality.rs`, is kept only in memory. At the next start the disk has those blocks, so none comes back.
+
+**Open.** This is not impossible, since the phone knew and could have written it down. A durable record was not tried. It would keep her balance withheld until the phone has caught up, however often it restarts.
+
+**Test.** `a_further_restart_does_not_make_a_disk_forget_that_it_is_old` is expected to fail. It shows both answers on a full phone, and its control, with no further restart, gives neither.
+A light wallet in the same steps got its leaf from its neighbour, and its answers were right.
 
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.

@@ -442,3 +442,42 @@ fn a_link_to_the_ledger_does_not_show_that_its_address_is_enrolled() {
     let order = Order { to: mesh[LEDGER].identity().address(), ..mesh.order(GATEWAY, 7) };
     assert_eq!(mesh.submit(STALL, &order), Err(Refusal::UnknownPayee));
 }
+
+/// For how many seconds the last of a burst of saved payments is risky, if its payer's phone then dies.
+fn seconds_risky_after_payer_dies(payments: usize) -> usize {
+    const PAYER: usize = 3;
+    const RELAY: usize = 4;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL, PAYER]);
+    mesh.delay(STALL, RELAY, Duration::from_millis(500));
+    mesh.delay(RELAY, STALL, Duration::from_millis(500));
+    mesh.wait(60);
+    let mut sends = Vec::new();
+    for count in 1..=payments {
+        sends.push(mesh.pay(PAYER, STALL, 1));
+        // The burst must outrun her own deliveries to the gateway.
+        if count % 16 == 0 {
+            mesh.step();
+        }
+    }
+    let last = sends[payments - 1];
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &last) && mesh.is_applied(STALL, &last));
+    mesh.cut_off(PAYER);
+    let mut risky = 0;
+    for _ in 0..150 {
+        mesh.wait(1);
+        let is_failed = mesh.check(STALL, &last) == Check::Failed;
+        risky += usize::from(is_failed && advice(&mut mesh, &last) == Some(Advice::Risky));
+    }
+    assert!(mesh.is_final(STALL, &last));
+    risky
+}
+
+/// The stall leaves a long run to its owner, and takes the gateway's lack of it for a failed check.
+#[test]
+#[should_panic(expected = "an honest payment was risky")]
+fn a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run() {
+    assert_eq!(seconds_risky_after_payer_dies(20), 0, "the control");
+    let seconds = seconds_risky_after_payer_dies(300);
+    assert!(seconds <= 30, "an honest payment was risky for {seconds} s");
+}

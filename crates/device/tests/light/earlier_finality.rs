@@ -145,3 +145,41 @@ fn an_old_disk_that_meets_only_a_newer_root_takes_nothing_back() {
     mesh.within(130, |mesh| mesh[OWNER].may_sign());
     assert!(takes_nothing_back(&mesh, &paid), "a final payment is shown as provisional");
 }
+
+/// A block of hers comes back to an old disk, which then withholds its answers. Says whether it later tells a stale
+/// balance, and whether it shows a final payment as provisional.
+fn wrong_answers_once_proved_old(restarts: bool) -> [bool; 2] {
+    let (mut mesh, paid) = go_back_to_before_finality("LGlFl");
+    let settled = |mesh: &Mesh| mesh[OWNER].view().unwrap().balance().settled;
+    let old = mesh.backup(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(20, |mesh| mesh[OWNER].may_sign() && mesh.is_final(OWNER, &paid));
+    let told = settled(&mesh);
+    mesh.cut_off(OWNER);
+    mesh.join(OWNER, STALL);
+    let later = mesh.pay(OWNER, NO_DEVICE, 1);
+    mesh.within(5, |mesh| mesh.is_saved(OWNER, &later));
+
+    mesh.start_from(OWNER, old);
+    mesh.wait(10);
+    mesh.join(OWNER, STALL);
+    mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+    assert!(mesh[OWNER].may_sign() && !mesh[OWNER].has_compared());
+    assert!(mesh[OWNER].keep_all());
+    if restarts {
+        mesh.cut_power(OWNER);
+        mesh.join(OWNER, STALL);
+    }
+    mesh.wait(130);
+    assert!(mesh[OWNER].may_sign());
+    let is_stale = mesh[OWNER].has_compared() && settled(&mesh) != told;
+    [is_stale, !mesh.is_final(OWNER, &paid) && mesh[OWNER].may_show_provisional(&paid)]
+}
+
+/// B15: that its disk was proved old is kept only in memory.
+#[test]
+#[should_panic(expected = "a restart has ended the wait")]
+fn a_further_restart_does_not_make_a_disk_forget_that_it_is_old() {
+    assert_eq!(wrong_answers_once_proved_old(false), [false; 2], "the control");
+    assert_eq!(wrong_answers_once_proved_old(true), [false; 2], "a restart has ended the wait");
+}
