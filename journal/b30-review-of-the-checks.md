@@ -123,7 +123,7 @@ Read by somebody who wrote none of them. No seed was swapped.
 | Change | Verdict |
 |---|---|
 | 82a3f11, no receipt on a circuit required | Weaker. Restored: further seeds are run and checked until every event has occurred, up to 10,000. There was one such receipt in 2,850 seeds, so a new fault now draws them. |
-| 39cadb1, seed 4505 dropped | An open bug had no test. It is back, and is listed, since a seed can be dealt afresh. It then passed, so `a_look_up_ends_in_five_minutes_behind_a_false_route` has replaced it, and always shows that bug. |
+| 39cadb1, seed 4505 dropped | An open bug had no test. It is back, and is listed, since a seed can be dealt afresh. It then passed, so `a_look_up_ends_in_five_minutes_behind_a_false_route` has replaced it, and always shows that bug. The seed is replayed too, as a passing test. |
 | b6892db, offers on a restarted link | Weaker: an offer from before the restart still counted, which it had not when the link was closed. It no longer does. |
 | a4579d9, no look-up on an old disk | Wider than its reason. Every payment is looked up again. Only a denial is allowed, and not of what this start has forgotten. It is counted. |
 | 09e793e, postponed sends | The allowance held even if the checkpoint anchored the rejected send. Narrowed and counted: 8. The rule's own test was exact, and both gained a stronger invariant. |

@@ -79,6 +79,13 @@ fn a_witness_with_no_route_offers_its_block_on_every_new_link() {
     replay(35538);
 }
 
+/// B26: a lying full node drew the wallet's route, and a look-up took over 300 s. The seed passes since it has been dealt
+/// afresh. That bug is open, and `a_look_up_ends_in_five_minutes_behind_a_false_route` shows it.
+#[test]
+fn the_seed_that_once_showed_a_slow_look_up_keeps_the_promises() {
+    replay(4505);
+}
+
 /// Directed: `a_payment_that_was_final_as_lost…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_payment_that_was_final_as_lost_does_not_wait_again_after_a_new_ledger_key() {
