@@ -163,7 +163,10 @@ impl Mesh {
             if history.is_some() {
                 meet_passer_by(&mut device, &fixture);
             }
-            device.flush(AWAKE).unwrap();
+            // One leap of the clock would be a pause, which does not count as listening.
+            for second in 1..=AWAKE.as_secs() {
+                device.flush(Duration::from_secs(second)).unwrap();
+            }
             device
         };
         Self {
