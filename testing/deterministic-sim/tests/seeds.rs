@@ -102,3 +102,9 @@ fn a_full_node_does_not_sign_over_a_block_that_an_answer_has_named() {
 fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
     replay(715630);
 }
+
+/// B2: a light neighbour had sent her a signed run of her chain, and no longer had it when they next met.
+#[test]
+fn a_wiped_wallet_does_not_sign_over_a_block_that_a_light_neighbour_has_shown_it() {
+    replay_open(9942037, "though an answer had told it of that block");
+}
