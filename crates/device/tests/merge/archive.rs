@@ -30,6 +30,8 @@ fn an_archive_serves_an_empty_peer_an_old_one_and_one_that_has_forked_a_range_of
         let mut mesh = Mesh::new(&[Some(&whole), peer]);
         let config = Config { large_blocks: 400, slice_blocks: 500, bundle_blocks, ..Config::DEFAULT };
         mesh.phones.iter_mut().for_each(|phone| phone.set_config(config.with_segments_of(1000)));
+        // A new configuration does not wake an idle phone.
+        mesh.phones.iter_mut().for_each(|phone| _ = phone.flush(std::time::Duration::ZERO).unwrap());
         mesh.until(|mesh| !mesh.phones[KEEPER].is_compacting());
         let (blocks, fixture) = (mesh.phones[KEEPER].lattice().len(), mesh.fixture.clone());
         // A segment is archived only when some later blocks are final too.
