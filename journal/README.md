@@ -107,6 +107,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
 | B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
+| B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
@@ -150,5 +151,6 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
 | | [The promises, checked a third time](promise-check-3.md) |
+| | [The promises, checked a fourth time](promise-check-4.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |

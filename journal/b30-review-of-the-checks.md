@@ -167,3 +167,11 @@ By testers who wrote none of these, and by reading only.
 | 83c5104 | A directed test replaces seed 4505 | Stricter for that bug. |
 | 12caacb | The limits from before the back-off | Stricter. One new test allows 600 s, where the documents say five minutes. |
 | b4ac392 | A long branch, dead and winning | The same limits, and no longer by chance. An ordinary cheat's dead branch is left to the tests of the caps, and nothing asserts which branch won. |
+| 00fe1d7, 6cad6c5 | The narrowed checks of forcing | Stricter. |
+| be64834 | A fork's winner is timed in an account that is held up | Weaker, in step with the ledger's new policy, and not counted. |
+| 8978e95 | The two kinds of reach are timed apart | It restarted the clock when a witnessed block could be asked for. That clock now goes on. |
+| 27b24ab | The test that nothing is sent ahead pays the gateway | A little weaker: it no longer tries a payee among full nodes. |
+| a3cfd98 | The reserve's tests went with it | Yes. The new test of a payment that only the lattice holds does not go through the API. |
+| edec886 and the PostgreSQL tests | A missed side needs the new flag; the tests take turns | Yes. |
+
+Nobody else has read 789833f and 03277ce, by which two rigs of the merge tests no longer leap the clock.

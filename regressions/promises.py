@@ -859,6 +859,83 @@ def a_page_of_an_earlier_run_is_continued(binary, trigger):
         return status != (422 if trigger else 200) and f"it answers {status}"
 
 
+@case
+def wiped_light_wallet_drops_rejected_payments(binary, trigger):
+    """P6, P47, P49. A light stall is paid honestly, then by a cheat whose payment loses, then honestly again. She loses her disk."""
+    with running(binary, "x-G x'-F F-G s-F a-F") as mesh:
+        x, y, s, a, G, L = mesh["x x' s a G L"]
+        claimed = lambda id: rig.wait_for(lambda: (s.call(f"history/{id}") or {}).get("claimed"), 90, "claim") and id
+        before = claimed(a.pay(s, 11))
+        s.see_final(before)
+        mesh.cut("F-G")
+        L.see_final(x.pay(G, 900))
+        bad = claimed(y.pay(s, 8000))
+        mesh.heal()
+        rule.require(s.see_final(bad)["verdict"] == "lost", "it did not lose")
+        after = claimed(a.pay(s, 12))
+        s.see_final(after)
+        time.sleep(5)
+        was = s.money()["lost"]
+        s.restart("empty" if trigger else None)
+        rig.wait_for(s.money, 90, "balance")
+        listed = lambda: [e["id"] for e in (s.call("history") or {}).get("payments", [])]
+        s.see_final(bad)
+        got = poll(listed, lambda ids: {before, bad, after} <= set(ids), 30)
+        if bad not in got and before in got:
+            return f"the history lists the payments before and after, and not the lost one; `lost` was {was} and is {s.money()['lost']}"
+
+
+@case
+def stale_certified_node_takes_finality_back(binary, trigger):
+    """P18. A wiped light wallet hears from the ledger, and loses that link before the proofs come. A certified neighbour is behind."""
+    with running(binary, "a-F s-F F-G s-G") as mesh:
+        s, a, F, G = mesh["s a F G"]
+        G.stop()
+        mesh.cut("F-G s-G")
+        time.sleep(11)
+        ids = [s.pay(a, 5)] + [a.pay(s, 10 + i) for i in range(40)]
+        rig.wait_for(lambda: all(F.payment(id) and s.payment(id) for id in ids), 60, "payments")
+        time.sleep(2)
+        mesh.cut("s-F")
+        G.start()
+        mesh.heal("s-G")
+        for id in ids:
+            s.see_final(id)
+        s.kill()
+        mesh.cut("s-G")
+        mesh.heal("s-F")
+        s.restart("empty")
+        time.sleep(11)
+        mesh.links["s", "G"].delay_s = 0.4
+        mesh.heal("s-G")
+        rig.wait_for(lambda: (view := s.status()) and view["waits_for"] != "ledger", 60, "the ledger's answer")
+        if trigger:
+            mesh.cut("s-G")
+        shown = poll(lambda: [id for id in (ids[0], ids[-1]) if s.payment(id).get("final") is False], bool, 15)
+        return shown and f"a final payment is provisional again, and the wallet holds state root {s.status()['state_root']}"
+
+
+@case
+def old_disk_denies_a_claimed_payment(binary, trigger):
+    """P17. A gateway is paid, claims, and pays. It restarts on an old disk, and its chain comes back from a light witness."""
+    with running(binary, "G-p G-w") as mesh:
+        G, p, w = mesh["G p w"]
+        G.back_up()
+        rig.wait_for(G.money, 90, "balance")
+        G.see_final(G.pay(w, 1))
+        mesh.cut("G-L")
+        got = p.pay(G, 272)
+        rig.wait_for(lambda: (G.call(f"history/{got}") or {}).get("claimed"), 60, "claim")
+        mesh.cut("G-p")
+        G.pay(w, 389)
+        was = G.money()["balance"]
+        G.restart("old" if trigger else None)
+        mesh.heal("G-L")
+        now = rig.wait_for(G.money, 60, "balance")["balance"]
+        status = G.ask(f"payments/{got}")[0]
+        return (now != was or status == 404) and f"the balance was {was} and is {now}, and her saved income gets {status}"
+
+
 def attempt(name, binary, trigger):
     rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
     try:

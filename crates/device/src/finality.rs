@@ -128,7 +128,10 @@ impl<D: Disk> Device<D> {
         }
         if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
-            earlier.has_verdicts = has_repeats && wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
+            // The verdicts of a node that is behind the one which answered her head query may be out of date.
+            let is_level = wallet.certified_root() >= earlier.certified_root;
+            earlier.has_verdicts =
+                has_repeats && is_level && wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
             if earlier.has_verdicts && was_withholding {
                 earlier.unproved = wallet.unproved_finals();
             }

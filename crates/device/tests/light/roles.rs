@@ -89,6 +89,28 @@ fn going_back_to_a_full_node_denies_no_provisional_payment() {
     mesh.submit(OWNER, &funded).unwrap();
 }
 
+/// The payment's only other copies are gone, and the node is level with the ledger.
+#[test]
+#[should_panic(expected = "her balance is still withheld")]
+fn nor_does_it_withhold_her_balance_for_ever() {
+    let (relay, payer) = (3, 4);
+    let mut mesh = Mesh::new("LGFFll");
+    change_role(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
+    mesh.cut(GATEWAY, OWNER);
+    mesh.chain(&[payer, relay, OWNER]);
+    mesh.wait(30);
+    let paid = mesh.pay(payer, OWNER, 2000);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &paid));
+
+    change_role(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, |mesh| mesh[OWNER].may_sign());
+    mesh.wait(600);
+    assert!(mesh[OWNER].has_compared(), "her balance is still withheld");
+}
+
 fn lost(mesh: &mut Mesh) -> u64 {
     while !mesh[OWNER].review_history() {}
     mesh[OWNER].page(Limit { cents: 60, written_off: 0 }).summary().money.unwrap().lost

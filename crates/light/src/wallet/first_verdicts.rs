@@ -25,7 +25,12 @@ impl LightWallet {
         !earlier.any(|(send, _)| is_awaited(send)) && !unknown.any(is_awaited)
     }
 
-    /// The same, if that node had a state root from this number on, and each of those payments is final here or was not there.
+    /// The newest state root of any certified node that has reported.
+    pub fn certified_root(&self) -> u64 {
+        self.own_head.certified_root
+    }
+
+    /// [`Self::has_first_verdicts`], if that node had a state root from this number on, and each of those payments is final here or was not there.
     pub fn has_verdicts_from(&self, clock: &Clock, root: u64, first_new: u32) -> bool {
         let unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
         let mut earlier = unproved.filter(|(send, entry)| entry.number < first_new || self.is_called_final(send));

@@ -266,7 +266,10 @@ impl World {
             }
             let (now, in_reach) = (self.now, self.forgotten_in_reach(host));
             let contacts = &mut self.hosts[host].process().observed.contacts;
-            contacts.in_reach.retain(|id, _| in_reach.contains_key(id));
+            // A witness's time goes on when the block can be asked for too.
+            contacts
+                .in_reach
+                .retain(|key, _| in_reach.contains_key(key) || in_reach.contains_key(&(key.0, Reach::Asked)));
             for (id, links) in in_reach {
                 let (_, most) = contacts.in_reach.entry(id).or_insert((now, links));
                 *most = links.max(*most);
