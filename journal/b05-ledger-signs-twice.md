@@ -74,5 +74,6 @@ and could not get it. Its owner overruled, and forked.
 
 **Cost.** Proofs at such a root count as outdated sooner than they need to. No format has changed.
 
-**What remains.** A ledger that holds no earlier root still uses its clock (`nor_does_a_listening_ledger_that_holds_no_earlier_root`, which is expected to fail). Checkpoints have no date, and a date of zero would
-set back the clock by which wallets judge proofs and certificates. The database would have to keep the date of each checkpoint, which was not tried.
+A ledger that held no earlier root still used its clock. Checkpoints have no date, and a date of zero would set back the clock by which wallets judge proofs and certificates. It now signs no root
+until it has one, which any neighbour that has one sends, light or full (`nor_does_a_listening_ledger_that_holds_no_earlier_root`). The cost is that if the ledger and every gateway in reach have lost their roots,
+and another gateway is still awaited, no light wallet gets a proof until that one is heard or the operator overrules.

@@ -58,8 +58,10 @@ as before. No format has changed.
 A review found that they excused more than the policy allows. The simulation now lets such a send fall short only by the postponed money that its account has claimed, and counts each use of the exception.
 The rule's random tests have their old draws again, and run a second time with forcing at once. An outcome may then change only at or after a forced send that moved less, and each send that is due must be anchored.
 
-## A cheat who is exposed late has no grace
-A review found this, and it is open. A wait counts from before its account is known to cheat, so sends that have waited for over an hour are forced together as soon as the fork is seen. A send that needs money which an honest account
-pays back out of an earlier one is then rejected, and the lien forfeits that money. `a_cheat_who_is_exposed_after_his_hour…` in `ledger/tests/deadline.rs` is expected to fail.
+## A cheat who was exposed late had no grace
+**How it showed.** A review found it. A wait counts from before its account is known to cheat, so sends that had waited for over an hour were forced together as soon as the fork was seen. A send that needed money which an honest account
+paid back out of an earlier one was then rejected, and the lien forfeited that money.
 
-Counting the grace from the exposure was not tried. It would let each accomplice who forks in turn add ten seconds to a victim's wait.
+**Fix.** Sends are forced together only once this process has known their account as a cheat's for ten intervals. Until then they are forced one a checkpoint. Test: `a_cheat_who_is_exposed_after_his_hour…` in `ledger/tests/deadline.rs`.
+
+**Cost.** Each accomplice who is first exposed after the hour, and each start of the ledger, can add ten seconds to a victim's wait. No format has changed.

@@ -20,3 +20,13 @@ A tester found this by reading. A backup into the same folder read only its last
 The test is `a_repeated_backup_mends_an_old_entry_that_has_rotted`.
 
 **Cost.** Every backup reads the whole backup and checks one signature for each entry, so its time grows with the history. It reads no more of the ledger's database than before.
+
+## A backup whose last entry had rotted was replaced by an older one
+**How it showed.** A tester found it. The last entry of a backup had rotted, and the database had gone back to a snapshot. `kestrel backup` set the backup aside, and made one with fewer checkpoints and fewer gateways.
+
+**Cause.** Opening a copy reads its last entry. That error took a path of its own, which compared nothing.
+
+**Fix.** What can still be read is compared as for any backup: its key, its length and its newest sound entry. Its gateways go into the new one. Tests: `a_backup_whose_last_entry_has_rotted…` in `ledger/tests/database.rs`,
+and `a_backup_with_a_rotten_last_entry_is_replaced_by_less` in `regressions/ledger.py`. A file that SQLite cannot open at all has nothing to compare, and is still set aside.
+
+**Cost.** None for a sound backup.

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
 
 use crate::Settings;
 use crate::database::{Note, NoteCache};
@@ -26,7 +26,7 @@ const SAVE_WITHOUT_DEADLINE: Duration = Duration::from_secs(20 * 60);
 /// A look adds at most so many of the gaps between looks. In the rest of a longer time, the ledger did not run.
 const MOST_GAPS: u32 = 3;
 /// After a cheat's hour his sends are forced one a checkpoint, so that each is judged with all that the last has decided.
-/// After so many more intervals, all that are left are forced at once.
+/// After so many more intervals, all that are left are forced at once. One who is exposed late has as many from then.
 const INTERVALS_OF_GRACE: u32 = 10;
 
 pub(crate) struct Deadline {
@@ -36,7 +36,9 @@ pub(crate) struct Deadline {
     looked_at: Option<Duration>,
     /// The blocks that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
-    /// The sends among them whose verdict was `waiting`.
+    /// The cheats among their accounts, each with how long this process has known that.
+    exposed_for: BTreeMap<Address, Duration>,
+    /// The held-up sends whose verdict was `waiting`.
     waiting: Vec<BlockId>,
     /// The sends that the last proposal postponed.
     postponed: Vec<BlockId>,
@@ -50,6 +52,7 @@ impl Deadline {
             grace: settings.interval * INTERVALS_OF_GRACE,
             looked_at: None,
             waits: BTreeMap::new(),
+            exposed_for: BTreeMap::new(),
             waiting: Vec::new(),
             postponed: Vec::new(),
         }
@@ -97,8 +100,13 @@ impl Deadline {
         held_up.extend(known.chain(inherited.keys().copied()).filter(is_open));
         let accounts = BTreeSet::from_iter(held_up.iter().map(|at| lattice.fields(*at).account));
         held_up.extend(accounts.into_iter().flat_map(|account| unanchored_fork_winners(lattice, account)));
+        let exposed_before = std::mem::take(&mut self.exposed_for);
         for send in held_up {
             let id = lattice.id(send);
+            if is_cheat(lattice, send) {
+                let time = exposed_before.get(&id.account).map_or(Duration::ZERO, |time| *time + elapsed);
+                self.exposed_for.insert(id.account, time);
+            }
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
             let waited = waited.max(inherited.get(&send).copied().unwrap_or_default());
@@ -119,7 +127,8 @@ impl Deadline {
         let has_waited = |limit: Option<Duration>| limit.is_some_and(|limit| self.waits.get(&id) >= Some(&limit));
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
         let is_ordered = cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some();
-        if is_cheat(lattice, send) && has_waited(self.cheat_limit.checked_add(self.grace)) {
+        let has_had_grace = self.exposed_for.get(&id.account).is_some_and(|time| *time >= self.grace);
+        if has_had_grace && has_waited(self.cheat_limit.checked_add(self.grace)) {
             Forcing::AtOnce
         } else if has_waited(self.limit) {
             Forcing::WithUpstream

@@ -301,3 +301,22 @@ fn a_repeated_backup_mends_an_old_entry_that_has_rotted() {
     assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[])), Ok(vec![gateway]));
     audit(&mut restored, &process.lattice);
 }
+
+#[test]
+fn a_backup_whose_last_entry_has_rotted_is_not_replaced_by_less() {
+    let mut economy = Economy::new(1);
+    let (network, gateway) = (economy.fixture.network.clone(), economy.fixture.address(1));
+    let (mut source, place) = (in_memory(&network), Place::Sqlite(tempfile::tempdir().unwrap()));
+    let Place::Sqlite(saved) = &place else { unreachable!() };
+    let process = settle(&mut economy, &mut source);
+    let last = back_up(&mut source, saved.path()).unwrap().number;
+    place.connect().write_notes(&[(Note::Gateway(gateway), Some(0))].into()).unwrap();
+    let rot = "DROP TRIGGER checkpoints_never_change; UPDATE checkpoints SET entry = zeroblob(length(entry))";
+    place.execute(&format!("{rot} WHERE number = {last}")).unwrap();
+
+    assert_eq!(back_up(&mut in_memory(&network), saved.path()), Err(DatabaseError::Newer(last, 0)));
+    assert_eq!(back_up(&mut source, saved.path()), source.tip());
+    let (mut restored, mut backup) = (in_memory(&network), Sqlite::in_folder(saved.path()).unwrap());
+    assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[])), Ok(vec![gateway]), "nor are its gateways lost");
+    audit(&mut restored, &process.lattice);
+}

@@ -385,7 +385,6 @@ fn is_paid_back_in_time(exposed_after: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it has had no grace")]
 fn a_cheat_who_is_exposed_after_his_hour_still_has_the_grace() {
     assert!(is_paid_back_in_time(10));
     assert!(is_paid_back_in_time(200), "it has had no grace");

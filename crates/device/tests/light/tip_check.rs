@@ -318,38 +318,56 @@ fn a_wiped_light_wallet_gets_its_chain_back_from_a_ledger_that_is_still_listenin
     assert_eq!(mesh.pay(OWNER, 2, 8).seq, settled.seq + 1);
 }
 
-/// The date of the state root that a ledger signs for a new checkpoint at minute 9000, after one at minute 1000 if `has_root`.
-fn date_of_root(state: SettlementState, has_root: bool) -> u32 {
-    let mut mesh = Mesh::new("Ll");
-    mesh.is_settling = false;
-    let count_next = |mesh: &mut Mesh, minute| {
-        mesh.town.send(1, 2, 7);
-        mesh.town.anchor();
-        mesh[LEDGER].set_minute(minute);
-        mesh.publish_to(LEDGER);
-        mesh.within(120, |mesh| mesh[LEDGER].state_root().is_some_and(|root| root.number == tip(mesh, LEDGER).0));
-    };
-    if has_root {
-        count_next(&mut mesh, 1000);
-    } else {
-        mesh.lose_disk(LEDGER);
-    }
-    mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..state.into() });
-    count_next(&mut mesh, 9000);
+/// Has the ledger count a new checkpoint at this minute.
+fn count_next(mesh: &mut Mesh, minute: u32) {
+    mesh.town.send(1, 2, 7);
+    mesh.town.anchor();
+    mesh[LEDGER].set_minute(minute);
+    mesh.publish_to(LEDGER);
+}
+
+/// Waits for the state root of the ledger's last checkpoint, and returns its date.
+fn date_of_root(mesh: &mut Mesh) -> u32 {
+    mesh.within(120, |mesh| mesh[LEDGER].state_root().is_some_and(|root| root.number == tip(mesh, LEDGER).0));
     mesh[LEDGER].state_root().unwrap().minute
+}
+
+fn set_caught_up(mesh: &mut Mesh, state: SettlementState) {
+    mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..state.into() });
 }
 
 /// It may be on a snapshot, and today's date would make proofs of that old state look fresh.
 #[test]
 fn a_listening_ledger_does_not_date_its_state_root_today() {
-    assert_eq!(date_of_root(SettlementState::Signing, true), 9000);
-    assert_eq!(date_of_root(SettlementState::Listening, true), 1000);
+    for (state, date) in [(SettlementState::Signing, 9000), (SettlementState::Listening, 1000)] {
+        let mut mesh = Mesh::new("Ll");
+        mesh.is_settling = false;
+        count_next(&mut mesh, 1000);
+        assert_eq!(date_of_root(&mut mesh), 1000);
+        set_caught_up(&mut mesh, state);
+        count_next(&mut mesh, 9000);
+        assert_eq!(date_of_root(&mut mesh), date);
+    }
 }
 
+/// It signs none until a neighbour, light or full, has brought it an earlier one.
 #[test]
-#[should_panic(expected = "an old state has today's date")]
 fn nor_does_a_listening_ledger_that_holds_no_earlier_root() {
-    assert!(date_of_root(SettlementState::Listening, false) < 9000, "an old state has today's date");
+    for kinds in ["Ll", "LG"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        mesh.join(LEDGER, 1);
+        count_next(&mut mesh, 1000);
+        assert_eq!(date_of_root(&mut mesh), 1000);
+        mesh.wait(120);
+        mesh.lose_disk(LEDGER);
+        set_caught_up(&mut mesh, SettlementState::Listening);
+        count_next(&mut mesh, 9000);
+        mesh.wait(120);
+        assert!(mesh[LEDGER].state_root().is_none(), "an old state has today's date");
+        mesh.join(LEDGER, 1);
+        assert_eq!(date_of_root(&mut mesh), 1000, "{kinds}");
+    }
 }
 
 /// Only the ledger has the payer's last payment, and it has just started. Device 1 is its gateway, and device 2 a light wallet.

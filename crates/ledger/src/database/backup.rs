@@ -12,9 +12,14 @@ use super::{Database, DatabaseError, Note, Notes, Postgres, Replication, Sqlite,
 ///
 /// Entries never change, so the copy is consistent without a lock. Each one's signature is checked on the way. So are
 /// those that the backup has already: if one has rotted, the backup is set aside and made anew, while that is still possible.
+/// The new one has all the checkpoints and gateways that can be read in the old.
 pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseError> {
     let mut backup = match open_copy(dir, database.network()) {
         Ok(backup) => backup,
+        Err(error @ DatabaseError::Corrupt(_)) => {
+            let notes = salvage(database, dir)?;
+            replace_copy(dir, error, database.network(), &notes)?
+        }
         Err(error) => replace_copy(dir, error, database.network(), &Notes::new())?,
     };
     require_key(&backup, database.network(), dir)?;
@@ -29,6 +34,23 @@ pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseE
     backup.write_notes(&rewrite(&notes))?;
     copy(database, &mut backup, start, end)?;
     Ok(end)
+}
+
+/// The notes of a backup whose last entry is corrupt. It is an error if `database` does not continue what is left of it.
+fn salvage(database: &mut dyn Database, dir: &Path) -> Result<Notes, DatabaseError> {
+    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok(Notes::new()) };
+    require_key(&corrupt, database.network(), dir)?;
+    let (last, end) = (corrupt.tip().unwrap_or_default().number, database.tip()?.number);
+    if last > end {
+        return Err(DatabaseError::Newer(last, end));
+    }
+    if let Some(sound) = (1..=last).rev().find_map(|number| corrupt.entry(number).ok()) {
+        let tip = sound.tip(database.network());
+        if database.entry(tip.number)?.tip(database.network()) != tip {
+            return Err(DatabaseError::Diverged(tip.number));
+        }
+    }
+    Ok(corrupt.notes().unwrap_or_default())
 }
 
 /// Gives a database what a backup has beyond it, and makes the ledger wait for all its gateways at its next start, even

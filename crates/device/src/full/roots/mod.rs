@@ -122,7 +122,7 @@ impl<F: File> Roots<F> {
     }
 
     /// Says whether the ledger still waits for a gateway. Its state may then be an old one, so a root that it signs gets
-    /// the date of the root before it, and no proof looks fresher than it is.
+    /// the date of the root before it, and no proof looks fresher than it is. If it holds no such root, it signs none.
     pub fn set_listening(&mut self, is_listening: bool) {
         self.is_listening = is_listening;
     }
@@ -147,6 +147,8 @@ impl<F: File> Roots<F> {
     /// once it is there. A ledger that may sign passes its key: it then also signs roots for its last checkpoint.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, clock: &Clock, ledger_key: Option<&SecretKey>) {
         self.follow_new_ledger_key(lattice);
+        let has_date = !self.is_listening || self.held.range(..=lattice.last_checkpoint().0).next().is_some();
+        let ledger_key = if has_date { ledger_key } else { None };
         // A scan of the whole history can take minutes. A root of a recent checkpoint needs none.
         if let Some(state) = &self.state
             && state.is_scanning()
