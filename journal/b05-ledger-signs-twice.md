@@ -77,3 +77,11 @@ and could not get it. Its owner overruled, and forked.
 A ledger that held no earlier root still used its clock. Checkpoints have no date, and a date of zero would set back the clock by which wallets judge proofs and certificates. It now signs no root
 until it has one, which any neighbour that has one sends, light or full (`nor_does_a_listening_ledger_that_holds_no_earlier_root`). The cost is that if the ledger and every gateway in reach have lost their roots,
 and another gateway is still awaited, no light wallet gets a proof until that one is heard or the operator overrules.
+
+## An overrule could race the note of a restore
+**How it showed.** A tester suspected it from reading, and a directed test then showed it. Another process noted a restore, and the operator overruled this one while its read of the notes was under way.
+It then signed without hearing the gateways that the restore had named, and withheld its answers as a restored ledger does until its next start.
+
+**Fix.** The invariant: a ledger that has the note of a restore is listening. Test: `a_ledger_that_reads_of_a_restore_after_an_overrule…` in `ledger/tests/listening.rs`.
+
+**Cost.** In that race the operator may have to overrule twice.

@@ -198,13 +198,17 @@ impl Settlement {
             return None;
         }
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
+        if self.is_restored() && self.listening.is_none() {
+            // A read that was under way when the wait ended has brought that note.
+            self.listening = Some(Listening::new(now));
+        }
         self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
         let has_paused = self.listening.as_ref().is_none_or(|listening| listening.has_paused(&self.settings, now));
         self.is_caught_up = has_paused && matches!(self.state, State::Listening | State::Signing);
         if self.state == State::Signing && self.listening.is_some() {
             self.stop_listening();
-        } else if self.state == State::Behind && (self.listening.is_none() || !self.is_restored()) {
+        } else if self.state == State::Behind && !self.is_restored() {
             // The gateway that has proved this may itself lag behind another.
             self.notes.set(Note::Restored, 0);
             self.listening = Some(Listening::new(now));

@@ -224,3 +224,24 @@ fn a_liar_cannot_make_the_ledger_deaf_to_the_name_of_a_gateway() {
         assert_eq!(valley.tip(), tip, "it has signed a number again, after a lie of version {version}");
     }
 }
+
+/// The operator has overruled a wait, and not the restore that the ledger reads of just afterwards.
+#[test]
+fn a_ledger_that_reads_of_a_restore_after_an_overrule_listens_again() {
+    let mut valley = Valley::new();
+    let mut process = valley.run([]);
+    let request = process.prepare().unwrap();
+    restore(&mut valley.database, None, Some(&[valley.new])).unwrap();
+    let response = request.run(&mut valley.database);
+    assert_eq!(process.settlement.overrule(), Ok(vec![valley.old]));
+    process.settlement.release(&mut process.lattice, response).unwrap();
+    process.finish(&mut valley.database);
+    let report = process.settlement.report();
+    assert_eq!((report.state, report.awaited_gateways), (State::Listening, vec![valley.new]));
+
+    process.settlement.hear([holding(valley.new, 0)]);
+    process.now += YEAR;
+    process.finish(&mut valley.database);
+    let report = process.settlement.report();
+    assert!(report.state == State::Signing && !report.may_be_restored);
+}
