@@ -88,6 +88,7 @@ impl Driver {
         let (released, advanced) = self.handle.blocking_with(move |device| {
             let before = device.lattice().last_checkpoint().0;
             let released = device.admit(|lattice| shared.lock().release(lattice, response));
+            device.set_settlement(shared.lock().report());
             (released, device.lattice().last_checkpoint().0 > before)
         })?;
         let complaint = released.err().map(|error| error.to_string());

@@ -1,7 +1,6 @@
 //! The one step of settlement that touches the database.
 
 use kestrel_lattice::{BlockStore, Lattice};
-use kestrel_node::GatewayList;
 
 use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
 
@@ -33,13 +32,14 @@ pub(crate) struct Outcome {
     pub written: NoteChanges,
     pub done: Done,
     pub notes: StoredNotes,
+    pub is_shared: bool,
 }
 
 /// Every request reads at least the gateways, since the operator may have given one up at another process while it is
-/// linked to this one. It must then be listed again.
+/// linked to this one. It must then be listed again. A send may have been forced there too.
 pub(crate) enum StoredNotes {
     All(Notes),
-    Gateways(GatewayList),
+    Operator(Notes),
 }
 
 pub(crate) enum Done {
@@ -61,9 +61,9 @@ impl Request {
         let notes = if self.reads_all_notes {
             StoredNotes::All(database.notes()?)
         } else {
-            StoredNotes::Gateways(database.gateway_list()?)
+            StoredNotes::Operator(database.operator_notes()?)
         };
-        Ok(Outcome { written: self.notes, done, notes })
+        Ok(Outcome { written: self.notes, done, notes, is_shared: database.is_shared() })
     }
 }
 

@@ -42,6 +42,9 @@ pub struct Settlement {
     listening: Option<Listening>,
     /// See [`SettlementReport::is_caught_up`].
     is_caught_up: bool,
+    is_shared: bool,
+    /// See [`SettlementReport::shared_reads`].
+    level_reads: u64,
     is_storage_full: bool,
     /// The last commit failed. A database that answers reads may still refuse every write.
     has_commit_failed: bool,
@@ -77,6 +80,8 @@ impl Settlement {
             has_read_notes: false,
             linked: Vec::new(),
             is_caught_up: false,
+            is_shared: false,
+            level_reads: 0,
             is_storage_full: false,
             has_commit_failed: false,
             listening: Some(Listening::new(now)),
@@ -107,6 +112,8 @@ impl Settlement {
 
     /// What the node's status and metrics say of it.
     pub fn report(&self) -> SettlementReport {
+        // After an equivocation no process signs, and this one reads no more.
+        let others_may_sign = self.is_shared && !matches!(self.state, State::Equivocation(_));
         SettlementReport {
             state: self.state(),
             awaited_gateways: self.awaited_gateways(),
@@ -114,6 +121,7 @@ impl Settlement {
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_read_notes,
+            shared_reads: if others_may_sign { Some(self.level_reads) } else { None },
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
         }
@@ -270,20 +278,25 @@ impl Settlement {
                 return Err(error);
             }
         };
+        // A server that has been deposed still answers reads.
+        if !self.has_commit_failed && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0) {
+            self.level_reads += 1;
+        }
         if hurry {
             self.due = Duration::ZERO;
         }
         Ok(())
     }
 
-    fn take_notes(&mut self, Outcome { written, done, notes }: Outcome) -> Done {
+    fn take_notes(&mut self, Outcome { written, done, notes, is_shared }: Outcome) -> Done {
+        self.is_shared = is_shared;
         self.notes.saved(&written);
         match notes {
             StoredNotes::All(stored) => {
                 self.notes.refresh(stored);
                 self.has_read_notes = true;
             }
-            StoredNotes::Gateways(stored) => self.notes.refresh_gateways(&stored),
+            StoredNotes::Operator(stored) => self.notes.refresh_operator_notes(&stored),
         }
         done
     }

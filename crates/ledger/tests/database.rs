@@ -195,7 +195,7 @@ fn a_backup_is_restored_into_any_kind_of_database() {
         let (mut database, mut backup) = (place.connect(), Sqlite::in_folder(saved.path()).unwrap());
         assert_eq!(restore(&mut *database, Some(&mut backup), Some(&[])), Ok(vec![gateway]));
         assert!(database.notes().unwrap().contains_key(&Note::Restored));
-        assert_eq!(database.gateway_list(), Ok([(gateway, 0)].into()));
+        assert_eq!(database.operator_notes(), Ok([(Note::Gateway(gateway), 0)].into()));
         audit(&mut *database, &process.lattice);
     }
 }

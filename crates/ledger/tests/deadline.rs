@@ -62,6 +62,16 @@ fn by_default_only_the_agency_forces_the_send_of_an_account_that_has_not_cheated
 }
 
 #[test]
+fn a_send_that_is_forced_at_another_process_is_anchored() {
+    let mut case = Waiting::new(SETTINGS, false, |_| NoteChanges::new());
+    assert!(!case.is_forced_after(30, SECOND));
+    case.database.write_notes(&[(Note::Forced(case.send), Some(0))].into()).unwrap();
+    assert!(case.is_forced_after(3, SECOND));
+    case.is_forced_after(3, SECOND);
+    assert!(!case.database.notes().unwrap().contains_key(&Note::Forced(case.send)));
+}
+
+#[test]
 fn a_pause_does_not_count() {
     let mut case = Waiting::new(SHORT, true, |_| NoteChanges::new());
     assert!(!case.is_forced_after(10, DAY));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
+use kestrel_sync::{Clock, Timer};
 
 use super::Full;
 use crate::{Device, GatewayList};
@@ -57,6 +58,8 @@ pub struct SettlementReport {
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
     pub may_be_restored: bool,
+    /// If another process may sign with the same database: how often this one has found that it holds all that is there.
+    pub shared_reads: Option<u64>,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
@@ -72,6 +75,7 @@ impl From<SettlementState> for SettlementReport {
             gateways: GatewayList::new(),
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
+            shared_reads: None,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,
         }
@@ -82,11 +86,28 @@ pub(super) struct Ledger {
     pub report: SettlementReport,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
+    /// The last [`SettlementReport::shared_reads`], and when that was first seen.
+    last_read: Option<(u64, Duration)>,
 }
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { report: SettlementState::Restoring.into(), has_read_database: false }
+        Self { report: SettlementState::Restoring.into(), has_read_database: false, last_read: None }
+    }
+
+    pub fn note_reads(&mut self, clock: &Clock) {
+        if let Some(reads) = self.report.shared_reads
+            && reads != self.last_read.map_or(0, |(reads, _)| reads)
+        {
+            self.last_read = Some((reads, clock.now()));
+        }
+    }
+
+    /// Whether blocks may have been anchored that it lacks: before its database was restored, or by another process since
+    /// it last read that.
+    pub fn may_lack_anchors(&self, clock: &Clock) -> bool {
+        let is_stale = self.last_read.is_none_or(|(_, at)| clock.now() >= at + Timer::DatabaseRead.period());
+        self.report.may_be_restored || self.report.shared_reads.is_some() && is_stale
     }
 }
 

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_device::{Message, SettlementState};
+use kestrel_device::{Message, SettlementReport, SettlementState};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Run};
 use kestrel_light::{Destination, Message as Light, Query, Question, Route};
@@ -456,6 +456,74 @@ fn a_ledger_that_knows_that_it_has_lost_checkpoints_does_not_say_where_her_chain
         mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
         mesh[LEDGER].set_settlement(SettlementState::Signing);
         pays_after(&mut mesh, 140, &paid);
+    });
+}
+
+/// The ledger lacks her last payment, and has this report. The kiosk is level with it. She has lost her disk.
+fn lose_disk_beside_ledger_that_lacks_her_payment(mesh: &mut Mesh, report: SettlementReport) -> BlockId {
+    let old_ledger = mesh.backup(LEDGER);
+    let (_, paid) = pay_at_the_gateway(mesh);
+    mesh.is_settling = false;
+    mesh.start_from(LEDGER, old_ledger);
+    mesh[LEDGER].set_settlement(report);
+    mesh.chain(&[LEDGER, KIOSK, RELAY]);
+    mesh.wait(10);
+    mesh.lose_disk(OWNER);
+    paid
+}
+
+fn restored() -> SettlementReport {
+    SettlementReport { is_caught_up: true, may_be_restored: true, ..SettlementState::Listening.into() }
+}
+
+#[test]
+fn nor_does_a_restored_ledger_that_has_not_heard_its_gateways() {
+    for_both_roles(|mut mesh| {
+        let paid = lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, restored());
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(200, is_awaiting_ledger);
+
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
+        mesh[LEDGER].set_settlement(SettlementState::Signing);
+        pays_after(&mut mesh, 140, &paid);
+    });
+}
+
+/// It answers for the ledger when there are more head queries than it may pass on.
+#[test]
+fn nor_does_a_busy_gateway_of_that_ledger() {
+    for_both_roles(|mut mesh| {
+        lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, restored());
+        let (flooder, key, open) = (Peer(1 << 20), mesh.town.keys[RELAY].clone(), mesh.town.heads[RELAY]);
+        mesh[KIOSK].link_up(flooder, key.public());
+        mesh.join(KIOSK, OWNER);
+        for label in 0..2500_u32 {
+            let question = Question::for_head(u128::from(label).to_le_bytes(), open);
+            let query = Box::new(Query::sign(&mesh.town.fixture.network, &key, question, Evidence::default()));
+            let (message, now) = (Message::from(Light::Query { label, hops_left: u8::MAX, query }), mesh.now);
+            mesh[KIOSK].receive(flooder, &message.encode(), now);
+            mesh.step();
+        }
+        assert!(is_awaiting_ledger(&mut mesh));
+    });
+}
+
+#[test]
+fn nor_does_a_ledger_process_that_cannot_read_the_database_that_it_shares() {
+    let after_reads = |reads| SettlementReport { shared_reads: Some(reads), ..SettlementState::Signing.into() };
+    for_both_roles(|mut mesh| {
+        let paid = lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, after_reads(1));
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(200, is_awaiting_ledger);
+
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
+        for reads in 2..140 {
+            mesh[LEDGER].set_settlement(after_reads(reads));
+            mesh.wait(1);
+        }
+        pays_after(&mut mesh, 0, &paid);
     });
 }
 

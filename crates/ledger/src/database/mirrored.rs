@@ -1,7 +1,6 @@
 //! Two copies of the database, so that one that has gone back in time is noticed.
 
 use kestrel_lattice::{Network, Posting};
-use kestrel_node::GatewayList;
 
 use super::notes::merge;
 use super::{Database, DatabaseError, NoteChanges, Notes, Tip};
@@ -67,8 +66,8 @@ impl<B: Database> Database for Mirrored<B> {
     }
 
     /// Only one process uses a mirror, and it writes the main copy's notes first.
-    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
-        self.main.gateway_list()
+    fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
+        self.main.operator_notes()
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {

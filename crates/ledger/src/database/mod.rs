@@ -11,7 +11,6 @@ mod sqlite;
 pub use backup::{back_up, restore, restore_folder, restore_postgres};
 pub use folder::{create, open};
 use kestrel_lattice::{Address, BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
-use kestrel_node::GatewayList;
 pub use mirrored::Mirrored;
 pub use notes::{Note, NoteChanges, Notes, gateways};
 pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
@@ -62,9 +61,14 @@ pub trait Database {
     /// All the notes.
     fn notes(&mut self) -> Result<Notes, DatabaseError>;
 
-    /// The gateways among them. The other notes may be too many to read every second.
-    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
-        Ok(gateway_list(&self.notes()?))
+    /// At least the notes of gateways and of forced sends. The others may be too many to read every second.
+    fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
+        self.notes()
+    }
+
+    /// Whether a ledger process on another machine may be signing with it too.
+    fn is_shared(&self) -> bool {
+        false
     }
 
     /// Writes and deletes notes, durably.

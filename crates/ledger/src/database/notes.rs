@@ -123,8 +123,18 @@ impl NoteCache {
         }
     }
 
-    /// The same for the gateways alone. Of two versions the higher is kept, and is written if the database lacks it.
-    pub fn refresh_gateways(&mut self, stored: &GatewayList) {
+    /// The same for the sends that the agency has forced, perhaps at another process, and for the gateways.
+    pub fn refresh_operator_notes(&mut self, stored: &Notes) {
+        for note in stored.keys() {
+            if matches!(note, Note::Forced(_)) && !self.unsaved.contains_key(note) {
+                self.notes.insert(*note, 0);
+            }
+        }
+        self.refresh_gateways(&gateway_list(stored));
+    }
+
+    /// Of two versions the higher is kept, and is written if the database lacks it.
+    fn refresh_gateways(&mut self, stored: &GatewayList) {
         for (gateway, version) in gateway_list(&self.notes) {
             if stored.get(&gateway).is_none_or(|stored| *stored < version) {
                 self.unsaved.insert(Note::Gateway(gateway), Some(version.into()));

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
-use kestrel_node::GatewayList;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
-use super::notes::{gateway_list, rewrite};
+use super::notes::rewrite;
 use super::primary::{Primary, Servers};
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
@@ -188,9 +187,12 @@ impl Database for Postgres {
         self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "true").await)
     }
 
-    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
-        let notes = self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind = 'gateway'").await)?;
-        Ok(gateway_list(&notes))
+    fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
+        self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'forced')").await)
+    }
+
+    fn is_shared(&self) -> bool {
+        true
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
-use kestrel_node::GatewayList;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::notes::{gateway_list, rewrite};
+use super::notes::rewrite;
 use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
 
@@ -187,9 +186,8 @@ impl Database for Sqlite {
         read_notes(&self.connection, "SELECT kind, subject, value FROM notes")
     }
 
-    fn gateway_list(&mut self) -> Result<GatewayList, DatabaseError> {
-        let notes = read_notes(&self.connection, "SELECT kind, subject, value FROM notes WHERE kind = 'gateway'")?;
-        Ok(gateway_list(&notes))
+    fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
+        read_notes(&self.connection, "SELECT kind, subject, value FROM notes WHERE kind IN ('gateway', 'forced')")
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
