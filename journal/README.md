@@ -73,6 +73,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
+| B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
@@ -119,6 +120,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
 | B18 | [A loss was charged to the wrong cheat](b18-loss-charged-to-the-wrong-cheat.md) |
+| B18 | [`settlement force` at a second process was not carried out](b18-forced-at-another-process.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
 | B20 | [Commands that misled](b20-commands.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
