@@ -42,3 +42,14 @@ Each finding has a test in `waits.rs` that failed first.
 - A chain that had come back was only in the role's log until she next signed. After a change of role, or the loss of that log, the wallet log still said that nothing was missing,
   and she forked beside a stale kiosk. The wallet log now names that block until she signs. If it is then on no disk, she must overrule.
 - A ledger that knew that it had lost checkpoints still told a wiped wallet where her chain ended. It now puts head queries off until it has them back. One that is only listening still answers.
+
+## A block that came back before the rest of her chain
+The simulation found this, in seed 9942037. A light neighbour gave a wiped wallet her last ten blocks back, and later lost its own disk. A new ledger key then made her drop them with their void leaf, and she signed over the first.
+
+**Invariant.** A signed block of hers that her store has had back is durable there and named in her wallet log, whether or not she can sign after it yet.
+
+The device did both only for her *head*, and a light wallet has none while it still reads the settled part of her chain. So a plain power cut in that time lost the blocks of a second answer too, and she forked.
+It now goes by the last block that the store holds (`View::last_block`).
+
+The test is `so_does_a_wiped_wallet_that_still_lacks_her_earlier_blocks` in `device/tests/light/ledger_key.rs`, with a power cut, a new key, and both.
+The cost is a sync and an entry in the wallet log for each answer that brings later blocks. If those are then lost everywhere, she must overrule where she used to fork.

@@ -29,7 +29,7 @@ pub(crate) struct Account<F> {
     pub earlier_finality: EarlierFinality,
     /// What she was last said to wait for, in the log.
     pub reported: Option<Readiness>,
-    /// Her head when the role's log was last synced for its sake.
+    /// Her last block when the role's log was last synced for its sake.
     pub synced_head: Option<BlockId>,
     /// Since when she has had some of her chain, and a neighbour that has said what it holds of it.
     pub answered_since: Option<Duration>,
@@ -259,7 +259,7 @@ impl<D: Disk> Device<D> {
             owner.note_losses(full.settled_losses());
         }
         let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
-        let synced_head = self.role.view().head();
+        let synced_head = self.role.view().last_block();
         self.account = Some(Account {
             owner,
             head_queries,

@@ -178,7 +178,7 @@ impl<D: Disk> Device<D> {
     /// Her blocks that have come back are in no wallet log until she signs, and a power cut must not make her forget them again.
     fn keep_returned_blocks(&mut self) {
         let Some(account) = self.account.as_ref().filter(|account| !account.owner.has_signed()) else { return };
-        let head = self.role.view().head();
+        let head = self.role.view().last_block();
         if head != account.synced_head && self.keep_all() {
             self.account.as_mut().expect("it was just read").synced_head = head;
         }

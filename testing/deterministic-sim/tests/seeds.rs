@@ -110,8 +110,8 @@ fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
     replay(715630);
 }
 
-/// B2: a light neighbour had sent her a signed run of her chain, and no longer had it when they next met.
+/// Directed: `so_does_a_wiped_wallet_that_still_lacks…` in `device/tests/light/ledger_key.rs`.
 #[test]
 fn a_wiped_wallet_does_not_sign_over_a_block_that_a_light_neighbour_has_shown_it() {
-    replay_open(9942037, "though an answer had told it of that block");
+    replay(9942037);
 }

@@ -641,6 +641,54 @@ fn an_owner_remembers_a_block_that_she_had_got_back_and_that_a_new_ledger_key_dr
     }
 }
 
+/// A wiped wallet has her last block back from a neighbour, and cannot sign after it until she has read her settled blocks.
+#[test]
+fn so_does_a_wiped_wallet_that_still_lacks_her_earlier_blocks() {
+    for (is_restarted, has_new_key) in [(false, false), (true, false), (false, true), (true, true)] {
+        println!("restarted: {is_restarted}, new key: {has_new_key}");
+        let mut mesh = Mesh::new("LGlll");
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        for cents in [1, 2] {
+            let earlier = mesh.pay(PAYER, GATEWAY, cents);
+            mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+        }
+        mesh.wait(5);
+        mesh.cut_off(PAYER);
+        // Her blocks come back in two answers.
+        let mut saved = Vec::new();
+        for witness in [PAYEE, RELAY] {
+            mesh.join(PAYER, witness);
+            let paid = mesh.pay(PAYER, GATEWAY, 2);
+            mesh.within(5, |mesh| mesh.is_saved(PAYER, &paid));
+            mesh.cut_off(PAYER);
+            saved.push((witness, paid));
+        }
+        mesh.lose_disk(PAYER);
+        for (witness, paid) in &saved {
+            mesh.join(PAYER, *witness);
+            mesh.within(5, |mesh| mesh[PAYER].view().unwrap().holds(paid));
+            mesh.wait(1);
+            mesh.cut_off(PAYER);
+        }
+        assert_eq!(mesh[PAYER].view().unwrap().head(), None);
+        if is_restarted {
+            mesh.cut_power(PAYER);
+        }
+        if has_new_key {
+            replace_ledger(&mut mesh);
+            mesh.join(LEDGER, GATEWAY);
+            mesh.wait(10);
+        }
+
+        let (_, last) = saved[1];
+        mesh.join(GATEWAY, PAYER);
+        mesh.throughout(150, |mesh| !mesh[PAYER].may_sign() || mesh[PAYER].view().unwrap().holds(&last));
+        mesh.join(RELAY, GATEWAY);
+        mesh.within(130, |mesh| mesh[PAYER].may_sign());
+        assert_eq!(mesh.pay(PAYER, GATEWAY, 3).seq, last.seq + 1);
+    }
+}
+
 /// The ledger holds next to nothing of what the gateway does, but all that the old key anchored.
 #[test]
 fn a_backlog_of_several_bundles_reaches_a_ledger_that_holds_only_what_the_old_key_anchored() {

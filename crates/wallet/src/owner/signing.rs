@@ -79,15 +79,23 @@ impl Owner {
         // Her head matters only until she is first ready.
         let head = if self.has_compared() { None } else { self.head(view) };
         self.comparison.poll(clock, view, head, hearsay);
-        if !self.has_signed()
-            && let Some(head) = self.head(view)
-        {
-            let is_logged = head.seq == 0 || Some(head) == self.last_logged;
-            let returned = if is_logged { None } else { Some(head) };
-            self.comparison.note_returned(returned);
-            self.unlogged_head = returned.filter(|head| view.unanchored(head).is_some());
+        if !self.has_signed() {
+            self.note_returned_block(view);
         }
         self.claims.review(clock, view, claimable);
+    }
+
+    /// Remembers the last block that only her store has, since a fault or a new ledger key may take it from there.
+    fn note_returned_block(&mut self, view: &dyn View) {
+        let returned = match (self.head(view), view.last_block()) {
+            (Some(head), _) if head.seq == 0 || Some(head) == self.last_logged => None,
+            (Some(head), _) => Some(head),
+            // She cannot sign after it yet, but she knows that it exists.
+            (None, Some(last)) if last.seq > 0 && Some(last) > self.last_logged && view.is_signed(&last) => Some(last),
+            (None, _) => return,
+        };
+        self.comparison.note_returned(returned);
+        self.unlogged_head = returned.filter(|id| view.unanchored(id).is_some());
     }
 
     /// Proposes a receive of the next send that she should claim.
