@@ -366,6 +366,8 @@ fn forget_settled_payment(payer: usize) -> (Mesh, kestrel_lattice::BlockId) {
     mesh[LEDGER].sync().unwrap();
     let folder = mesh.backup(LEDGER);
     start_listening(&mut mesh, folder);
+    // It has read its database, and so signs the state root from which a light wallet gets her settled block back.
+    mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..SettlementState::Listening.into() });
     old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
     mesh.join(1, 2);
     (mesh, paid)
