@@ -115,5 +115,6 @@ Its gateway lacked its last checkpoint, so it [kept silent on that link](b05-old
 
 - The gateway's owner was ready, and gave the new link only 3 s. A silent link to the ledger's key now counts as a claimed route, so it gets what is left of her 120 s.
   The test is `a_gateway_on_an_old_disk_waits_for…`. It costs her up to 3 s more beside such a ledger.
-- A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. **This is open**, and `so_does_a_wallet_behind_that_gateway` is expected to fail.
-  The ledger could claim its route on an unchecked link. That was not tried, and would hold up every query for those 6 s.
+- A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. The ledger now announces its [distance](b26-floor-under-routes.md) on an unchecked link,
+  which shows no checkpoint. That spreads to every device and counts as a claimed route, but draws no query away from a certified node, as a route would.
+  The tests are `so_does_a_wallet_behind_that_gateway` and the two after it. It costs one message of 4 bytes on each link, and a phone that has just started waits for the end of the check. No message has changed.

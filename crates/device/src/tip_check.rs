@@ -4,6 +4,8 @@
 //! signed again since. To show one would raise the alarm of an equivocation, and nothing more would become final. So each
 //! new link or circuit is *unchecked* at first: the ledger keeps what it hears there, and only asks for checkpoints.
 //!
+//! It does say on a link that the ledger is there. An owner who has just started must wait for it, and not take it to be out of reach.
+//!
 //! | The other end has | The ledger |
 //! |---|---|
 //! | the ledger's last checkpoint | opens every link, since that checkpoint is public |
@@ -15,6 +17,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore, Chain, Checkpoint, Hash, Lattice, PublicKey};
+use kestrel_light::Distances;
 use kestrel_store::{Disk, RecordLog};
 use kestrel_sync::{Peer, Timer, gossip};
 
@@ -98,6 +101,9 @@ impl<D: Disk> Device<D> {
         }
         let link = UncheckedLink { key, answer: Answer::Silent, kept: Vec::new(), kept_bytes: 0 };
         self.tip_check.links.insert(peer, link);
+        if !peer.is_circuit() {
+            self.cx.send(peer, kestrel_light::Message::Distances(Distances::AT_LEDGER));
+        }
         true
     }
 
@@ -172,6 +178,7 @@ impl<D: Disk> Device<D> {
         };
         for (peer, unchecked) in passed {
             self.add_neighbour(peer, unchecked.key);
+            self.cx.floor.note_announced(peer, Distances::AT_LEDGER);
             for (link, bytes) in unchecked.kept {
                 self.receive(link, &bytes, self.cx.clock.now());
             }

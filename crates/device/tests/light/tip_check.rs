@@ -354,22 +354,27 @@ fn nor_does_a_listening_ledger_that_holds_no_earlier_root() {
 
 /// Only the ledger has the payer's last payment, and it has just started. Device 1 is its gateway, and device 2 a light wallet.
 fn forget_settled_payment(payer: usize) -> (Mesh, kestrel_lattice::BlockId) {
-    let mut mesh = Mesh::new("LGl");
-    let old = [1, 2].map(|node| {
+    forget_on_road("LGl", payer)
+}
+
+/// The same on any line of devices.
+fn forget_on_road(kinds: &str, payer: usize) -> (Mesh, kestrel_lattice::BlockId) {
+    let (mut mesh, road) = (Mesh::new(kinds), Vec::from_iter(0..kinds.len()));
+    let old = Vec::from_iter(road[1..].iter().map(|&node| {
         mesh[node].sync().unwrap();
         (node, mesh.backup(node))
-    });
-    mesh.chain(&[LEDGER, 1, 2]);
+    }));
+    mesh.chain(&road);
     mesh.wait(5);
-    let paid = mesh.pay(payer, 3, 5);
-    mesh.within(10, |mesh| mesh.is_final(1, &paid));
+    let paid = mesh.pay(payer, kinds.len(), 5);
+    mesh.within(10, |mesh| mesh.is_final(payer, &paid));
     mesh[LEDGER].sync().unwrap();
     let folder = mesh.backup(LEDGER);
     start_listening(&mut mesh, folder);
     // It has read its database, and so signs the state root from which a light wallet gets her settled block back.
     mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..SettlementState::Listening.into() });
     old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
-    mesh.join(1, 2);
+    mesh.chain(&road[1..]);
     (mesh, paid)
 }
 
@@ -392,12 +397,43 @@ fn a_gateway_on_an_old_disk_waits_for_a_linked_ledger_that_is_checking_its_tip()
     assert_never_signs_over(&mut mesh, 1, paid);
 }
 
-/// B3: her gateway claims no route to the ledger meanwhile.
+/// Her gateway has no route to the ledger meanwhile.
 #[test]
-#[should_panic(expected = "the payer may sign over a final payment")]
 fn so_does_a_wallet_behind_that_gateway() {
     let (mut mesh, paid) = forget_settled_payment(2);
     mesh.wait(1);
     mesh.join(LEDGER, 1);
     assert_never_signs_over(&mut mesh, 2, paid);
+}
+
+#[test]
+fn and_one_of_either_role_further_down_the_road() {
+    for kinds in ["LGF", "LFl", "Lll", "LGlll", "LGllF", "LlGl"] {
+        println!("{kinds}");
+        let payer = kinds.len() - 1;
+        let (mut mesh, paid) = forget_on_road(kinds, payer);
+        mesh.wait(1);
+        mesh.join(LEDGER, 1);
+        assert_never_signs_over(&mut mesh, payer, paid);
+    }
+}
+
+#[test]
+fn a_ledger_that_cannot_serve_after_its_check_withdraws_its_distance() {
+    let (mut mesh, _) = forget_settled_payment(2);
+    let told = std::rc::Rc::new(std::cell::Cell::new(None));
+    let heard = told.clone();
+    mesh.meddle(move |from, _, message| {
+        if let (LEDGER, Message::Light(kestrel_light::Message::Distances(distances))) = (from, &message) {
+            heard.set(distances.ledger);
+        }
+        vec![message]
+    });
+    mesh.disk(LEDGER).set_room(Some(0));
+    mesh.town.send(3, 0, 1);
+    mesh.publish_to(LEDGER);
+    mesh.within(1, |mesh| mesh[LEDGER].is_storage_full());
+    mesh.join(LEDGER, 1);
+    mesh.within(1, |_| told.get() == Some(0));
+    mesh.within(10, |_| told.get().is_none());
 }

@@ -35,10 +35,13 @@ pub(super) struct Announcer {
 }
 
 impl Distances {
+    /// The ledger's own.
+    pub const AT_LEDGER: Self = Self { ledger: Some(0), certified: None };
+
     /// Those of a device that is this kind of node itself.
     pub(super) fn of(own: Option<Destination>) -> Self {
         match own {
-            Some(Destination::Ledger) => Self { ledger: Some(0), certified: None },
+            Some(Destination::Ledger) => Self::AT_LEDGER,
             Some(Destination::Certified) => Self { ledger: None, certified: Some(0) },
             Some(Destination::Full) | None => Self::default(),
         }
@@ -68,6 +71,10 @@ impl Distances {
 impl Announcer {
     pub fn new() -> Self {
         Self { told: Distances::default(), told_at: None, rises: Meter::new(RISES, Timer::DistanceRefill.period()) }
+    }
+
+    pub fn note_told(&mut self, told: Distances) {
+        self.told = told;
     }
 
     /// The announcement that is due, if any. Only a rise is ever held back for long, so no liar can hide a node.

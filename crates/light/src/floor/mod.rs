@@ -105,6 +105,13 @@ impl Floor {
         self.links.insert(peer, link);
     }
 
+    /// A neighbour was told these distances before its link came up here. They are withdrawn if they are not true.
+    pub fn note_announced(&mut self, peer: Peer, distances: Distances) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.announcer.note_told(distances);
+        }
+    }
+
     /// A link has gone down.
     pub fn link_down(&mut self, peer: Peer) {
         self.links.remove(&peer);
