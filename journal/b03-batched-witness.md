@@ -25,7 +25,7 @@ The deterministic simulation excused these forks. It now counts a block as in re
 ## Cost
 Two messages are new in protocol 3. A payment that a full node behind a circuit witnesses crosses the route once more: one signed run, and the circuit's signature, which up to 8 share.
 Nothing is sent where full nodes alone lead to the ledger, nor for a light payer whose query passes through her witness. A link carries at most two such messages in a second.
-Past 16 paying accounts a second behind one circuit, the rest wait their turn or the batch, so the race is then open again for those.
+Past 16 paying accounts a second behind one circuit, the rest wait their turn or the batch, and are [announced](#behind-a-crowd).
 
 ## A stall's receives
 A tester then forked a full stall the same way. A receive gets no receipt, so hers waited in her neighbour's batch, and on an old disk she claimed the same payments in another order.
@@ -34,6 +34,31 @@ A full node with a circuit on its route now sends its owner's receives ahead too
 The test is `nor_does_a_full_stall_sign_over_her_receives`. The cost is one more run along the route for each claim, or for all that she makes in 500 ms, with up to four earlier receives in it. A stall that claims counts among the 16 accounts.
 The simulation still counts only blocks with a receipt as in reach.
 
+## Behind a crowd
+A tester then had 128 accounts pay at once behind one circuit. The next payer's block needed 8 s to leave, and her old disk signed after 6.
+
+**Invariant.** While a witnessed block waits its turn, the ledger's answer to its payer says so, and she does not take that for the end of her chain.
+
+The node where blocks wait sends a Bloom filter of their accounts along its route, ahead of them. It has 256 bytes for any crowd, and a larger crowd only makes it name more accounts falsely.
+The node that answers a head query sets a flag if the asker is in it, and closes the query when that changes. The flag is hearsay, and shares the 120 s that each start gives to all hearsay.
+
+| Option | Why not |
+|---|---|
+| A higher rate | It moves the limit to that of the road, and lets a crowd of keys fill that. |
+| The ledger puts off its answer. | Relays withdraw a route whose answers are late, so one liar could break every route. |
+| The query fetches the block. | It would have to cross every circuit that has a queue, and come back, within her 6 s. |
+| A list of accounts, or one flag for all | The list grows with the crowd. The flag makes every start in the mesh wait for any busy market. |
+
+The tests are `nor_does_a_payer_behind_a_crowd_of_others` and the five after it: another gateway, both roles, two circuits, a block that is pushed out of the queue, and a liar.
+
+**Cost.** Nothing is sent while at most 16 accounts wait. Beyond that, each link of the route carries 260 bytes every 3 s, or at most twice a second while more accounts join.
+One start in 2,048 for each waiting account waits needlessly, until up to 20 s after the queue has gone, or for 120 s if the queue has overflowed.
+A liar can name everybody, and each start in the mesh then takes 120 s in place of 6. A phone that has not signed since its start may also be made to repeat its query, at most once in two minutes after the first few.
+
+The protocol's version is the same. The announcement is the first optional message, and the flag is in a field that a head query's answer left empty. An older build skips both, so it neither passes the announcement on nor waits for it.
+
 ## What remains
-`nor_does_a_payer_behind_a_crowd_of_others` is expected to fail: 128 accounts pay at once behind one circuit, and the next payer's block needs 8 s to leave.
-A higher rate was not tried. It would only move the limit to that of the road, and let a crowd of keys fill that. A cure must tell the ledger that blocks are waiting, so that it can say so in its answers.
+These follow from reading the code, and have no test.
+- The announcement must reach the ledger within her 6 s, as the block had to. It shares a circuit's stream with the blocks that were sent ahead before it.
+- A gateway that has over 16 head queries at once answers the rest itself, and knows only of the announcements that have passed through it.
+- She waits for at most 120 s, so a block that has overflowed the queue, and then waits for three batches or more, can still come too late.

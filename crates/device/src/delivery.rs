@@ -4,13 +4,14 @@
 //! batches for longer. So the witness sends the block ahead of the batch, and so does each full node after it that still has
 //! a circuit on its route. Elsewhere the gossip is fast enough, and nothing is sent.
 //!
-//! A receive has no witness, so a full node sends its owner's receives ahead itself.
+//! A receive has no witness, so a full node sends its owner's receives ahead itself. Blocks that must wait their turn are
+//! [announced](crate::waiting_blocks).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
-use kestrel_light::Query;
+use kestrel_light::{AccountFilter, Query};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
@@ -39,6 +40,22 @@ struct Delivery {
     is_done: bool,
 }
 
+impl Deliveries {
+    /// The accounts whose blocks will not be in the next two messages.
+    fn queued(&self, now: Duration) -> AccountFilter {
+        let unsent = self.blocks.iter().filter(|it| !it.is_done && !it.has_expired(now));
+        let mut accounts = AccountFilter::default();
+        unsent.skip(2 * MOST_AT_ONCE).for_each(|delivery| accounts.insert(&delivery.id.account));
+        accounts
+    }
+}
+
+impl Delivery {
+    fn has_expired(&self, now: Duration) -> bool {
+        now >= self.since + Timer::LongestBatch.period()
+    }
+}
+
 /// What is known of one neighbour.
 #[derive(Default)]
 pub(crate) struct DeliveryLink {
@@ -64,8 +81,11 @@ impl<D: Disk> Device<D> {
             }
             blocks.remove(index);
         }
-        if blocks.len() == MOST_REMEMBERED {
-            blocks.pop_front();
+        if blocks.len() == MOST_REMEMBERED
+            && let Some(oldest) = blocks.pop_front()
+            && !oldest.is_done
+        {
+            self.cx.waiting_blocks.leave_to_batch(self.cx.clock.now(), &oldest.id.account);
         }
         blocks.push_back(delivery);
     }
@@ -93,11 +113,12 @@ impl<D: Disk> Device<D> {
             return;
         }
         let next_hop = self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer));
-        let upstream = match next_hop {
-            Some(peer) if self.cx.is_light(peer) => self.circuit_on_route(),
-            Some(peer) if self.cx.neighbours[&peer].delivery.is_behind_circuit => Some(peer),
-            _ => None,
+        let (next_full_node, is_behind_circuit) = match next_hop {
+            Some(peer) if self.cx.is_light(peer) => (self.circuit_on_route(), true),
+            Some(peer) => (Some(peer), self.cx.neighbours[&peer].delivery.is_behind_circuit),
+            None => (None, false),
         };
+        let upstream = if is_behind_circuit { next_full_node } else { None };
         let mut news = Vec::new();
         // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
         for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(_, it)| it.head_exchange.is_caught_up) {
@@ -107,6 +128,7 @@ impl<D: Disk> Device<D> {
             }
         }
         self.cx.send_all(news);
+        self.announce_waiting_blocks(next_full_node, upstream.map(|_| self.deliveries.queued(self.cx.clock.now())));
         if let Some(upstream) = upstream {
             self.send_deliveries(upstream);
         }
@@ -117,7 +139,7 @@ impl<D: Disk> Device<D> {
         else {
             return;
         };
-        blocks.retain(|it| cx.clock.now() < it.since + Timer::LongestBatch.period());
+        blocks.retain(|it| !it.has_expired(cx.clock.now()));
         if blocks.iter().all(|it| it.is_done) {
             return;
         }

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::Message;
-use kestrel_light::Message as Light;
+use kestrel_light::{AccountFilter, Destination, Message as Light};
+use kestrel_sync::Peer;
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -12,6 +13,8 @@ const GATEWAY: usize = 1;
 const OWNER: usize = 2;
 const TRADER: usize = 3;
 const WITNESS: usize = 4;
+/// In the meshes that have no trader.
+const OTHER_GATEWAY: usize = 3;
 
 /// The witness is at the end of a road of these kinds of device, and trade has used up the early sessions of its circuits.
 fn busy_road(owner: char, road: &str) -> Mesh {
@@ -93,9 +96,8 @@ fn nor_does_a_full_stall_sign_over_her_receives() {
     }
 }
 
-/// B3: her block waits its turn behind those of all the others.
+/// Her block waits its turn behind those of all the others.
 #[test]
-#[should_panic(expected = "she has signed over her saved payment")]
 fn nor_does_a_payer_behind_a_crowd_of_others() {
     const CROWD: usize = 128;
     let (relays, first) = ([WITNESS + 1, WITNESS + 2], WITNESS + 3);
@@ -119,4 +121,113 @@ fn nor_does_a_payer_behind_a_crowd_of_others() {
     mesh.join(OWNER, GATEWAY);
     mesh.within(60, |mesh| mesh[OWNER].may_sign());
     assert!(mesh.pay(OWNER, GATEWAY, 7).seq > paid.seq, "she has signed over her saved payment");
+}
+
+/// The ledger has two gateways, 1 and 3. The witness is at the end of a road from the first, with a crowd and the owner around it.
+/// Returns the crowd too.
+fn crowded_road(owner: char, road: &str, crowd: usize) -> (Mesh, std::ops::Range<usize>) {
+    let first = WITNESS + 1 + road.len();
+    let mut mesh = Mesh::new(&format!("LG{owner}GF{road}{}", "F".repeat(crowd)));
+    mesh.chain(&Vec::from_iter((WITNESS..first).chain([GATEWAY, LEDGER, OTHER_GATEWAY])));
+    (first..first + crowd).chain([OWNER]).for_each(|payer| mesh.join(payer, WITNESS));
+    mesh.wait(20);
+    let mut traded = Vec::new();
+    for _ in 0..40 {
+        traded.push(mesh.pay(WITNESS, mesh.town.heads.len() - 1, 1));
+        mesh.wait(2);
+    }
+    mesh.within(120, |mesh| traded.iter().all(|id| mesh[LEDGER].lattice().find(id).is_some()));
+    (mesh, first..first + crowd)
+}
+
+/// So many of the crowd pay before her, and so many after. She then starts on an old disk beside the other gateway.
+fn pay_in_crowd(owner: char, road: &str, before: usize, after: usize) {
+    let (mut mesh, mut crowd) = crowded_road(owner, road, before + after);
+    mesh.meddle(|from, _, message| match message {
+        Message::Light(Light::Query { .. }) if from == OWNER => Vec::new(),
+        message => vec![message],
+    });
+    mesh[OWNER].sync().unwrap();
+    let disk = mesh.backup(OWNER);
+    let nobody = mesh.town.heads.len() - 1;
+    let earlier = Vec::from_iter(crowd.by_ref().take(before).map(|payer| (payer, mesh.pay(payer, nobody, 1))));
+    mesh.within(2, |mesh| earlier.iter().all(|(payer, id)| mesh.is_saved(*payer, id)));
+    let paid = mesh.pay(OWNER, WITNESS, 500);
+    mesh.within(1, |mesh| mesh.is_saved(OWNER, &paid));
+    crowd.for_each(|payer| _ = mesh.pay(payer, nobody, 1));
+    mesh.start_from(OWNER, disk);
+    mesh.stop_meddling();
+    mesh.join(OWNER, OTHER_GATEWAY);
+    mesh.within(125, |mesh| mesh[OWNER].may_sign());
+    assert_eq!(mesh.pay(OWNER, GATEWAY, 7).seq, paid.seq + 1, "she has signed over her saved payment");
+}
+
+#[test]
+fn nor_does_a_light_payer_who_comes_back_at_another_gateway() {
+    pay_in_crowd('l', "Fll", 144, 0);
+}
+
+#[test]
+fn nor_does_a_payer_behind_a_crowd_and_two_circuits() {
+    pay_in_crowd('F', "lFl", 144, 0);
+}
+
+#[test]
+fn nor_does_a_payer_whom_the_crowd_has_pushed_out_of_the_queue() {
+    pay_in_crowd('F', "ll", 24, 264);
+}
+
+/// Runs until the owner may sign. Meanwhile a full node tells the gateway, for so many seconds, that these accounts' blocks wait.
+/// Returns the seconds that she has waited, and how many announcements have reached the ledger.
+fn start_beside_liar(accounts: &[u8], seconds: u64, is_wiped: bool) -> (u64, u64) {
+    let (mut mesh, announced) = (Mesh::new("LGlGF"), Rc::new(Cell::new(0)));
+    let counter = announced.clone();
+    mesh.meddle(move |_, to, message| {
+        counter.set(counter.get() + u64::from(to == LEDGER && matches!(message, Message::Optional { .. })));
+        vec![message]
+    });
+    mesh.chain(&[GATEWAY, LEDGER, OTHER_GATEWAY]);
+    let (link, key) = (Peer(1 << 20), mesh[WITNESS].identity().key.public());
+    mesh[GATEWAY].link_up(link, key);
+    mesh.wait(5);
+    if is_wiped {
+        mesh.lose_disk(OWNER);
+    } else {
+        mesh.cut_power(OWNER);
+    }
+    mesh.join(OWNER, OTHER_GATEWAY);
+    let lie = Message::Optional { kind: Message::WAITING_BLOCKS, body: accounts.to_vec() }.encode();
+    mesh.within(125, |mesh| {
+        if mesh.uptime(OWNER).as_secs() < seconds {
+            let now = mesh.uptime(GATEWAY);
+            mesh[GATEWAY].receive(link, &lie, now);
+        }
+        mesh[OWNER].may_sign()
+    });
+    assert_eq!(mesh.route(OWNER), Some((Destination::Ledger, 2)));
+    let paid = mesh.pay(OWNER, GATEWAY, 7);
+    let waited = mesh.uptime(OWNER).as_secs();
+    mesh.within(5, |mesh| mesh.is_final(OWNER, &paid));
+    (waited, announced.get())
+}
+
+#[test]
+fn a_false_announcement_of_waiting_blocks_holds_up_a_start_no_longer_than_any_hearsay() {
+    for is_wiped in [false, true] {
+        let (waited, announced) = start_beside_liar(&[0xff; 256], 1000, is_wiped);
+        assert_eq!(waited, 120);
+        assert!(announced <= 2 * (waited + 1), "{announced} announcements");
+    }
+}
+
+#[test]
+fn the_wait_ends_soon_after_the_announcements_and_is_only_for_the_accounts_in_them() {
+    let (waited, _) = start_beside_liar(&[0xff; 256], 5, false);
+    assert!((15..=26).contains(&waited), "{waited} s");
+
+    let mesh = Mesh::new("LGlGF");
+    let mut others = AccountFilter::default();
+    [GATEWAY, OTHER_GATEWAY, WITNESS].iter().for_each(|node| others.insert(&mesh.address(*node)));
+    assert_eq!(start_beside_liar(others.as_bytes(), 1000, false).0, 6);
+    assert_eq!(start_beside_liar(&[0xff; 7], 1000, false), (6, 0));
 }
