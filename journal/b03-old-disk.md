@@ -109,6 +109,9 @@ The device now runs every second while it counts, and whatever it oversleeps is 
 That threshold doubles each time, and every run counts for up to a second, so the wait ends on a machine that is always late. The tests are `nor_does_a_shorter_pause…` and `a_phone_that_is_always_late…`.
 The cost is a wake-up each second during the wait, and a longer wait on a loaded machine. Nothing more is sent, but for the questions after a pause of 4 s or more.
 
+A review found that the threshold never came down again. In a later wait of the same run, a pause of 10 s then left her witness 2 s to link. It now starts from 4 s once she has been ready.
+`the_pauses_of_an_earlier_wait…` failed before. A machine that is always late must go through the doubling in each wait.
+
 ## A ledger that was checking its tip
 The simulation found two forks with one cause, in seeds 8811282 and 8811673 at 79598bb4. Later changes have moved both seeds. Only the ledger held the forgotten block, and it had just started.
 Its gateway lacked its last checkpoint, so it [kept silent on that link](b05-old-folder.md) for 6 s, and claimed no route.

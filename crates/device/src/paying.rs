@@ -39,7 +39,7 @@ pub(crate) struct Account<F> {
     pub is_gathering: bool,
     /// When the device last ran, if she was then waiting out a time for answers.
     pub listened_at: Option<Duration>,
-    /// How often a pause has made such a wait begin again.
+    /// How often a pause has made such a wait begin again, since she was last ready.
     pub long_pauses: u32,
     log: WalletLog<F>,
     last_signed: Option<BlockId>,

@@ -86,6 +86,9 @@ impl<D: Disk> Device<D> {
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
         account.listened_at = None;
+        if readiness == Some(Readiness::Ready) {
+            account.long_pauses = 0;
+        }
         if readiness == Some(Readiness::Listening) || account.is_gathering {
             account.listened_at = Some(self.cx.clock.now());
             self.cx.clock.wake_after(Timer::Awake);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
 use kestrel_sync::Config;
+use kestrel_wallet::Readiness;
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -213,5 +214,29 @@ fn a_phone_that_is_always_late_still_ends_its_wait() {
         listen_beside_a_stranger(&mut mesh);
         (0..20).for_each(|_| pause(&mut mesh, seconds));
         assert!(mesh[OWNER].may_sign());
+    }
+}
+
+/// She forks after a row of pauses, and waits again when the first block of her forgotten branch wins.
+#[test]
+fn the_pauses_of_an_earlier_wait_do_not_count_towards_the_next() {
+    for kinds in ["LGGll", "LGGlF"] {
+        let mut mesh = Mesh::new(kinds);
+        let last = listen_beside_a_stranger(&mut mesh);
+        for seconds in [8, 20] {
+            pause(&mut mesh, seconds);
+            mesh.wait(1);
+        }
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(10, |mesh| mesh[OWNER].may_sign());
+        mesh.pay(OWNER, RELAY, 1);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(10, |mesh| mesh[OWNER].readiness() == Some(Readiness::Listening));
+        mesh.wait(4);
+        pause(&mut mesh, 10);
+        mesh.throughout(4, |mesh| !mesh[OWNER].may_sign());
+        mesh.join(KIOSK, OWNER);
+        mesh.within(20, |mesh| mesh[OWNER].may_sign());
+        assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, last.seq + 1);
     }
 }
