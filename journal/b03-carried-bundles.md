@@ -17,3 +17,14 @@ We also read what sessions, gossip, witnesses, errands and a light wallet's watc
 
 **Cost.** A restart cannot be told from an old disk. So after any restart of a reader, one bundle from each packer has all that the reader's checkpoint does not anchor, including what she sent herself,
 as after a packer's restart. If that is over 24 MB it cannot be carried. A walker who is new to the reader needs one more round trip. No format changed.
+
+## A request that was still open on the old disk
+A review suspected that an old disk can use a request's number again. A search over 36 cases of an old disk found two in which the reader had not got her blocks back after 12 round trips.
+
+**Cause.** The old disk had a request open that the lost one had finished. The packer had dropped that bundle, and packs one request only once a day.
+
+**Fix.** It now packs it once more for each incarnation of the reader. `a_request_that_is_still_open_on_an_old_disk…` failed before.
+
+**Cost.** One more bundle after a reader's restart, if the packer no longer has the first. The reader's budget pays for it. No format changed.
+
+A *new* request can also get a number that the lost disk had used, if both advertisements have the same serial number. The search found no harm from that, so nothing was changed.

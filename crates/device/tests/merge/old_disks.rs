@@ -97,3 +97,27 @@ fn a_request_that_was_made_from_the_lost_disk_says_nothing_of_what_the_node_hold
     }
     assert!(mesh.phones[READER].lattice().len() >= held);
 }
+
+/// The packer has dropped its bundle for that request, since the lost disk had withdrawn it.
+#[test]
+fn a_request_that_is_still_open_on_an_old_disk_is_answered_again() {
+    for restarts in 0..3 {
+        let (mut mesh, mut head) = (merged(), SHARED.heads[&BYSTANDER]);
+        hear_payment(&mut mesh, &mut head);
+        round_trip(&mut mesh, WALKER);
+        mesh.phones[READER].sync().unwrap();
+        let disk = mesh.disks[READER].copy();
+        hear_payment(&mut mesh, &mut head);
+        round_trip(&mut mesh, WALKER);
+        visit(&mut mesh, WALKER, PACKER);
+
+        restart_from(&mut mesh, disk);
+        // Her serial numbers overtake those of the lost disk.
+        for _ in 0..restarts {
+            visit(&mut mesh, OTHER_WALKER, READER);
+            mesh.restart(READER);
+        }
+        (0..4).for_each(|_| round_trip(&mut mesh, OTHER_WALKER));
+        assert!(mesh.phones[READER].lattice().find(&head).is_some(), "after {restarts} more restarts");
+    }
+}

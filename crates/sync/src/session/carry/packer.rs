@@ -33,13 +33,20 @@ const MOST_STRETCHES: usize = 4096;
 struct Incarnation(Address, u64);
 
 pub(in crate::session) struct Answers {
-    /// The number of each reader's last request that was taken up, and when. It is packed again only if its
-    /// bundle has been lost, and then once a day.
-    answered: BTreeMap<Address, (u64, Duration)>,
+    /// Each reader's last request that was taken up. It is packed again only if its bundle has been lost, and then once a
+    /// day, or once for each start of the reader's. She may be on an old disk that still has that request open.
+    answered: BTreeMap<Address, Answered>,
     /// The stretches of the log that carried bundles brought, in order, each with its packer.
     brought: VecDeque<(Range<u32>, Incarnation)>,
     each: Meter,
     all: Meter,
+}
+
+struct Answered {
+    number: u64,
+    /// The reader's.
+    incarnation: u64,
+    at: Duration,
 }
 
 /// A bundle on its way out.
@@ -118,8 +125,10 @@ impl<D: PieceStore> Sessions<D> {
         let requests = held.iter().filter(|(reader, _)| **reader != me).filter_map(|(&reader, held)| {
             let request = *held.advert.body.request_to(&me)?;
             let is_it = |it: Label| (it.packer, it.reader, it.request) == (me, reader, request.number);
-            let is_recent =
-                |(number, at): &(u64, Duration)| *number == request.number && !cx.clock.expired(Timer::BundleKept, *at);
+            let is_recent = |last: &Answered| {
+                (last.number, last.incarnation) == (request.number, held.advert.body.mark.incarnation)
+                    && !cx.clock.expired(Timer::BundleKept, last.at)
+            };
             let is_answered = answers.answered.get(&reader).is_some_and(is_recent)
                 || self.transfers.carried().any(|it| is_it(it.label));
             let can_pay = answers.each.left(now, &reader) > 0 && answers.all.left(now, &me) > 0;
@@ -128,10 +137,12 @@ impl<D: PieceStore> Sessions<D> {
             }
             (!is_answered && can_pay).then_some((reader, request, &held.advert.body))
         });
-        let next = requests.min_by_key(|(reader, ..)| answers.answered.get(reader).map(|(_, at)| *at));
+        let next = requests.min_by_key(|(reader, ..)| answers.answered.get(reader).map(|last| last.at));
         let Some((reader, request, body)) = next.filter(|_| cx.health.has_room) else { return };
         let Some(permit) = self.permits.acquire() else { return };
-        answers.answered.insert(reader, (request.number, now));
+        answers
+            .answered
+            .insert(reader, Answered { number: request.number, incarnation: body.mark.incarnation, at: now });
 
         let mark = Mark { incarnation: self.carry.incarnation, blocks: cx.lattice.len() };
         let label = Label { packer: me, reader, request: request.number, mark };
