@@ -86,6 +86,9 @@ impl<D: Disk> Device<D> {
         self.retry_chain_state();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
         account.listened_at = None;
+        if readiness == Some(Readiness::Ready) {
+            account.long_pauses = 0;
+        }
         if readiness == Some(Readiness::Listening) || account.is_gathering {
             account.listened_at = Some(self.cx.clock.now());
             self.cx.clock.wake_after(Timer::Awake);
@@ -178,7 +181,7 @@ impl<D: Disk> Device<D> {
     /// Her blocks that have come back are in no wallet log until she signs, and a power cut must not make her forget them again.
     fn keep_returned_blocks(&mut self) {
         let Some(account) = self.account.as_ref().filter(|account| !account.owner.has_signed()) else { return };
-        let head = self.role.view().head();
+        let head = self.role.view().last_block();
         if head != account.synced_head && self.keep_all() {
             self.account.as_mut().expect("it was just read").synced_head = head;
         }
