@@ -102,7 +102,7 @@ In the 27 extended runs, clients polled `/v1/changes` 74,447 times, and read 82,
 - In 27 of 189,565 comparisons under load, a poller had other advice than the history. In those that were examined, the advice had just changed back, or the event was about 12 s late behind a burst, which is [a known cost](b17-stale-advice-in-the-stream.md).
 - The phones of 85499259 that ran a1996c31 are left out of these counts. They showed the stale advice and the missed payment that have been fixed since.
 
-**Not explained.** A light wallet's check of a payment with no cheat in its past was sometimes `failed`, so that it was called risky: 39 payments in 19027500, some for 8 s or more, while the ledger was restarting. Six small cases did not show it.
+**Not explained.** A light wallet's check of a payment with no cheat in its past was sometimes `failed`, so that it was called risky: 39 payments in 19027500, some for 8 s or more, while the ledger was restarting. Six small cases did not show it. [One cause](b17-check-failed-by-a-late-node.md) has been found since.
 
 ### The runs
 *Current* is `bench/history.py`, and *saved* is that script as at 30086d5. *Extended* is the current one with the clients above and further faults and requests, and is not in the repository:
@@ -163,5 +163,6 @@ Some first tries at the small cases showed nothing. That of finding 4 passed unt
 That one, and the cases of the failed check, each failed once to set up, through mistakes in the scripts.
 
 ## Since this check
-The flip on a full disk, the late claim in the changes, the pages across a restart and [the stale certified node](b15-stale-certified-node.md) are fixed. The other three finds are in the README's known issues, each with a test.
+The flip on a full disk, the late claim in the changes, the pages across a restart and [the stale certified node](b15-stale-certified-node.md) are fixed. So are [the lost losses](b16-losses-after-a-lost-disk.md),
+[the receive without its send](b15-answers-before-catching-up.md#a-receive-came-back-without-its-send), [the history that said saved](b13-history-and-retry.md) and [the withheld flip](b15-withheld-flip.md).
 The check was not repeated after those fixes, or after the reserve of disk was removed.
