@@ -134,6 +134,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B22 | [Nodes that never started or signed again](b22-starts-that-failed.md) |
 | B23 | [What somebody with no key could do](b23-strangers.md) |
 | B24 | [No link over IPv6, or below 1,500 bytes](b24-smaller-datagrams.md) |
+| B24 | [With `--discover`, a restored link took up to 11.5 s](b24-discovery-relinks-late.md) |
 | B25 | [One key went past its budget, and took 26 MB with 66 bytes](b25-budgets-and-reconciliations.md) |
 | B25, B32 | [Claims of invented sends made every later checkpoint dear](b25-claims-of-invented-sends.md) |
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |

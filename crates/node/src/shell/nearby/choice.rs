@@ -12,12 +12,14 @@ use rand::Rng;
 pub const DIALS: usize = 3;
 const MOST_CANDIDATES: usize = 64;
 const MOST_ADDRESSES: usize = 4;
-/// A dial that has had no link for this long gives up its phone, which has left, or never was one.
+/// A dial that has had no link for this long gives up its phone, which has left, or never was one. If they have
+/// ever been linked, it goes on knocking until another phone needs that dial.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 struct Phone {
     name: String,
     addresses: Vec<SocketAddr>,
+    has_linked: bool,
 }
 
 pub struct Choice {
@@ -46,17 +48,24 @@ impl Choice {
         if self.candidates.len() == MOST_CANDIDATES {
             self.candidates.swap_remove(rng.random_range(..MOST_CANDIDATES));
         }
-        self.candidates.push(Phone { name: name.to_owned(), addresses });
+        self.candidates.push(Phone { name: name.to_owned(), addresses, has_linked: false });
     }
 
     /// Where each dial should knock now. One that is linked keeps its phone.
     pub fn aim(&mut self, now: Duration, linked: [bool; DIALS], rng: &mut impl Rng) -> [&[SocketAddr]; DIALS] {
+        let mut unplaced = self.candidates.len().saturating_sub(self.dials.iter().filter(|it| it.is_none()).count());
         for (dial, is_linked) in self.dials.iter_mut().zip(linked) {
             match dial {
-                Some((_, since)) if is_linked => *since = now,
+                Some((phone, since)) if is_linked => (phone.has_linked, *since) = (true, now),
                 Some((_, since)) if now - *since < PATIENCE => {}
-                _ if self.candidates.is_empty() => *dial = None,
-                _ => *dial = Some((self.candidates.swap_remove(rng.random_range(..self.candidates.len())), now)),
+                Some((phone, _)) if phone.has_linked && unplaced == 0 => {}
+                Some(_) => (*dial, unplaced) = (None, unplaced.saturating_sub(1)),
+                None => {}
+            }
+        }
+        for dial in &mut self.dials {
+            if dial.is_none() && !self.candidates.is_empty() {
+                *dial = Some((self.candidates.swap_remove(rng.random_range(..self.candidates.len())), now));
             }
         }
         self.dials.each_ref().map(|dial| dial.as_ref().map_or(&[][..], |(phone, _)| &phone.addresses))
@@ -115,5 +124,18 @@ mod tests {
         assert_eq!(aims(choice, 10, [true, false, false], rng), [first[0], 4]);
         announce(choice, first[2], rng);
         assert_eq!(aims(choice, 99, [true, true, false], rng), [first[0], 4, first[2]]);
+    }
+
+    #[test]
+    fn a_phone_that_was_linked_is_dialled_until_another_needs_its_dial() {
+        let (rng, choice) = (&mut StdRng::seed_from_u64(1), &mut Choice::new(name(0)));
+        announce(choice, 1, rng);
+        aims(choice, 0, [false; DIALS], rng);
+        aims(choice, 1, [true, false, false], rng);
+        assert_eq!(aims(choice, 60, [false; DIALS], rng), [1]);
+        (2..=3).for_each(|phone| announce(choice, phone, rng));
+        assert_eq!(aims(choice, 61, [false; DIALS], rng)[0], 1);
+        announce(choice, 4, rng);
+        assert_eq!(aims(choice, 62, [false; DIALS], rng)[0], 4);
     }
 }
