@@ -12,6 +12,7 @@ use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::full::Full;
+use crate::full::stand_in::StandIn;
 use crate::light::Light;
 use crate::{Context, Message, Offence};
 
@@ -190,6 +191,13 @@ impl<D: Disk> AnyRole<D> {
         match self {
             Self::Full(full) => Some(&mut full.serving_stand_in_mut()?.wallet),
             Self::Light(light) => Some(&mut light.wallet),
+        }
+    }
+
+    pub fn stand_in(&mut self) -> Option<&mut StandIn<D>> {
+        match self {
+            Self::Full(full) => full.stand_in.as_deref_mut(),
+            Self::Light(_) => None,
         }
     }
 

@@ -6,24 +6,25 @@
 //! the lattice is level. So neither change takes back a block of hers, a verdict or finality.
 //!
 //! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
-//! device stays a full node: only the lattice witnesses, answers and vouches.
+//! device stays a full node: only the lattice witnesses, answers queries and vouches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
-use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
-use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
+use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_evidence};
+use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, Verified};
 use kestrel_store::{Disk, Error, File};
-use kestrel_sync::{Clock, Timer, gossip};
+use kestrel_sync::{Clock, Peer, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
+use super::serving::Source;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
-use crate::{Context, Device};
+use crate::{Context, Device, Offence};
 
 pub(crate) struct StandIn<D: Disk> {
     pub light: Light<D>,
@@ -31,7 +32,8 @@ pub(crate) struct StandIn<D: Disk> {
     is_serving: bool,
     /// Until she does: the runs of her wallet log that it has yet to take.
     pending: BTreeMap<BlockId, Run>,
-    /// It has no links, since the lattice exchanges evidence with the neighbours.
+    /// Its links are to the full neighbours, whose stand-ins may have what neither lattice has. The lattice exchanges
+    /// evidence with the light ones.
     exchange: Exchange,
     /// The cheats that it has been shown from the lattice.
     cheats: BTreeSet<Address>,
@@ -155,6 +157,67 @@ impl<D: Disk> StandIn<D> {
     }
 }
 
+/// Trading with the neighbours' stand-ins, as two light wallets do. A full node that has none ignores these messages.
+impl<D: Disk> StandIn<D> {
+    fn update_links(&mut self, cx: &Context<D>) {
+        let is_linked = |peer: &Peer| self.is_serving && cx.neighbours.get(peer).is_some_and(|it| !it.is_light);
+        for (peer, _) in Vec::from_iter(self.exchange.links().filter(|(peer, _)| !is_linked(peer))) {
+            self.exchange.link_down(peer);
+        }
+        // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
+        for (&peer, _) in cx.neighbours.iter().filter(|(_, it)| it.head_exchange.has_answered()) {
+            self.link_up(cx, peer);
+        }
+    }
+
+    fn link_up(&mut self, cx: &Context<D>, peer: Peer) {
+        let neighbour = &cx.neighbours[&peer];
+        let is_phone = !peer.is_circuit() && neighbour.key != *self.light.network().ledger();
+        if !self.is_serving || !is_phone || neighbour.is_light || self.exchange.has_link(peer) {
+            return;
+        }
+        self.exchange.link_up(peer, neighbour.address, true);
+        // Lattices tell each other of cheats, so the first offers name none.
+        let hello = self.light.wallet.hello();
+        self.light.wallet.greet(&cx.clock, &mut self.exchange, peer, neighbour.address, &hello);
+    }
+
+    pub(crate) fn hear_offer(&mut self, cx: &Context<D>, peer: Peer, items: &[Item]) {
+        self.link_up(cx, peer);
+        if self.exchange.has_link(peer) {
+            self.exchange.hear_offer(peer, items);
+            self.light.wallet.hear_offer(&cx.clock, &mut self.exchange, (peer, cx.address_of(peer)), items);
+        }
+    }
+
+    pub(crate) fn hear_want(&mut self, cx: &Context<D>, peer: Peer, want: Want) {
+        self.link_up(cx, peer);
+        if self.exchange.has_link(peer) {
+            self.exchange.hear_want(peer, want);
+            self.light.wallet.hear_want(&cx.clock, &mut self.exchange, (peer, cx.address_of(peer)), want.item);
+        }
+    }
+}
+
+impl<D: Disk> Full<D> {
+    /// Takes the answer of a neighbour's stand-in, if it was asked for. The lattice holds what it can of that too.
+    pub(crate) fn hear_supply_for_stand_in(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        (item, page_end): (&Item, Option<BlockId>),
+        evidence: Evidence,
+    ) -> Result<Verified, Offence> {
+        let Some(stand_in) = &mut self.stand_in else { return Ok(Verified::default()) };
+        let Some(is_needed) = stand_in.exchange.hear_supply(peer, item, page_end) else {
+            return Ok(Verified::default());
+        };
+        let verified = stand_in.light.hear_supply(cx, peer, item, is_needed, evidence.clone())?;
+        self.take_evidence(cx, peer, Source::Neighbour(cx.address_of(peer)), evidence)?;
+        Ok(verified)
+    }
+}
+
 /// What the lattice tells the stand-in.
 impl<D: Disk> Full<D> {
     pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
@@ -181,6 +244,7 @@ impl<D: Disk> Full<D> {
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
+        stand_in.update_links(cx);
         stand_in.pending.retain(|_, run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
         if let Some(root) = self.roots.newest()
             && stand_in.light.wallet.root().is_none_or(|known| known.minute < root.minute)

@@ -3,6 +3,7 @@
 use kestrel_device::{Lookup, Message, stand_in_log};
 use kestrel_lattice::BlockId;
 use kestrel_store::Disk;
+use kestrel_sync::Config;
 use kestrel_wallet::{Readiness, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -10,6 +11,7 @@ use crate::rig::{BALANCE, LEDGER, Mesh};
 const GATEWAY: usize = 1;
 const OWNER: usize = 2;
 const OTHER: usize = 3;
+const THIRD: usize = 4;
 
 /// The owner starts with an empty disk beside a gateway. Other people's blocks are slow to come, as a month of them is.
 fn pays(kinds: &str, is_download_held_up: bool) -> bool {
@@ -330,25 +332,106 @@ fn a_payment_of_hers_that_only_the_lattice_holds_is_not_denied() {
     assert_eq!(mesh[OWNER].payment_behind_stand_in(&others), None);
 }
 
-/// A full payer sends a full payee no proof of funds, and neither lattice has the payment that brought the money.
-#[test]
-#[should_panic(expected = "she does not have the payment")]
-fn two_nodes_with_stand_ins_trade_when_they_are_cut_off() {
-    let mut mesh = Mesh::new("LGFF");
-    mesh.lose_disk(OWNER);
-    mesh.lose_disk(OTHER);
-    mesh.meddle(|_, to, message| match message {
-        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == OWNER || to == OTHER => Vec::new(),
+/// All but the ledger and the gateway are new nodes with stand-ins, and have no links. No lattice of theirs has a checkpoint.
+fn cut_off_with_stand_ins(mut mesh: Mesh, nodes: &[usize]) -> Mesh {
+    let behind = nodes.to_vec();
+    mesh.meddle(move |_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if behind.contains(&to) => Vec::new(),
         _ => vec![message],
     });
-    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
-    mesh.join(GATEWAY, OTHER);
-    mesh.within(200, |mesh| [OWNER, OTHER].iter().all(|it| mesh[*it].has_stand_in() && mesh[*it].may_sign()));
+    mesh.join(LEDGER, GATEWAY);
+    for &node in nodes {
+        mesh.lose_disk(node);
+        mesh.join(GATEWAY, node);
+    }
+    mesh.within(200, |mesh| nodes.iter().all(|it| mesh[*it].has_stand_in() && mesh[*it].may_sign()));
     mesh.cut_off(GATEWAY);
     mesh.stop_meddling();
+    mesh
+}
+
+/// Neither lattice has the payment that brought the money.
+#[test]
+fn two_nodes_with_stand_ins_trade_when_they_are_cut_off() {
+    let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFF"), &[OWNER, OTHER]);
     mesh.join(OWNER, OTHER);
     mesh.wait(130);
     let send = mesh.pay(OTHER, OWNER, 7);
-    mesh.wait(90);
-    assert!(mesh.is_claimed(OWNER, &send), "she does not have the payment");
+    mesh.within(2, |mesh| mesh.is_claimed(OWNER, &send) && mesh.is_saved(OTHER, &send));
+
+    // The money goes round, and survives a power cut.
+    let back = mesh.pay(OWNER, OTHER, BALANCE + 7);
+    mesh.within(2, |mesh| mesh.is_claimed(OTHER, &back));
+    mesh.cut_power(OTHER);
+    assert!(mesh.is_applied(OTHER, &back));
+    mesh.chain(&[LEDGER, GATEWAY, OWNER, OTHER]);
+    mesh.within(200, |mesh| [OWNER, OTHER].iter().all(|it| !mesh[*it].has_stand_in() && mesh.is_final(*it, &back)));
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn so_they_do_if_they_meet_only_after_the_payment() {
+    let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
+    mesh.join(OTHER, THIRD);
+    mesh.wait(130);
+    let send = mesh.pay(OTHER, OWNER, 7);
+    mesh.wait(60);
+    mesh.join(OWNER, OTHER);
+    mesh.within(130, |mesh| mesh.is_claimed(OWNER, &send));
+}
+
+#[test]
+fn so_they_do_through_a_third() {
+    let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
+    mesh.chain(&[OTHER, THIRD, OWNER]);
+    mesh.wait(130);
+    let send = mesh.pay(OTHER, OWNER, 7);
+    mesh.within(130, |mesh| mesh.is_claimed(OWNER, &send));
+}
+
+#[test]
+fn so_they_do_with_a_proof_that_is_too_large_for_one_message() {
+    let mut mesh = cut_off_with_stand_ins(Mesh::new("LGFFF"), &[OWNER, OTHER, THIRD]);
+    mesh.join(OTHER, THIRD);
+    mesh.wait(130);
+    for _ in 0..100 {
+        let send = mesh.pay(THIRD, OTHER, 1);
+        mesh.within(5, |mesh| mesh.is_claimed(OTHER, &send));
+    }
+    mesh.cut_off(THIRD);
+    mesh.configure(OTHER, Config { proof_bytes: 2 << 10, ..Config::DEFAULT });
+    mesh.join(OWNER, OTHER);
+    mesh.wait(130);
+    let send = mesh.pay(OTHER, OWNER, BALANCE + 100);
+    mesh.within(60, |mesh| mesh.is_claimed(OWNER, &send));
+}
+
+/// No lattice has the blocks before the payer's leaf, so none can keep the payment.
+#[test]
+fn so_they_do_if_the_payer_has_a_long_settled_chain() {
+    let (mut mesh, send) = pay_after_long_settled_chain();
+    mesh.within(2, |mesh| mesh.is_claimed(OWNER, &send));
+}
+
+fn pay_after_long_settled_chain() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[LEDGER, GATEWAY, OTHER]);
+    for _ in 0..100 {
+        mesh.pay(OTHER, GATEWAY, 1);
+    }
+    mesh.wait(30);
+    mesh.cut_off(GATEWAY);
+    let mut mesh = cut_off_with_stand_ins(mesh, &[OWNER, OTHER]);
+    mesh.join(OWNER, OTHER);
+    mesh.wait(130);
+    let send = mesh.pay(OTHER, OWNER, 7);
+    (mesh, send)
+}
+
+#[test]
+#[should_panic(expected = "it is not saved")]
+fn that_payment_is_saved_too() {
+    let (mut mesh, send) = pay_after_long_settled_chain();
+    mesh.wait(130);
+    assert!(mesh.is_saved(OTHER, &send), "it is not saved");
 }
