@@ -12,15 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Signature, Verdict};
 use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_evidence};
-use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, Verified};
+use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
+use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
@@ -41,6 +42,15 @@ pub(crate) struct StandIn<D: Disk> {
     shown_head: Option<(BlockId, Duration)>,
     /// When it may next be compared with the lattice.
     compare_at: Duration,
+    standing_state: Option<StandingState>,
+}
+
+/// The lattice's state at the last checkpoint before the newest ledger key.
+struct StandingState {
+    /// The lattice's resets, and whether it was switching keys. A change of either voids the tree.
+    history: (u32, bool),
+    /// None once the stand-in has been given the owner's leaf in it, if she has one.
+    tree: Option<State>,
 }
 
 /// What a node knows of its stand-ins in this run.
@@ -126,8 +136,8 @@ impl<D: Disk> StandIn<D> {
         if let Some(checkpoint) = lattice.network().handover() {
             light.wallet.follow_key_rotation(&Clock::default(), checkpoint);
         }
-        let (is_serving, pending, exchange, cheats, shown_head, compare_at) = Default::default();
-        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at }))
+        let (is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state) = Default::default();
+        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state }))
     }
 
     /// Offers it a run of the owner's. Says whether it is done with that, or None if she does not wait for it.
@@ -241,6 +251,7 @@ impl<D: Disk> Full<D> {
     /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, and payments to the owner.
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
+        self.share_standing_leaf(cx);
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
@@ -299,6 +310,42 @@ impl<D: Disk> Full<D> {
         let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
         _ = builder.add_base(base.id(), &[], 0);
         stand_in.show(&cx.clock, builder.finish_message());
+    }
+
+    /// Gives it her leaf at the last checkpoint before a new ledger key, if that key has voided all of hers that it had.
+    ///
+    /// No root of a replaced key is believed, but the new key's first checkpoint names the one before it by hash, so the lattice
+    /// can work that state out. The root has no signature and no date. Like any of a replaced key, it proves nothing to others.
+    fn share_standing_leaf(&mut self, cx: &Context<D>) {
+        let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &self.account, &self.lattice) else {
+            return;
+        };
+        let (wallet, owner) = (&mut stand_in.light.wallet, cx.identity.address());
+        if !stand_in.is_serving || wallet.held().leaves(&owner).next().is_some() {
+            stand_in.standing_state = None;
+            return;
+        }
+        let Some(first) = lattice.network().handover() else { return };
+        let is_tied = lattice.last_checkpoint().0 >= first.number && lattice.equivocation().is_none();
+        let is_busy = self.next_network.is_some() || self.sessions.is_admitting();
+        if !is_tied || is_busy || first.number == 1 || lattice.anchored(account.account()) == 0 {
+            return;
+        }
+        let (number, history) = (first.number - 1, (lattice.resets(), lattice.is_switching()));
+        stand_in.standing_state.take_if(|state| state.history != history);
+        let begin = || StandingState { history, tree: Some(State::at(lattice, number)) };
+        let state = stand_in.standing_state.get_or_insert_with(begin);
+        let Some(tree) = &mut state.tree else { return };
+        let Some(hash) = tree.work(lattice, ACCOUNTS_A_SLICE) else { return cx.clock.wake_after(Timer::NextSlice) };
+
+        let root = StateRoot { number: tree.number(), hash, minute: 0, signature: Signature::default() };
+        let prover = FullProver::new(lattice, Some((tree, root)));
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        if let Some(base) = prover.newest(&owner) {
+            _ = builder.add_base(base.id(), &[], 0);
+        }
+        wallet.admit_trusted(&cx.clock, builder.finish_message());
+        state.tree = None;
     }
 
     fn share_payment(&mut self, cx: &Context<D>, send: &BlockId) {

@@ -217,16 +217,52 @@ fn her_stand_in_then_has_proof_of_her_money() {
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
 }
 
-/// A new node's lattice has no leaf to give it, so all that it has had are void.
-#[test]
-#[should_panic(expected = "the owner cannot pay")]
-fn so_has_that_of_a_new_node() {
+/// A new node's lattice had no leaf to give it when she went over, so all that it has had are void.
+fn overrule_on_new_node() -> Mesh {
     let mut mesh = Mesh::new("LGFF");
     mesh.lose_disk(OWNER);
     fall_behind(&mut mesh);
-    let mut mesh = trade_and_overrule_after_new_key(mesh);
+    trade_and_overrule_after_new_key(mesh)
+}
+
+#[test]
+fn so_has_that_of_a_new_node() {
+    let mut mesh = overrule_on_new_node();
     let order = mesh.order(OTHER, 1);
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}
+
+/// She has paid 7, and the 20 that she was paid have no proof here.
+#[test]
+fn that_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
+    let mut mesh = overrule_on_new_node();
+    let too_much = mesh.order(OTHER, BALANCE + 14);
+    assert!(mesh.submit(OWNER, &too_much).is_err());
+    assert!(mesh[OWNER].keep_all());
+    mesh.cut_power(OWNER);
+    mesh.join(OWNER, OTHER);
+    mesh.wait(300);
+    mesh[OWNER].overrule_wait().unwrap();
+    mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    assert!(mesh[OWNER].has_stand_in());
+    let send = mesh.pay(OWNER, OTHER, BALANCE - 7);
+    mesh.within(10, |mesh| mesh.is_applied(OTHER, &send));
+
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(300, |mesh| mesh.is_final(OWNER, &send) && mesh.balance(OWNER) == 20);
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_second_new_key_does_not_take_that_proof_away() {
+    let mut mesh = overrule_on_new_node();
+    replace_ledger_with_repeats(&mut mesh, 5);
+    mesh.publish_to(OTHER);
+    mesh.wait(300);
+    assert_eq!(*mesh[OWNER].network().ledger(), mesh.town.fixture.ledger.public());
+    mesh[OWNER].overrule_wait().unwrap();
+    mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    mesh.pay(OWNER, OTHER, 1);
 }
 
 #[test]

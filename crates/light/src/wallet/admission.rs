@@ -29,6 +29,12 @@ impl LightWallet {
         Ok(verified)
     }
 
+    /// Holds evidence from the device's own lattice, without checking it.
+    pub fn admit_trusted(&mut self, clock: &Clock, evidence: Evidence) {
+        let verified = evidence.trusted(self.held().network());
+        self.insert_verified(clock, &verified);
+    }
+
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
     pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
         self.payments.is_signing = source == RunSource::WalletLog && self.is_restored;

@@ -24,7 +24,7 @@ const MOST_REREAD: usize = 16;
 /// The file is rewritten once it has grown by this many bytes.
 const MOST_FILE_BYTES: usize = 1 << 18;
 /// The tree is brought up to date by so many accounts at a time: about 10 ms.
-const ACCOUNTS_A_SLICE: usize = 4096;
+pub(super) const ACCOUNTS_A_SLICE: usize = 4096;
 
 /// The state roots that a full node holds, and its state tree.
 pub struct Roots<F> {
