@@ -248,7 +248,7 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, and payments to the owner.
+    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, refusals and payments to the owner.
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
         self.share_standing_leaf(cx);
@@ -262,6 +262,7 @@ impl<D: Disk> Full<D> {
         {
             stand_in.light.wallet.hear_root(root);
         }
+        stand_in.light.wallet.set_refused(lattice.refused().map(|account| lattice.address(account)).collect());
         // Blocks have no proofs while a bundle is partly in.
         let has_proofs = !self.sessions.is_admitting();
         if lattice.cheats().len() != stand_in.cheats.len() {
@@ -389,9 +390,7 @@ impl<D: Disk> Full<D> {
         }
         let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
         let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
-        // The lattice calls an account's money untraced if it has refused some of its blocks, and a stand-in would not.
-        let has_refused = lattice.refused().next().is_some();
-        if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
+        if has_served && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
         // The search below reads every send that nobody has claimed.

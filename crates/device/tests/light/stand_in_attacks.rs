@@ -8,6 +8,7 @@ use kestrel_sync::{Config, gossip};
 use kestrel_wallet::Readiness;
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
+use kestrel_wallet::provenance::Origin;
 
 use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
 use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
@@ -324,27 +325,83 @@ fn she_does_not_sign_over_a_block_that_only_a_lost_stand_in_held() {
     }
 }
 
-/// Her lattice has refused some account's blocks. It then calls that account's money untraced, and a stand-in would not.
-fn fall_behind_after_refusal() -> Mesh {
+/// Her lattice refuses some account's blocks, before she goes over or after. Its money is untraced, whoever passes it on.
+#[test]
+fn a_stand_in_serves_beside_a_lattice_that_has_refused_blocks_and_calls_that_money_untraced() {
+    for (is_before, is_after) in [(true, false), (false, true), (false, false)] {
+        println!("before: {is_before}, after: {is_after}");
+        let mut mesh = Mesh::new("LGFF");
+        let stranger = mesh.address(STRANGER);
+        if is_before {
+            mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+        }
+        fall_behind(&mut mesh);
+        assert!(mesh[OWNER].has_stand_in(), "no stand-in serves her");
+        trade(&mut mesh);
+        mesh.cut_off(OWNER);
+        mesh.wait(30);
+        if is_after {
+            mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+        }
+        let direct = mesh.town.send(STRANGER, OWNER, 50);
+        mesh.publish_to(OWNER);
+        mesh.wait(90);
+        assert_eq!(advice(&mut mesh, &direct) == Some(Advice::Accept), !is_before && !is_after);
+        mesh.town.pay(STRANGER, OTHER, 100);
+        let passed_on = mesh.town.send(OTHER, OWNER, BALANCE + 100);
+        mesh.publish_to(OWNER);
+        mesh.wait(90);
+        let origin = if is_before || is_after { Origin::Untraced } else { Origin::Clean };
+        for send in [direct, passed_on] {
+            assert!(mesh.is_applied(OWNER, &send));
+            assert_eq!(mesh[OWNER].view().unwrap().trace(&send).funds.origin, origin);
+        }
+    }
+}
+
+/// Her lattice neither gets blocks nor passes any on.
+fn hold_up_both_ways(from: usize, to: usize, message: Message) -> Vec<Message> {
+    match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if [from, to].contains(&OWNER) => Vec::new(),
+        _ => vec![message],
+    }
+}
+
+/// Only her lattice holds a payment to her, and its proof is too large for a light wallet. So her stand-in does not serve.
+fn fall_behind_with_large_proof() -> Mesh {
     let mut mesh = Mesh::new("LGFF");
-    let stranger = mesh.address(STRANGER);
-    mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
-    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
-    trade(&mut mesh);
-    fall_behind(&mut mesh);
+    mesh.configure(OWNER, Config { proof_bytes: 2 << 10, ..Config::DEFAULT });
+    for _ in 0..200 {
+        mesh.town.send(STRANGER, GATEWAY, 1);
+    }
+    let send = mesh.town.send(STRANGER, OWNER, 50);
+    mesh.publish_to(OWNER);
+    mesh.within(5, |mesh| mesh.is_claimed(OWNER, &send));
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(5);
+    mesh.pay(GATEWAY, OTHER, 1);
+    mesh.wait(5);
+    mesh.meddle(hold_up_both_ways);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(200, |mesh| mesh.is_applied(OWNER, &send));
     assert!(mesh[OWNER].runs_stand_in());
     mesh
 }
 
 #[test]
-fn she_stays_with_a_lattice_that_has_refused_blocks() {
-    assert!(!fall_behind_after_refusal()[OWNER].has_stand_in());
+#[should_panic(expected = "she sees no finality")]
+fn she_sees_finality_though_a_light_wallet_has_no_room_for_one_of_her_proofs() {
+    let mut mesh = fall_behind_with_large_proof();
+    let send = mesh.pay(GATEWAY, OWNER, 20);
+    mesh.wait(200);
+    assert!(mesh[OWNER].view().unwrap().payment(&send).is_some_and(|it| it.judgement.is_final), "she sees no finality");
 }
 
 /// Another phone with her key has paid, and the gateway tells the stand-in of that with a leaf.
 #[test]
 fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
-    let mut mesh = fall_behind_after_refusal();
+    let mut mesh = fall_behind_with_large_proof();
+    assert!(!mesh[OWNER].has_stand_in());
     let head = mesh[OWNER].view().unwrap().head().unwrap();
     let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));
     let later = mesh[OWNER].network().id(&block);

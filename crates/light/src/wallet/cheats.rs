@@ -1,7 +1,7 @@
 //! The cheats that a light wallet knows of. Their proofs are kept apart from its other evidence, since the two blocks of
 //! a proof need not chain back to anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_proof::{Builder, Evidence, Forged, PartialLattice, Prover, Verified};
@@ -108,6 +108,15 @@ impl LightWallet {
     /// Takes the word of the device's own lattice that an account has cheated.
     pub fn note_known_cheat(&mut self, account: Address) {
         self.add_cheat(account, Evidence::default());
+    }
+
+    /// Takes the accounts of which the device's own lattice keeps blocks out. Those blocks may be rivals, so the accounts'
+    /// provisional money is untraced. A start forgets them, as the lattice does.
+    pub fn set_refused(&mut self, accounts: BTreeSet<Address>) {
+        if self.refused != accounts {
+            self.refused = accounts;
+            self.revision += 1;
+        }
     }
 
     pub(super) fn add_cheat(&mut self, account: Address, proof: Evidence) {

@@ -54,6 +54,9 @@ impl Chains for LightChains<'_> {
         if self.0.cheats.contains(&send.account) || held.cheating(&send.account).is_some() {
             return Lookup::Known(Funds::none(Origin::Cheat));
         }
+        if self.0.refused.contains(&send.account) {
+            return Lookup::Known(Funds::none(Origin::Untraced));
+        }
         if send.account == held.network().agency().address() {
             // The agency's clock is trusted too, so a grant has its own date.
             let proof_date = held.terms(&send.account, &send).map(|terms| terms.minute);
