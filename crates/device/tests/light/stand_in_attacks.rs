@@ -1,14 +1,15 @@
 //! What a full node's owner must not lose when she changes store (B28).
 
 use kestrel_device::{Device, Lookup, Message, stand_in_log};
-use kestrel_lattice::{Block, BlockId, StoredProof, Verdict, fixture};
-use kestrel_light::Message as Light;
+use kestrel_lattice::{Address, Block, BlockId, Hash, Run, StoredProof, Verdict, fixture};
+use kestrel_light::{Hello, Message as Light};
+use kestrel_proof::Evidence;
 use kestrel_store::{Disk, Error};
-use kestrel_sync::{Config, gossip};
-use kestrel_wallet::Readiness;
+use kestrel_sync::{Config, Peer, gossip};
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::provenance::Origin;
+use kestrel_wallet::{Keep, Message as Owner, Readiness, Refusal};
 
 use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
 use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
@@ -136,6 +137,58 @@ fn an_owner_with_a_settled_loss_is_served_too() {
 }
 
 #[test]
+fn she_can_write_off_a_loss_that_her_stand_in_does_not_list() {
+    let mut mesh = fall_behind_after_loss(true);
+    assert!(mesh[OWNER].has_stand_in() && money(&mut mesh).at_risk == 500);
+    let page = mesh[OWNER].page(LIMIT);
+    let [send] = page.final_losses()[..] else { panic!("there is no loss to write off") };
+    assert_eq!((page.number_of(&send), page.final_loss(&send)), (None, 500));
+    drop(page);
+    assert_eq!(mesh[OWNER].page(Limit { written_off: 500, ..LIMIT }).summary().money.unwrap().at_risk, 0);
+}
+
+/// The marker outlasts a time as a light wallet, so the next full node starts with a stand-in that knows nothing of that time.
+#[test]
+fn a_stand_in_from_before_a_time_as_a_light_wallet_takes_nothing_back() {
+    for (peer, is_other_level, is_held_up) in
+        [(OTHER, false, false), (OTHER, true, false), (OTHER, true, true), (GATEWAY, false, true)]
+    {
+        println!("peer: {peer}, level: {is_other_level}, held up: {is_held_up}");
+        let mut mesh = new_node("LGFF");
+        let earlier = trade(&mut mesh);
+        assert!(mesh[OWNER].keep_all());
+        mesh.stop_meddling();
+        mesh.change_role(OWNER);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(200, is_served);
+        let sends = [earlier, trade(&mut mesh)].concat();
+        if is_other_level {
+            mesh.join(GATEWAY, OTHER);
+        }
+        mesh.wait(60);
+        mesh.cut_off(OTHER);
+        assert!(mesh[OWNER].keep_all());
+        mesh.change_role(OWNER);
+        assert!(mesh[OWNER].has_stand_in());
+
+        let keeps_word = |mesh: &mut Mesh| {
+            sends.iter().all(|send| takes_nothing_back(mesh, send))
+                && (!mesh[OWNER].has_compared() || mesh.balance(OWNER) == BALANCE + 26)
+        };
+        if is_held_up {
+            hold_up_download(&mut mesh);
+        }
+        mesh.join(peer, OWNER);
+        mesh.throughout(200, keeps_word);
+        finish_download(&mut mesh);
+        mesh.throughout(200, keeps_word);
+        assert!(!mesh[OWNER].has_stand_in() && is_served(&mut mesh));
+        trade(&mut mesh);
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
 fn a_start_as_a_light_wallet_does_not_strand_a_payment_that_only_the_stand_in_holds() {
     let mut mesh = new_node("LGFl");
     mesh.cut_off(OWNER);
@@ -254,6 +307,33 @@ fn that_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
     mesh.assert_nobody_cheated();
 }
 
+/// Only void checkpoints had the blocks between that leaf and those in her wallet log, and no neighbour has them.
+#[test]
+fn that_leaf_does_not_make_her_sign_over_her_later_blocks() {
+    for has_signed in [true, false] {
+        println!("has signed: {has_signed}");
+        let mut mesh = Mesh::new("LGFF");
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        trade(&mut mesh);
+        mesh.wait(5);
+        mesh.lose_disk(OWNER);
+        fall_behind(&mut mesh);
+        assert!(mesh[OWNER].has_stand_in());
+        if has_signed {
+            mesh.pay(OWNER, GATEWAY, 8);
+            mesh.wait(10);
+        }
+        let head = mesh[OWNER].view().unwrap().head().unwrap();
+        replace_ledger_with_repeats(&mut mesh, 5);
+        hear_of_new_key(&mut mesh);
+        mesh.wait(300);
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.wait(300);
+        let order = mesh.order(OTHER, 1);
+        assert!(mesh.submit(OWNER, &order).ok().is_none_or(|send| send.seq > head.seq), "she has forked");
+    }
+}
+
 #[test]
 fn a_second_new_key_does_not_take_that_proof_away() {
     let mut mesh = overrule_on_new_node();
@@ -367,22 +447,32 @@ fn hold_up_both_ways(from: usize, to: usize, message: Message) -> Vec<Message> {
     }
 }
 
-/// Only her lattice holds a payment to her, and its proof is too large for a light wallet. So her stand-in does not serve.
-fn fall_behind_with_large_proof() -> Mesh {
+/// Only her lattice holds a payment to her, and its proof is too large for a light wallet. So no stand-in will serve her.
+fn begin_to_fall_behind_with_large_proof() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGFF");
     mesh.configure(OWNER, Config { proof_bytes: 2 << 10, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    trade(&mut mesh);
+    mesh.wait(5);
+    mesh.cut_off(OWNER);
     for _ in 0..200 {
         mesh.town.send(STRANGER, GATEWAY, 1);
     }
     let send = mesh.town.send(STRANGER, OWNER, 50);
+    // She does not claim a cheat's payment, so the ledger can anchor all her chain.
+    let forked = mesh.town.send(STRANGER, GATEWAY, 1);
+    mesh.town.fork(STRANGER, &forked, true);
     mesh.publish_to(OWNER);
-    mesh.within(5, |mesh| mesh.is_claimed(OWNER, &send));
-    mesh.join(LEDGER, GATEWAY);
     mesh.wait(5);
     mesh.pay(GATEWAY, OTHER, 1);
     mesh.wait(5);
     mesh.meddle(hold_up_both_ways);
     mesh.join(GATEWAY, OWNER);
+    (mesh, send)
+}
+
+fn fall_behind_with_large_proof() -> Mesh {
+    let (mut mesh, send) = begin_to_fall_behind_with_large_proof();
     mesh.throughout(200, |mesh| mesh.is_applied(OWNER, &send));
     assert!(mesh[OWNER].runs_stand_in());
     mesh
@@ -409,10 +499,57 @@ fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
     mesh.cut_off(OWNER);
     mesh[LEDGER].admit(|lattice| lattice.insert(&later, &block, Some(&proof)));
     mesh.wait(100);
+    assert!(mesh.is_final(GATEWAY, &later));
     mesh.join(GATEWAY, OWNER);
     mesh.wait(300);
     let order = mesh.order(GATEWAY, 7);
     assert!(mesh.submit(OWNER, &order).ok().is_none_or(|send| send.seq > later.seq), "she has forked");
+}
+
+/// A light neighbour shows that block when it has used up its budget with the lattice, and not yet that with the new stand-in.
+/// A relay takes the evidence out of each report, so only the gateway's word can stop her.
+#[test]
+fn nor_if_only_a_certified_node_s_word_tells_her_of_that_block() {
+    let (mut mesh, _) = begin_to_fall_behind_with_large_proof();
+    let (peer, key, id) = (Peer(u32::MAX.into()), mesh.town.keys[OTHER].public(), mesh.town.heads[OTHER]);
+    let tell = |mesh: &mut Mesh, message: Message| {
+        let now = mesh.uptime(OWNER);
+        mesh[OWNER].receive(peer, &message.encode(), now);
+    };
+    let keep = |runs| Message::Owner(Owner::Keep(Keep { id, evidence: Evidence { runs, ..Evidence::default() } }));
+    mesh[OWNER].link_up(peer, key);
+    tell(&mut mesh, Light::Hello(Hello { is_light: true, cheats: Hash::default() }).into());
+
+    let head = mesh[OWNER].view().unwrap().head().unwrap();
+    let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));
+    let later = mesh[OWNER].network().id(&block);
+    let signature = mesh.town.keys[OWNER].sign_block(&later);
+    let run = Run::of_block(block.clone(), signature);
+    // Nobody knows the key of these runs' account.
+    let junk = keep(vec![Run { account: Address::default(), ..run.clone() }; 512]);
+    mesh.wait(55);
+    assert!(!mesh[OWNER].runs_stand_in());
+    (0..200).for_each(|_| tell(&mut mesh, junk.clone()));
+    mesh.wait(30);
+    assert!(mesh[OWNER].runs_stand_in());
+    (0..20).for_each(|_| tell(&mut mesh, junk.clone()));
+    tell(&mut mesh, keep(vec![run]));
+    mesh[OWNER].link_down(peer);
+    assert!(mesh[OWNER].may_sign());
+
+    mesh.meddle(|from, to, message| match message {
+        Message::Owner(Owner::HeadReply(_)) | Message::Light(Light::FloodedReport(..)) if to == OWNER => Vec::new(),
+        Message::Light(Light::Report(label, mut report)) if to == OWNER => {
+            report.evidence = Evidence::default();
+            vec![Light::Report(label, report).into()]
+        }
+        _ => hold_up_both_ways(from, to, message),
+    });
+    mesh[GATEWAY].admit(|lattice| lattice.insert(&later, &block, Some(&StoredProof::Signed(signature))));
+    mesh.wait(300);
+    assert!(!mesh[OWNER].has_stand_in() && mesh[OWNER].lattice().find(&later).is_none());
+    let order = mesh.order(GATEWAY, 7);
+    assert_eq!(mesh.submit(OWNER, &order), Err(Refusal::NotReady), "she has forked");
 }
 
 /// A payment to her has lost, and no full node has it.

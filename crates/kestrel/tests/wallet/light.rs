@@ -1,9 +1,10 @@
 //! A light wallet's API, advice and commands, with a full node in reach and without.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 
 use kestrel_light::Record;
-use kestrel_node::{ROOTS_FILE, files};
+use kestrel_node::{ROOTS_FILE, files, stand_in_log};
 use kestrel_proof::StateRoot;
 use kestrel_store::{Folder, RecordLog};
 use serde_json::{Value, json};
@@ -337,4 +338,67 @@ fn a_payment_that_may_have_been_claimed_before_is_not_accepted_until_her_leaf_li
 fn the_agency_cannot_be_a_light_wallet() {
     let words = "node --light --key net/keys/0.key --network net/network.json --data d --listen 127.0.0.1:0";
     assert!(Village::new("0,all,0,1,5,1\n", "").town.complaint(words, "").contains("cannot be a light wallet"));
+}
+
+/// The stand-in is made of a light wallet's log, less one payment, and has a newer root than the lattice and its one peer.
+#[test]
+fn a_final_payment_that_only_the_lattice_beside_a_stand_in_holds_is_gone_and_not_unknown() {
+    let mut village = Village::certifying("3", "0,all,0,1,5000,1\n0,all,0,3,9,1\n0,all,1,2,700,1\n", "--settled-all");
+    let (dir, owner) = (village.town.dir.path().to_owned(), village.account(2));
+    ["owner", "stale"].iter().for_each(|data| copy(&dir.join("net/all"), &dir.join(data)));
+    let dump = village.town.run("dump --data owner");
+    let row = dump.lines().find(|row| row.contains(&format!(",send,{owner},700,"))).unwrap();
+    let old = row.split(',').next().unwrap();
+    {
+        let (_ledger, gateway) = village.settle();
+        let phone = village.light("phone", 2, &["net/all"]);
+        wait(&phone, &pay(&gateway, &owner, 5), json!({ "stage": "final", "claimed": true }));
+        wait(&phone, "wallet", json!({ "money": { "final": 705 } }));
+    }
+    let mut records =
+        RecordLog::read::<Record>(&mut village.folder("phone"), &format!("light-{owner}.log")).unwrap().sound;
+    records.retain(|record| !matches!(record, Record::Entry(send, _) if send.to_string() == old));
+    let (mut log, _) =
+        RecordLog::open::<Record>(&mut village.folder("owner"), stand_in_log(owner.parse().as_ref().unwrap())).unwrap();
+    log.append(&records).unwrap();
+    drop(log);
+    std::fs::write(dir.join(format!("owner/stand-in-{owner}.serving")), "1").unwrap();
+    let wallet_log = format!("wallet-{owner}.log");
+    std::fs::copy(dir.join("phone").join(&wallet_log), dir.join("owner").join(&wallet_log)).unwrap();
+
+    let (_stale, node) = (village.full("stale", 4, &[]), village.full("owner", 2, &["stale"]));
+    wait(&node, "wallet", json!({ "money": { "balance": 705 }, "light": {} }));
+    let (status, answer) = node.request(&format!("GET /v1/history/{old}"), &node.token().unwrap(), "").unwrap();
+    assert_eq!((status, &answer["code"]), (410, &json!("left-history")), "{answer}");
+    assert_eq!(get(&node, &format!("payments/{old}"))["final"], true);
+}
+
+/// The history has stopped following that payment, and later ones have taken its place among the latest.
+#[test]
+fn a_client_is_told_when_the_payer_of_an_old_final_payment_forks() {
+    let later = "0,all,3,2,1,1\n".repeat(20);
+    let rows = format!("0,all,0,1,5000,1\n0,all,0,3,50,1\n0,all,1,2,700,1\n{later}0,a,1,4,1,0\n0,b,1,4,2,0\n");
+    let mut village = Village::new(&rows, "--settled-all");
+    let (_one_side, stall) = (village.full("net/a", 3, &[]), village.full("net/all", 2, &["net/a"]));
+    wait(&stall, "wallet", json!({ "may_sign": true }));
+    let payments = format!("history?with={}", village.account(1));
+    let old = get(&stall, &payments)["payments"][0].clone();
+    assert!(has(&old, &json!({ "stage": "final", "payer_forked": false })), "{old}");
+
+    let client = reqwest::blocking::Client::builder().no_proxy().timeout(None).build().unwrap();
+    let token = village.town.read("net/all/api-token");
+    let events = client.get(format!("http://{}/v1/events", stall.address)).bearer_auth(token.trim()).send().unwrap();
+    let (sender, told) = std::sync::mpsc::channel();
+    // The stream ends when the node is killed.
+    std::thread::spawn(move || {
+        for line in BufReader::new(events).lines().map_while(Result::ok) {
+            if let Some(data) = line.strip_prefix("data: ") {
+                _ = sender.send(serde_json::from_str::<Value>(data).unwrap());
+            }
+        }
+    });
+    PATIENCE.wait_for(|| told.try_recv().ok());
+    let _other_side = village.full("net/b", 4, &["net/a"]);
+    let forked = json!({ "id": old["id"], "stage": "final", "payer_forked": true });
+    PATIENCE.until(|| told.try_iter().any(|event| has(&event, &forked)));
 }
