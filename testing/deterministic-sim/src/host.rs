@@ -177,9 +177,9 @@ impl World {
             self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
             let is_taken_back = |id: &&BlockId| !device.payment(id).is_some_and(|it| it.is_final);
-            // A new ledger key may void what was final, as on a light wallet.
-            let mut hers =
-                self.hosts[host].shown_final_by_stand_in.iter().filter(|_| device.network().handover().is_none());
+            // A stand-in that a new ledger key has made judge again is held to her page by `check_history`, as a light wallet is.
+            let is_rejudging = device.has_stand_in() && device.network().handover().is_some();
+            let mut hers = self.hosts[host].shown_final_by_stand_in.iter().filter(|_| !is_rejudging);
             let undone = self.hosts[host].shown_final.iter().find(|id| !is_final(id)).or(hers.find(is_taken_back));
             ensure!(
                 undone.is_none(),

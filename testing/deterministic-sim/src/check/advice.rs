@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_lattice::{Address, Verdict};
 use kestrel_sync::Timer;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::{Limit, Row};
@@ -66,7 +66,7 @@ impl World {
         let is_claimed = head.iter().flat_map(|head| self.oracle.chain(head)).any(|it| it.1.source_id() == Some(send));
         ensure!(row.state.claimed || !is_claimed, "as if it were new, though its owner has claimed it");
         let is_old = row.state.claimed && !self.oracle.claimed_as_new.contains(&(send, row.number));
-        ensure!(!is_old || !self.plan.is_light(host), "though its owner had claimed it before it was listed");
+        ensure!(!is_old || !self.reads_light_wallet(host), "though its owner had claimed it before it was listed");
         if status.is_final {
             return Ok(());
         }
@@ -90,11 +90,13 @@ impl World {
     }
 
     fn cheats_proved_on(&self, host: usize) -> BTreeSet<Address> {
-        let held: Vec<BlockId> = if self.plan.is_light(host) {
-            ids(wallet(&self.hosts[host]).held()).collect()
-        } else {
-            self.hosts[host].process.as_ref().expect("it is running").observed.index.keys().copied().collect()
-        };
+        let mut held = BTreeSet::new();
+        if self.reads_light_wallet(host) {
+            held.extend(ids(wallet(&self.hosts[host]).held()));
+        }
+        if !self.plan.is_light(host) {
+            held.extend(self.hosts[host].process.as_ref().expect("it is running").observed.index.keys());
+        }
         proven_cheats(held.iter().map(|id| (id, &self.oracle.blocks[id].body)))
     }
 }
