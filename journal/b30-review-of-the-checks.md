@@ -162,7 +162,7 @@ By testers who wrote none of these, and by reading only.
 | e16da56 | A false distance is withdrawn during the check | It dropped the old case, which is back (c379f1e). |
 | cff65f4 | Four wallet tests compare the chain again | Yes, with one more assertion. |
 | f27a2b6 | A witnessed block counts as in reach | Mostly stricter, but its longer time could excuse a nearer holder. The two are now timed apart. Its limit is too long to catch the bug that it was written for, so only the directed tests guard that. |
-| The stand-in's checks | | Yes for every node with no stand-in. While one serves they are [weaker](b28-far-behind.md#what-remains). |
+| The stand-in's checks | | Yes for every node with no stand-in. While one served they were weaker. They are [now a light wallet's](b28-far-behind.md#the-simulation). |
 | f886fd3 | A start is timed by its processor time | Stricter, since it must now pass, but time spent waiting no longer counts. It now fails where the system tells no such time. |
 | 83c5104 | A directed test replaces seed 4505 | Stricter for that bug. |
 | 12caacb | The limits from before the back-off | Stricter. One new test allows 600 s, where the documents say five minutes. |
