@@ -81,7 +81,8 @@ A reader found its checks weaker while a stand-in served. Between changes of sto
 was not checked after any new ledger key, and nor were the rules on advice that rest on a light wallet's history and queries.
 
 A stand-in that serves now goes through the same function as any light wallet, and its page through the same rules. Its history begins again at each change of store. With that, 3,400 fresh seeds
-passed (400 from 7700000, and 3,000 from 7710000). No planted bug is specific to these checks of a stand-in.
+passed (400 from 7700000, and 3,000 from 7710000). Seed 4009 then failed, since the oracle knew no balance for a checkpoint at which no full node had been seen, and the lattice had given a leaf
+of it. The oracle now finds that balance by a replay. No planted bug is specific to these checks of a stand-in.
 
 ## A full disk: tried, and undone
 To let her sign while the block log cannot be written would split every rule on what must be durable in two. So we had the lattice stop fetching while 16 MB were still free, and a stand-in serve her.
