@@ -106,7 +106,7 @@ The two cannot be told apart, so the operator must say which it is. By default d
 `--trust-replaced-key` does what the command did before. The test is `a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_agency_says_so`.
 
 A second tester found that a thief's void checkpoint was still repeated if its blocks bore their owners' signatures. It had forced an honest send, which then ended `unfunded` and final.
-Without the flag no void checkpoint is now repeated (`a_later_key_repeats_the_thiefs_rejection` in `regressions/ledger.py`). The deterministic simulation still plans as with the flag.
+Without the flag no void checkpoint is now repeated (`a_later_key_repeats_the_thiefs_rejection` in `regressions/ledger.py`). The deterministic simulation plans as with the flag in a quarter of its changes of key, and otherwise by default.
 
 **Cost.** Recovering a missed side needs that flag. A side that merely lags behind the last handover must be left out.
 

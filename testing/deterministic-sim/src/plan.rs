@@ -68,6 +68,8 @@ pub struct Plan {
     pub calendar_faults: u64,
     /// The ledger's key is replaced because it has signed a number twice, so the new one voids checkpoints.
     pub has_equivocation: bool,
+    /// A new ledger key is planned as with `--trust-replaced-key`. Otherwise it is planned as by default.
+    pub trusts_replaced_key: bool,
     /// In the fault phase no light wallet's receipt reaches a full node, and two of those are left with one between them.
     pub withholds_receipts: bool,
     /// How often a disk has little room, and is not yet full.
@@ -101,6 +103,7 @@ impl Plan {
         if plan.config.stand_in_after < Config::DEFAULT.stand_in_after && rare.percent(25) {
             plan.shortages = rare.within(1..=6);
         }
+        plan.trusts_replaced_key = plan.key_rotations > 0 && rare.percent(25);
         (plan, random)
     }
 
@@ -182,6 +185,7 @@ impl Plan {
             tampering: 0,
             calendar_faults: 0,
             has_equivocation: false,
+            trusts_replaced_key: false,
             withholds_receipts: false,
             shortages: 0,
             edges: Vec::new(),

@@ -41,7 +41,7 @@ impl World {
         let rival = self.equivocate(&mut old);
         let (agency, key) = (self.fixture.key(0), SecretKey::from_seed(self.random.bytes()));
         let sides = [old];
-        let plan = HandoverPlan::new(&sides, &new, true);
+        let plan = HandoverPlan::new(&sides, &new, self.plan.trusts_replaced_key);
         plan.sign(&mut new, &agency, &key, self.now.as_secs());
         let changes = plan.changes(&new);
         ensure!(changes.is_empty(), "a new ledger key changes final payments: {changes:?}");
