@@ -67,22 +67,42 @@ an honest kiosk that has not heard of the handover repeats the forgery, as the o
 **Cost.** A phone on an old disk that gets settled blocks back without their signature now needs the ledger, or its owner's overrule, where a cut-off kiosk was enough. Until then it answers 503 for her balance.
 If the ledger has already answered, it costs one more head query. No format changed.
 
+## The thief answered as the ledger
+A review found that the thief could answer that challenge himself, and that a power cut just as the forgery arrived left it on her disk with no wait recorded.
+
+**Cause.** The wait ended on the word of the ledger's key, which is what the thief has. It also began on a change of head, which a restart forgets.
+
+**Invariant.** Once a wallet log names any block as its owner's, her device signs only after a block that the log names or whose signature it has checked, unless she overrules.
+
+**Fix** (`wallet/src/owner/authorship.rs`).
+- The rule compares the head with the wallet log each time, so there is no wait to record. A new key's log names its `open`. A restored wallet's log names its head, once it has seen the signature of that.
+- An honest phone on an old disk gets the signature back. It asks its neighbours, and sends a head query that names its `open`. The answer to that has the signed block in its evidence.
+  The owner checks it herself, since a store skips the signature of a block that it holds.
+- The ledger and certified nodes keep the signature of each account's last block when they archive it, and `replace-ledger` copies it. An archive could always hold one, so there is no side store.
+  A ledger that was rebuilt from its database has none, so a certified node on the way back adds its own copy.
+- The owner used to sign again any run of hers that a neighbour gave back, even one that only a leaf vouched for. After she had overruled the wait for that leaf's head, a thief could get his blocks signed that way. She now does so only for a signed run.
+- The page and `kestrel overrule` tell her to keep waiting if she did not make the payment that they show.
+
+**Tests.** In `device/tests/stolen_ledger_key.rs`, from `a_victim_who_signs_before…` to `an_old_disk_whose_last_signature…`, for both roles. The rule, the wait after a power cut, the signing of runs,
+the archive's signatures and the certified node's copy were each switched off in turn, and a test failed each time. The deterministic simulation forges only on nodes that know of the new key, so it checks this fix's cost and not its invariant.
+
+**Cost.** No format or message changed. An older ledger sends no signature.
+- A phone on an old disk needs its owner's overrule if its last block is settled, and neither the ledger, a certified node on its route nor a neighbour has the signature. That takes a second fault, such as a ledger that was rebuilt,
+  or a block that an earlier build had archived. The simulation has a new allowance for it, which was used 5 times in 1,500 seeds.
+- Such a phone sends one more head query. The answer, and that to a wiped phone, grows by about 250 bytes. By calculation it grows by up to 30 KB if the signature is an aggregate, which comes out of the gateway's budget for proofs.
+- The archives of the ledger and of certified nodes keep one more signature for each account that was idle while a segment settled. That was not measured.
+
 ## What remains
-The thief can still answer that challenge himself, if he has a path to the victim at the time. A power cut between the block's arrival and the next flush, or the end of its merge, can also leave it on her disk with no wait recorded.
-A device that has not heard of the handover cannot tell the thief from the ledger. If the victim's own device takes the forged block and his answer and then signs, even a claim,
-her signature makes the block hers. `a_victim_who_signs_before…` is expected to fail. Take two runs.
+A phone that has lost its wallet log still takes the ledger's word, until it has signed or has seen the signature of its head. `a_victim_whose_disk_is_lost…` is expected to fail. Take two runs.
 
-1. She pays, the ledger anchors that, and every node drops her signature. Her disk goes back to before the payment, and the block comes back under the ledger's checkpoint.
-2. She never paid, and the thief sends her the same block under the same checkpoint, and gives the same answers.
+1. She pays, the ledger anchors that, and is then rebuilt from its database, which has no signatures. She loses her phone, and the block comes back under the ledger's checkpoint.
+2. She never paid, and loses her phone. The thief sends her the same block under the same checkpoint, and gives the same answers.
 
-Her device has the same bytes in both. In the first it must go on from the block, and every other node must keep the payment, which was final. After her next block nobody holds anything that parts the runs.
-So no rule over today's blocks and checkpoints can cure this. It is not impossible, though. Each of these would part the runs:
+Her device has the same bytes in both. The rule above would stop her in both, by dropping one condition. But lost phones are common in a flood, and after one rebuild of the ledger a restore would need a person
+wherever the gateway had changed too. To close this, the database, its backups and the checkpoints that a ledger gets back from its gateways must all keep each account's last signature. That was not built.
+Accounts whose signatures are already gone would need a person once in any case.
 
-| Change | Why it was not made |
-|---|---|
-| Every node keeps each account's last signature for good, and checkpoints, bundles, leaves and the archive carry it. | It changes all four formats, and adds 64 bytes to every head on the uplink. Archives have already dropped those signatures, so existing accounts would stay exposed or be stranded. |
-| Each block has a short authentication code that only its owner's key can make and check. | It changes the hash of a block, the coder and the archive, and adds at least 4 bytes to a settled block of about 20. A restored wallet must still accept old blocks without one, and so the thief's too, until each account has moved on. |
-| The wallet asks its owner before it signs after a payment that its log lacks. | Every restored phone would stop claiming until she had confirmed payments that she may not remember. It is a warning, and no proof. |
+An owner who overrules is shown only her last payment, and a thief may have forged several. A forged block also stops her from paying until her phone hears of the new key.
 
 ## A restored full node waited for the repeats in vain
 Settled blocks reach a restored full node without their signatures. It therefore took its owner's last block for a possible forgery until the repeats counted, although a checkpoint that stands anchored it, and in a cut-off village she could not sign.

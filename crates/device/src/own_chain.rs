@@ -26,6 +26,8 @@ pub(crate) struct HeadExchange {
     pub best_route: Option<Destination>,
     /// The height in the owner's last question. The neighbour proves no block below it.
     asked_from: u32,
+    /// The last block of hers whose signature she has asked for.
+    asked_to_prove: Option<BlockId>,
     /// The length of her chain in the neighbour's last answer.
     answered_height: Option<u32>,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
@@ -67,6 +69,17 @@ impl<D: Disk> Device<D> {
         }
         if has_lost_chain {
             self.retry_chain_state();
+        }
+        self.ask_for_signature();
+    }
+
+    /// Asks each neighbour once for the block that she doubts, as if she lacked it. One that has its signature sends that.
+    fn ask_for_signature(&mut self) {
+        let Some(head) = self.owner().and_then(|owner| owner.doubted_head(&*self.role.view())) else { return };
+        let unasked = self.cx.neighbours.iter().filter(|(_, it)| it.head_exchange.asked_to_prove != Some(head));
+        for peer in Vec::from_iter(unasked.map(|(peer, _)| *peer)) {
+            self.cx.neighbour(peer).head_exchange.asked_to_prove = Some(head);
+            self.cx.send(peer, Message::HeadRequest(head.seq));
         }
     }
 
@@ -124,6 +137,7 @@ impl<D: Disk> Device<D> {
         }
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.note_own_anchors(self.role.network(), &checkpoints);
+        account.owner.look_for_signature(&*self.role.view(), &evidence)?;
         self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified))
     }
 

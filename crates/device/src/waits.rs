@@ -21,7 +21,7 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }
 
-    /// Whether its owner waits for the ledger, for a certified node, for a later block of hers that nobody has given back,
+    /// Whether its owner waits for the ledger, for a certified node, for a block or a signature of hers that nobody has given back,
     /// or for the repeats of a new ledger key.
     pub fn can_overrule(&self) -> bool {
         self.awaits_certified_node() || self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
@@ -48,13 +48,17 @@ impl<D: Disk> Device<D> {
             return Ok(false);
         };
         let acceptance = account.owner.acceptance_entry(&*self.role.view());
+        let is_doubted = account.owner.doubted_head(&*self.role.view()).is_some();
         if let Some(entry) = if awaits_certified_node { Some(LogEntry::Overruled(true)) } else { acceptance } {
-            let awaited = if awaits_certified_node { "a certified node" } else { "the repeats of the new ledger key" };
+            let awaited = if awaits_certified_node { "a certified node" } else { "proof that her last block is hers" };
             account.write(self.role.network(), entry)?;
             self.cx.note_sync(account.sync());
             tracing::warn!("the owner has overruled the wait for {awaited}");
             self.sleep.has_news = true;
-            return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
+            // A doubted block also begins a wait for the ledger. She has seen that block, so one answer ends both.
+            if !is_doubted || !account.owner.has_lost_chain() || self.cx.failure.is_some() {
+                return self.cx.failure.as_ref().map_or(Ok(true), |failure| Err(failure.kind().into()));
+            }
         }
         let (had_lost_chain, later) = (account.owner.has_lost_chain(), account.owner.later_block());
         if had_lost_chain && !is_caught_up {
@@ -84,6 +88,7 @@ impl<D: Disk> Device<D> {
         self.restore_from_neighbours();
         self.end_overrule();
         self.retry_chain_state();
+        self.log_authorship();
         let (readiness, Some(account)) = (self.readiness(), &mut self.account) else { return };
         account.listened_at = None;
         if readiness == Some(Readiness::Listening) || account.is_gathering {
@@ -106,6 +111,12 @@ impl<D: Disk> Device<D> {
                 "the owner has signed a later block than this device holds, so it signs nothing until it has that back; \
                  the owner can overrule that on her page, or with `kestrel overrule`"
             ),
+            Some(Readiness::MissingBlocks) if account.owner.doubted_head(&*self.role.view()).is_some() => {
+                tracing::warn!(
+                    "only the ledger's key vouches for the owner's last block, so this device signs nothing until it has seen her \
+                 signature on that; if she did make it, she can overrule that on her page, or with `kestrel overrule`"
+                )
+            }
             Some(Readiness::MissingBlocks) => tracing::info!("fetching the rest of the owner's chain"),
             Some(Readiness::Asking) => tracing::info!("waiting for a peer that knows the owner's chain"),
             Some(Readiness::Listening) => tracing::info!("waiting for other peers and routes to answer"),
@@ -181,6 +192,15 @@ impl<D: Disk> Device<D> {
         let head = self.role.view().head();
         if head != account.synced_head && self.keep_all() {
             self.account.as_mut().expect("it was just read").synced_head = head;
+        }
+    }
+
+    /// Records that a head which has come back is hers. While the disk is full, each flush tries again.
+    fn log_authorship(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        let Some(entry) = account.owner.authorship_entry(&*self.role.view()) else { return };
+        if account.write(self.role.network(), entry).is_ok() {
+            self.cx.note_sync(account.sync());
         }
     }
 

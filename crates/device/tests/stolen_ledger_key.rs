@@ -699,20 +699,234 @@ fn the_owner_can_overrule_the_wait_for_the_ledger_s_word_on_such_a_block() {
     }
 }
 
+/// The phone is paid, and may claim that or not. It then hears of the new key, and must have lost nothing.
+#[track_caller]
+fn assert_forgery_is_undone(mesh: &mut Mesh, forged: &BlockId, balance: u64) {
+    let gift = mesh.pay(GATEWAY, PHONE, 1);
+    mesh.wait(200);
+    replace_ledger(mesh, &[]);
+    mesh.cut_off(PHONE);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.wait(120);
+    assert!(!mesh.is_applied(LEDGER, forged), "her own signature has made the forged payment hers");
+    assert!(mesh.is_claimed(PHONE, &gift));
+    assert_eq!(mesh.balance(PHONE), balance + 1);
+    mesh.assert_nobody_cheated();
+}
+
 /// An anchored block travels without its signature. So the forged one looks just like a block of her own that an old disk
-/// has forgotten, and she must go on from that once the ledger has named it. Here the thief is that ledger.
+/// has forgotten. Here the thief is the ledger that names it, and the victim's device claims whatever it may.
+#[test]
+fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_amount() {
+    for (kinds, restarts) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, she restarts: {restarts}");
+        let (mut mesh, forged) = forge_on_the_old_ledger(kinds, PHONE, THIEF);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(30, |mesh| mesh.is_final(GATEWAY, &forged));
+        if restarts {
+            mesh.cut_power(PHONE);
+            mesh.join(LEDGER, PHONE);
+        }
+        assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
+    }
+}
+
+/// Her wallet log ends in a block that she has signed, in this run or before it.
+#[test]
+fn nor_does_one_who_has_paid_before() {
+    for (kinds, restarts) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, she restarts: {restarts}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(GATEWAY, PHONE);
+        let paid = mesh.pay(PHONE, VICTIM, 16);
+        mesh.within(5, |mesh| mesh.is_saved(PHONE, &paid));
+        mesh.cut_off(PHONE);
+        mesh.is_settling = false;
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(30, |mesh| mesh.is_applied(LEDGER, &paid));
+
+        let (network, key) = (mesh.town.fixture.network.clone(), mesh.town.fixture.ledger.clone());
+        let block = Block::after(&paid, send(mesh.address(THIEF), BALANCE - 16));
+        let forged = network.id(&block);
+        mesh[LEDGER].admit(|lattice| {
+            let (number, prev) = lattice.last_checkpoint();
+            lattice.insert(&forged, &block, None);
+            lattice.insert_checkpoint(&Checkpoint::sign(&network, &key, number + 1, prev, vec![forged]));
+        });
+        mesh.is_settling = true;
+        mesh.wait(10);
+        if restarts {
+            mesh.cut_power(PHONE);
+        }
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(130, |mesh| mesh[PHONE].view().unwrap().holds(&forged));
+        assert_forgery_is_undone(&mut mesh, &forged, BALANCE - 16);
+    }
+}
+
+/// Starts the phone with the blocks that it has now, and with its wallet log as it is on an earlier disk.
+fn cut_power_before_the_wallet_log_is_written(mesh: &mut Mesh, earlier: &MemoryDisk) {
+    let mut kept = 0;
+    earlier.tamper(|name, bytes, _| kept += if name.starts_with("wallet-") { bytes.len() } else { 0 });
+    mesh[PHONE].sync().unwrap();
+    let disk = mesh.backup(PHONE);
+    disk.tamper(|name, bytes, _| bytes.truncate(if name.starts_with("wallet-") { kept } else { usize::MAX }));
+    mesh.start_from(PHONE, disk.copy());
+}
+
+/// Restores the phone after a payment whose signature no device has.
+fn restore_without_a_signature(mesh: &mut Mesh) {
+    settle_without_a_signature(mesh, &[LEDGER, GATEWAY]);
+    mesh.lose_disk(PHONE);
+    mesh.chain(&[PHONE, LEDGER, GATEWAY]);
+    mesh.within(30, |mesh| mesh[PHONE].may_sign());
+    mesh.wait(5);
+}
+
+/// The town settles a payment of the phone's owner. These nodes get it as the ledger's database has it, with no signature.
+fn settle_without_a_signature(mesh: &mut Mesh, nodes: &[usize]) -> BlockId {
+    let paid = mesh.town.send(PHONE, VICTIM, 7);
+    mesh.town.anchor();
+    let block = mesh.town.lattice.block(mesh.town.lattice.find(&paid).unwrap());
+    for &node in nodes {
+        mesh[node].admit(|lattice| lattice.insert(&paid, &block, None));
+        mesh.publish_to(node);
+    }
+    paid
+}
+
+#[test]
+fn a_power_cut_as_the_forgery_arrives_does_not_skip_the_wait() {
+    for (kinds, is_restored) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, she has been restored: {is_restored}");
+        let mut mesh = Mesh::new(kinds);
+        if is_restored {
+            restore_without_a_signature(&mut mesh);
+            mesh.cut_off(LEDGER);
+        }
+        let (earlier, balance) = (mesh.backup(PHONE), mesh.balance(PHONE));
+        let forgery = forge(&mesh, &mesh.town.fixture.ledger, 2 + u64::from(is_restored), PHONE);
+        tell(&mut mesh, LEDGER, forgery.as_forks());
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.within(130, |mesh| mesh[PHONE].view().unwrap().head() == Some(forgery.id));
+        cut_power_before_the_wallet_log_is_written(&mut mesh, &earlier);
+        mesh.wait(5);
+        mesh.cut_off(LEDGER);
+        mesh.wait(30);
+        mesh.join(GATEWAY, PHONE);
+        assert_forgery_is_undone(&mut mesh, &forgery.id, balance);
+    }
+}
+
+/// She signs a run of her own again when a neighbour gives it back. These have only the thief's leaf to show for them, and
+/// she has chosen not to wait for the block that it names.
+#[test]
+fn a_full_phone_does_not_sign_a_block_that_only_a_leaf_vouches_for() {
+    let mut thief = Mesh::new("LGl");
+    let (network, key) = (thief.town.fixture.network.clone(), thief.town.fixture.ledger.clone());
+    let first = forge(&thief, &key, 2, PHONE);
+    let second = Block::after(&first.id, send(thief.address(THIEF), 1));
+    let head = network.id(&second);
+    thief[LEDGER].admit(|lattice| {
+        lattice.insert(&first.id, &first.block, None);
+        lattice.insert(&head, &second, None);
+        lattice.insert_checkpoint(&Checkpoint::sign(&network, &key, 2, first.checkpoint.prev, vec![head]));
+    });
+    thief.join(LEDGER, PHONE);
+    thief.within(130, |thief| thief[PHONE].view().unwrap().holds(&head));
+    let held = thief[PHONE].light_wallet().unwrap().held();
+    let mut builder = Builder::new(held, Evidence::MOST_BYTES);
+    builder.add_base(held.newest(&head.account).unwrap().id(), &[], 0).unwrap();
+    let mut evidence = builder.finish_message();
+
+    let mut mesh = Mesh::new("LGF");
+    tell(&mut mesh, PHONE, head_reply(head, evidence.clone()));
+    assert!(mesh[PHONE].overrule_wait().unwrap());
+    evidence.runs.extend([first.block, second].map(|block| Run::with_proof(block, None)));
+    tell(&mut mesh, PHONE, head_reply(head, evidence));
+    assert_eq!(mesh.verdict(PHONE, &first.id), None, "she has signed the forgery herself");
+}
+
+fn head_reply(head: BlockId, evidence: Evidence) -> Vec<Message> {
+    let reply = kestrel_wallet::HeadReply { is_caught_up: true, head: Some(head), evidence, checkpoints: Vec::new() };
+    vec![kestrel_wallet::Message::HeadReply(reply).into()]
+}
+
+/// A store checks no signature of a block that it holds.
+#[test]
+fn only_her_own_signature_ends_the_wait() {
+    for (kinds, signer) in [("LGF", THIEF), ("LGF", PHONE), ("LGl", THIEF), ("LGl", PHONE)] {
+        let (mut mesh, id) = forge_on_the_old_ledger(kinds, PHONE, THIEF);
+        let block = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE).block;
+        for run in [Run::with_proof(block.clone(), None), Run::of_block(block, mesh.town.keys[signer].sign_block(&id))]
+        {
+            assert!(!mesh[PHONE].may_sign());
+            tell(&mut mesh, PHONE, head_reply(id, Evidence::of_run(run)));
+        }
+        assert_eq!(mesh[PHONE].may_sign(), signer == PHONE, "{kinds}");
+    }
+}
+
+/// Her payment is settled and archived everywhere. Only the node `keeper` ever had its signature.
+#[test]
+fn an_old_disk_gets_its_last_signature_back_from_an_archive_and_needs_no_person() {
+    for (kinds, keeper) in ["LGFF", "LGlF"].into_iter().flat_map(|kinds| [(kinds, LEDGER), (kinds, GATEWAY)]) {
+        println!("{kinds}, from device {keeper}");
+        let (mut mesh, relay) = (Mesh::new(kinds), 3);
+        let config = Config { segment_blocks: 4, snapshot_blocks: 4, recent_blocks: 0, ..Config::DEFAULT };
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER + GATEWAY - keeper, relay]);
+        let later = mesh.town.send(THIEF, VICTIM, 1);
+        for _ in 0..30 {
+            mesh.town.send(THIEF, VICTIM, 1);
+            mesh.town.anchor();
+            for node in [LEDGER, GATEWAY, relay] {
+                mesh.configure(node, config);
+                mesh.publish_to(node);
+            }
+            mesh.wait(2);
+        }
+        let lattice = mesh[keeper].lattice();
+        assert!(lattice.stored_proof(lattice.find(&later).unwrap()).is_none(), "it has not been archived");
+
+        mesh.cut_power(PHONE);
+        mesh.chain(&[LEDGER, GATEWAY, relay, PHONE]);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh[PHONE].view().unwrap().head(), Some(paid));
+
+        // She need not be shown it again.
+        mesh.cut_off(relay);
+        mesh.cut_power(PHONE);
+        mesh.join(relay, PHONE);
+        mesh.within(130, |mesh| mesh[PHONE].may_sign());
+    }
+}
+
+/// Nothing tells this from a forgery, so she must say that she made the payment.
+#[test]
+fn an_old_disk_whose_last_signature_nobody_has_waits_for_its_owner() {
+    for kinds in ["LGF", "LGl"] {
+        let mut mesh = Mesh::new(kinds);
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+        mesh.cut_power(PHONE);
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.throughout(200, |mesh| !mesh[PHONE].may_sign());
+        assert!(mesh[PHONE].can_overrule() && mesh[PHONE].overrule_wait().unwrap());
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh.pay(PHONE, GATEWAY, 1).seq, paid.seq + 1);
+    }
+}
+
+/// A wallet log that has been lost names no block, and an honest ledger may have no signature to show her either.
 #[test]
 #[should_panic(expected = "her own signature has made the forged payment hers")]
-fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_amount() {
+fn a_victim_whose_disk_is_lost_does_not_take_the_thief_s_word_for_her_last_block() {
     let (mut mesh, forged) = forge_on_the_old_ledger("LGF", PHONE, THIEF);
-    mesh.join(LEDGER, GATEWAY);
-    mesh.within(30, |mesh| mesh.is_final(GATEWAY, &forged));
-    let gift = mesh.pay(GATEWAY, PHONE, 1);
-    mesh.within(30, |mesh| mesh.is_claimed(PHONE, &gift));
-    replace_ledger(&mut mesh, &[]);
-    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
-    mesh.within(120, |mesh| agree(mesh, PHONE));
-    assert!(!mesh.is_applied(LEDGER, &forged), "her own signature has made the forged payment hers");
+    mesh.lose_disk(PHONE);
+    mesh.chain(&[GATEWAY, LEDGER, PHONE]);
+    mesh.wait(30);
+    assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
 }
 
 /// The handover comes alone, as a walker would bring it, and the checkpoints that stand only later.

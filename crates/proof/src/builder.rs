@@ -335,6 +335,13 @@ impl<'a, P: Prover> Builder<'a, P> {
         Ok(())
     }
 
+    /// Adds a block alone with its own proof, if that is held and takes no more than `most_bytes`.
+    pub fn add_signature(&mut self, id: &BlockId, most_bytes: usize) {
+        if self.prover.proof(id).is_some() {
+            _ = self.whole(most_bytes, |builder| builder.add_tail(id, 1));
+        }
+    }
+
     /// All that it has, or nothing if that is more than one message may have.
     pub fn finish_message(self) -> Evidence {
         let evidence = self.finish();

@@ -90,6 +90,26 @@ impl<K: Keyring> Keyring for Keys<'_, K> {
     }
 }
 
+/// A reader who holds no block, and so checks every signature.
+struct OneKey<'a> {
+    network: &'a Network,
+    key: &'a PublicKey,
+}
+
+impl Keyring for OneKey<'_> {
+    fn network(&self) -> &Network {
+        self.network
+    }
+
+    fn key_of(&self, account: &Address) -> Option<PublicKey> {
+        if *account == self.key.address() { Some(*self.key) } else { None }
+    }
+
+    fn holds(&self, _: &BlockId) -> bool {
+        false
+    }
+}
+
 impl Base {
     /// The account's key.
     pub fn key(&self) -> &PublicKey {
@@ -183,6 +203,17 @@ impl Evidence {
             }
         }
         Ok(Verified { roots, bases, runs: verified })
+    }
+
+    /// Whether it has a run that ends at this block, under the signature of the block's owner, whose key is `key`.
+    pub fn has_signature(&self, network: &Network, key: &PublicKey, id: &BlockId) -> Result<bool, Forged> {
+        if !self.fits_message() {
+            return Err(Forged::Size);
+        }
+        let mut signed = self.runs.iter().filter(|run| run.account == id.account && run.proof.is_some());
+        let Some(run) = signed.find(|run| run.last_id(network) == Ok(*id)) else { return Ok(false) };
+        let verified = self.page(run).for_full_node().verify(&OneKey { network, key }, |_| false)?;
+        Ok(!verified.runs.is_empty())
     }
 
     /// Takes evidence from this device's own disk or wallet as checked.

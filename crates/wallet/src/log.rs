@@ -34,7 +34,7 @@ pub enum LogEntry {
     Chain(ChainState),
     /// From now on, whether she has overruled the wait for the ledger, and her store has not caught up since.
     Overruled(bool),
-    /// She takes this block for her own, though only a ledger key that has been replaced vouches for it.
+    /// She takes this block for her own. It is her `open`, or she has seen its signature, or she has overruled the wait for that.
     Accepted(BlockId),
     /// The payee of this [`crate::Order::request`] was not known to be enrolled. It goes before the block's entry.
     UncheckedPayee(Hash),

@@ -33,7 +33,8 @@ impl World {
         let disk = MemoryDisk::default();
         let mut new = self.empty_lattice(disk.clone());
         for at in old.refs(0..old.len()) {
-            let proof = if old.is_anchored(at) { None } else { old.proof(at) };
+            let is_last = old.winners(old.fields(at).account).last() == Some(at);
+            let proof = if is_last || !old.is_anchored(at) { old.proof(at) } else { None };
             new.insert_with_proof(&old.id(at), &old.block(at), proof.as_ref());
         }
         new.update();

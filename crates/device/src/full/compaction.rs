@@ -64,6 +64,7 @@ impl<D: Disk> Full<D> {
         }
         let (timer, since) = self.compaction.pause;
         if self.is_compacting(cx) && cx.clock.expired(timer, since) {
+            self.compaction.compactor.keeps_last_signatures = self.account.is_none() || self.has_certificate();
             self.compaction.compactor.step(&mut cx.disk, &mut self.lattice, &cx.config)?;
             self.compaction.pause = (Timer::CompactionSlice, cx.clock.now());
             if self.is_compacting(cx) {

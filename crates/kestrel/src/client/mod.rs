@@ -218,7 +218,10 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
     }
     match &api.get("wallet/overrule")?["last_known_payment"] {
         Value::Null => eprintln!("This wallet knows of no payment of yours."),
-        last => eprintln!("The last payment of yours that this wallet knows of:\n{}", words::last_known(last)),
+        last => {
+            eprintln!("The last payment of yours that this wallet knows of:\n{}", words::last_known(last));
+            eprintln!("If you did not make it, keep waiting and tell the agency. Going on would make it yours.");
+        }
     }
     eprintln!("Warning: if you have paid or been paid since, going on can mark your account as a cheat's for good.");
     if !yes {

@@ -232,10 +232,11 @@ fn rests_on_replaced_key(side: &Stored, all: &[Stored]) -> bool {
 }
 
 /// An anchored block needs no proof, since its checkpoint is kept or repeated. A checkpoint that names a block which is
-/// left out cannot be repeated.
+/// left out cannot be repeated. An account's last block keeps its proof all the same, for an owner who is on an old disk.
 fn copy_blocks(from: &Stored, to: &mut Stored, with_void: bool) -> Result<()> {
     for at in from.refs(0..from.len()).filter(|at| with_void || !from.is_void(*at)) {
-        let proof = (!from.is_anchored(at)).then(|| from.proof(at)).flatten();
+        let is_last = from.winners(from.fields(at).account).last() == Some(at);
+        let proof = if is_last || !from.is_anchored(at) { from.proof(at) } else { None };
         to.insert_with_proof(&from.id(at), &from.block(at), proof.as_ref());
         if at.0 % COMMIT_EVERY == 0 {
             to.store_mut().commit()?;

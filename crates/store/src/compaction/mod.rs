@@ -25,6 +25,8 @@ pub struct Compactor<F> {
     final_at_snapshot: Option<u32>,
     /// After a write has failed, no job begins until there are this many blocks.
     retry_at: u32,
+    /// Whether each account's last block keeps its signature when it is settled, so that its owner can be shown that.
+    pub keeps_last_signatures: bool,
 }
 
 enum Job<F> {
@@ -55,7 +57,7 @@ impl From<io::Error> for Failure {
 
 impl<F> Default for Compactor<F> {
     fn default() -> Self {
-        Self { job: None, final_at_snapshot: None, retry_at: 0 }
+        Self { job: None, final_at_snapshot: None, retry_at: 0, keeps_last_signatures: false }
     }
 }
 
@@ -150,7 +152,8 @@ impl<F: File> Compactor<F> {
         lattice: &mut Lattice<Log<F>>,
     ) -> Result<Option<Job<F>>, Failure> {
         if let Due::Rewrite { id, is_settled } = due {
-            return Ok(Some(Job::Rewrite(Box::new(Rewrite::begin(disk, lattice.store(), id, is_settled)?))));
+            let rewrite = Rewrite::begin(disk, lattice.store(), id, is_settled, self.keeps_last_signatures)?;
+            return Ok(Some(Job::Rewrite(Box::new(rewrite))));
         }
         lattice.store().draft_next_segment(disk).map_err(Failure::Draft)?;
         lattice.store_mut().rotate(disk).map_err(Failure::Log)?;

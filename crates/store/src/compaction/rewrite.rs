@@ -1,7 +1,8 @@
 //! Copying one closed segment to an archive file, without what it no longer needs.
 //!
 //! A segment is rewritten at most twice. Soon after it closes, it loses the signatures that later ones of the same
-//! accounts supersede. Once it is settled, it loses those of all anchored blocks, and most hashes.
+//! accounts supersede. Once it is settled, it loses those of all anchored blocks, and most hashes. The ledger and
+//! certified nodes keep that of each account's last block.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -26,15 +27,30 @@ pub struct Rewrite<F> {
     costs: Vec<u8>,
     /// The aggregates that the blocks so far still name. An aggregate is always in the segment of its blocks.
     aggregates: BTreeSet<u32>,
+    keeps_last_signatures: bool,
 }
 
 impl<F: File> Rewrite<F> {
     /// Segments become settled in order. Otherwise a later one could count on hashes that an earlier one then drops.
-    pub fn begin(disk: &mut impl Disk<File = F>, log: &Log<F>, id: usize, is_settled: bool) -> io::Result<Self> {
+    pub fn begin(
+        disk: &mut impl Disk<File = F>,
+        log: &Log<F>,
+        id: usize,
+        is_settled: bool,
+        keeps_last_signatures: bool,
+    ) -> io::Result<Self> {
         assert!(!is_settled || id == log.settled_segments(), "segments settle in order");
         let footer = Footer { header: log.closed()[id].header(), next: log.closed()[id].next_header(), is_settled };
         let (writer, next) = (Writer::create(disk)?, footer.header.first(List::ALL[0]));
-        Ok(Self { footer, writer, list: 0, next, costs: Vec::new(), aggregates: BTreeSet::new() })
+        Ok(Self {
+            footer,
+            writer,
+            list: 0,
+            next,
+            costs: Vec::new(),
+            aggregates: BTreeSet::new(),
+            keeps_last_signatures,
+        })
     }
 
     /// Does about as much work as copying so many blocks. True once all is copied.
@@ -105,6 +121,9 @@ impl<F: File> Rewrite<F> {
 
     /// A cheat keeps all his signatures, since they are the evidence against him.
     fn needs_proof(&self, lattice: &Lattice<Log<F>>, at: Ref, record: &Record) -> bool {
+        if self.keeps_last_signatures && lattice.winners(record.account).last() == Some(at) {
+            return true;
+        }
         if lattice.is_cheat(record.account) || self.footer.is_settled {
             return lattice.is_cheat(record.account) || !lattice.is_anchored(at);
         }

@@ -10,19 +10,25 @@ use crate::{LogEntry, Readiness, View};
 impl Owner {
     /// Whether she may sign without a risk of forking that she could have known of.
     pub fn readiness(&self, view: &dyn View) -> Readiness {
-        let head = self.head(view);
-        if head.is_some_and(|head| self.is_unproved(view, head)) {
+        if self.stored_head(view).is_some_and(|head| self.is_unproved(view, head)) {
             return Readiness::AwaitingLedger;
         }
         if self.is_overtaken(view) {
             return Readiness::Asking;
         }
-        self.comparison.readiness(view, head)
+        self.comparison.readiness(view, self.head(view))
     }
 
     /// Begins the wait for the ledger if her store has been given a head that may be a forgery.
     pub fn review_head(&mut self, view: &dyn View) {
-        let Some(head) = self.head(view).filter(|_| view.is_caught_up()) else { return };
+        let Some(head) = self.stored_head(view).filter(|_| view.is_caught_up()) else { return };
+        if Some(head) != self.last_logged && view.is_signed(&head) {
+            self.authorship.note_signature(head);
+        }
+        // A power cut may have come between this head and the record of the wait. Her wallet log then names an earlier one.
+        if self.reviewed_head.is_none() && self.authorship.is_empty() {
+            self.reviewed_head = self.later_block().filter(|logged| logged.seq < head.seq && view.holds(logged));
+        }
         if self.is_unproved(view, head) {
             self.comparison.await_ledger();
         }
@@ -41,7 +47,7 @@ impl Owner {
     /// Whether a block that she had forgotten has become her head since she last signed. More of its branch may exist, so
     /// she must [compare her chain again](Self::compare_again).
     pub fn is_overtaken(&self, view: &dyn View) -> bool {
-        self.has_signed() && self.head(view).is_some_and(|head| Some(head) != self.last_logged)
+        self.has_signed() && self.stored_head(view).is_some_and(|head| Some(head) != self.last_logged)
     }
 
     /// Begins the comparison afresh, as after a start. Every link and circuit is to be sent [`crate::Message::HeadRequest`].
@@ -112,13 +118,17 @@ impl Owner {
         }
     }
 
-    /// Whether she waits for the ledger, for a block that nobody has given back, or for the repeats of a new ledger key.
+    /// Whether she waits for the ledger, for a block or a signature that nobody has given back, or for the repeats of a new ledger key.
     pub fn can_overrule(&self, view: &dyn View) -> bool {
         self.comparison.can_overrule(view, self.head(view)) || self.acceptance_entry(view).is_some()
     }
 
-    /// If she waits for the repeats to show whether her head is a forgery, the entry that overrules that.
+    /// If she waits for a signature or for the repeats to show whether her head is a forgery, the entry that overrules that.
     pub fn acceptance_entry(&self, view: &dyn View) -> Option<LogEntry> {
+        if let Some(head) = self.doubted_head(view) {
+            let is_waiting = matches!(self.readiness(view), Readiness::AwaitingLedger | Readiness::MissingBlocks);
+            return if is_waiting && view.is_caught_up() { Some(LogEntry::Accepted(head)) } else { None };
+        }
         let head = view.head().filter(|head| self.may_be_forged(view, *head) && !view.is_in_merge(head))?;
         if self.readiness(view) == Readiness::MissingBlocks { Some(LogEntry::Accepted(head)) } else { None }
     }

@@ -1,5 +1,6 @@
 //! One account's owner: what she has signed, and what she would sign next.
 
+mod authorship;
 mod chain;
 mod neighbours;
 mod signing;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
 
+use self::authorship::Authorship;
 use crate::claims::Claims;
 use crate::history::{History, observe};
 use crate::orders::Orders;
@@ -38,6 +40,7 @@ pub struct Owner {
     has_overruled: bool,
     /// As in the last [`LogEntry::Accepted`].
     accepted: Option<BlockId>,
+    authorship: Authorship,
     /// The last block that her store has had back, if no leaf or checkpoint stood for it then.
     unlogged_head: Option<BlockId>,
     /// The payments that she has claimed and lost for good, which her store may not list as claimed.
@@ -76,6 +79,7 @@ impl Owner {
             logged_state: None,
             has_overruled: false,
             accepted: None,
+            authorship: Authorship::default(),
             unlogged_head: None,
             losses: BTreeMap::new(),
             reviewed_head: None,
@@ -104,6 +108,7 @@ impl Owner {
         (self.comparison, self.witnesses, self.returned) = (earlier.comparison, earlier.witnesses, earlier.returned);
         // The other store may bring a head that only the ledger's key vouches for.
         (self.reviewed_head, self.ledger_head) = (earlier.reviewed_head, earlier.ledger_head);
+        self.authorship = earlier.authorship;
     }
 
     /// Goes on knowing of the last block that a light wallet had got back, since a new ledger key drops it if it rests on a
@@ -131,6 +136,7 @@ impl Owner {
                     _ => {}
                 }
                 self.last_logged = Some(id);
+                self.authorship.note_logged(id, block.prev_id());
                 self.comparison.note_signed();
                 self.not_yet_inserted.insert(id, Run::of_block(block, signature));
             }
@@ -141,7 +147,10 @@ impl Owner {
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,
-            LogEntry::Accepted(id) => self.accepted = Some(id),
+            LogEntry::Accepted(id) => {
+                self.accepted = Some(id);
+                self.authorship.note_logged(id, None);
+            }
             LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
@@ -179,7 +188,13 @@ impl Owner {
         entries
     }
 
+    /// The block to sign after.
     fn head(&self, view: &dyn View) -> Option<BlockId> {
+        self.stored_head(view).filter(|head| !self.authorship.doubts(view, head))
+    }
+
+    /// The same, whether or not she can show that it is hers.
+    fn stored_head(&self, view: &dyn View) -> Option<BlockId> {
         let head = view.head()?;
         // Her signature on the next block would make a forgery hers, or fork a chain that is on its way in.
         let is_doubtful = self.may_be_forged(view, head) || Some(head) != self.last_logged && view.is_in_merge(&head);

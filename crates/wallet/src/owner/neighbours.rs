@@ -56,13 +56,16 @@ impl Owner {
             }
         }
         for run in evidence.runs().iter().filter(|run| run.last().account == self.address) {
-            let last = run.last();
+            let (last, is_signed) = (run.last(), run.run().proof.is_some());
+            if is_signed && Some(last) != self.last_logged {
+                self.authorship.note_signature(last);
+            }
             // A held block must not take the place of a lower one that she lacks, on a branch that may yet win.
             if view.holds(&last) && self.later_block().is_some() {
                 continue;
             }
-            if self.comparison.prove(last) && !view.holds(&last) {
-                // The run is authentic, and its own proof may be an aggregate or a later block. She can sign it again.
+            if self.comparison.prove(last) && !view.holds(&last) && is_signed {
+                // Its proof may be an aggregate, so she signs it again. A run that only a leaf vouches for may be a forgery.
                 let proof = Some(Proof::Signed(self.key.sign_block(&last)));
                 self.returned = Some(Run { proof, ..run.run().clone() });
             }

@@ -39,5 +39,6 @@ function describe(payment) {
     h("p", {}, t("overrule-last-payment")),
     person(payment.with),
     h("p.row", {}, h("b.grow", {}, money(payment.amount)), payment.time !== null && h("time.soft", {}, when(payment.time))),
+    h("p", {}, t("overrule-not-yours")),
   ];
 }

@@ -56,7 +56,7 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
     Ok(Json(LastKnown { last_known_payment: last.await? }))
 }
 
-/// Stop waiting for the ledger, or else for a later block of the owner's
+/// Stop waiting for the ledger, or else for a later block of the owner's or the signature of her last
 ///
 /// Show her her last known payment first. If she has signed any block since, the next one makes her a cheat for
 /// good, and one of the two is rejected. Each call ends one wait. She still signs only after a peer has answered.

@@ -30,6 +30,7 @@ notice-later-payment = You cannot pay yet. This phone is missing your latest pay
 overrule-offer = I cannot wait
 overrule-title = Pay without waiting?
 overrule-last-payment = This is the last payment of yours that this phone knows of:
+overrule-not-yours = If you did not make this payment, keep waiting and tell the agency. Going on would make it yours.
 overrule-no-payment = This phone knows of no payment of yours.
 overrule-warning = If you have paid or been paid since, keep waiting. Otherwise one of your payments can be rejected, and your account marked for good as having spent money twice.
 overrule-keep-waiting = Keep waiting

@@ -1,0 +1,82 @@
+//! Whether the owner signed the block that she is to sign after.
+//!
+//! A settled block travels without its signature, so a thief of the ledger's key can give her store one that she never
+//! signed. Her signature on the next block would make it hers. So once her wallet log names any block as hers, she goes on
+//! only from one that it names, or whose signature she has seen. Nothing that the ledger's key signs can stand in for that.
+//!
+//! The rule needs no record of the doubt itself, so a power cut cannot end it.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::BlockId;
+use kestrel_proof::{Evidence, Forged};
+
+use super::Owner;
+use crate::{LogEntry, View};
+
+/// The blocks that are known to be the owner's.
+#[derive(Default)]
+pub(super) struct Authorship {
+    /// The last block of each branch in her wallet log, and those that it has accepted.
+    logged: BTreeSet<BlockId>,
+    /// Others, whose signatures she has seen in this run.
+    seen: BTreeSet<BlockId>,
+}
+
+impl Authorship {
+    pub fn note_logged(&mut self, id: BlockId, prev: Option<BlockId>) {
+        if let Some(prev) = prev {
+            self.logged.remove(&prev);
+        }
+        self.logged.insert(id);
+        self.seen.retain(|seen| seen.seq > id.seq);
+    }
+
+    pub fn note_signature(&mut self, id: BlockId) {
+        self.seen.insert(id);
+    }
+
+    /// Whether her wallet log names no block. It has then been lost, and nobody may have a signature left to give back, so
+    /// she must take the ledger's word.
+    pub fn is_empty(&self) -> bool {
+        self.logged.is_empty()
+    }
+
+    pub fn doubts(&self, view: &dyn View, head: &BlockId) -> bool {
+        !self.is_empty() && !self.is_hers(view, head)
+    }
+
+    fn is_hers(&self, view: &dyn View, id: &BlockId) -> bool {
+        id.seq == 0 || self.logged.contains(id) || self.seen.contains(id) || view.is_signed(id)
+    }
+}
+
+impl Owner {
+    /// Her store's head, if she signs nothing until she has seen its signature or has overruled that wait.
+    pub fn doubted_head(&self, view: &dyn View) -> Option<BlockId> {
+        self.stored_head(view).filter(|head| self.authorship.doubts(view, head))
+    }
+
+    /// Looks for the signature of a head that has none. Her store would not check that, since it holds the block.
+    pub fn look_for_signature(&mut self, view: &dyn View, evidence: &Evidence) -> Result<(), Forged> {
+        if !evidence.runs.is_empty()
+            && let Some(head) = view.head()
+            && !self.authorship.is_hers(view, &head)
+            && evidence.has_signature(view.network(), &self.key.public(), &head)?
+        {
+            self.authorship.note_signature(head);
+        }
+        Ok(())
+    }
+
+    /// The entry to write if her chain is back and ends in a block of hers that her wallet log does not name. Her store may
+    /// drop the signature once the block is settled.
+    pub fn authorship_entry(&self, view: &dyn View) -> Option<LogEntry> {
+        if self.has_lost_chain() || self.later_block().is_some() || !view.is_caught_up() {
+            return None;
+        }
+        let head = self.stored_head(view)?;
+        let is_news = !self.authorship.logged.contains(&head) && self.authorship.is_hers(view, &head);
+        if is_news { Some(LogEntry::Accepted(head)) } else { None }
+    }
+}
