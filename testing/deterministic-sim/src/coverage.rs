@@ -182,6 +182,7 @@ kinds! {
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
     BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
+    UnsignedHeadAccepted: "allowed: forgotten blocks accepted by their owners, as a ledger and all in range lacked the signature",
     SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
@@ -197,7 +198,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 17] = [
+const RARE: [Event; 18] = [
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,
     Event::ForcedOnRivalsTime,
@@ -208,6 +209,7 @@ const RARE: [Event; 17] = [
     Event::RefusedLog,
     Event::Overruled,
     Event::Stranded,
+    Event::UnsignedHeadAccepted,
     Event::ForkOnOldDisk,
     Event::ForkOnEmptyDisk,
     Event::ForkJustInReach,
