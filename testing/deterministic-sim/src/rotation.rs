@@ -33,7 +33,8 @@ impl World {
         let disk = MemoryDisk::default();
         let mut new = self.empty_lattice(disk.clone());
         for at in old.refs(0..old.len()) {
-            let proof = if old.is_anchored(at) { None } else { old.proof(at) };
+            let is_last = old.winners(old.fields(at).account).last() == Some(at);
+            let proof = if is_last || !old.is_anchored(at) { old.proof(at) } else { None };
             new.insert_with_proof(&old.id(at), &old.block(at), proof.as_ref());
         }
         new.update();
@@ -41,7 +42,7 @@ impl World {
         let rival = self.equivocate(&mut old);
         let (agency, key) = (self.fixture.key(0), SecretKey::from_seed(self.random.bytes()));
         let sides = [old];
-        let plan = HandoverPlan::new(&sides, &new, true);
+        let plan = HandoverPlan::new(&sides, &new, self.plan.trusts_replaced_key);
         plan.sign(&mut new, &agency, &key, self.now.as_secs());
         let changes = plan.changes(&new);
         ensure!(changes.is_empty(), "a new ledger key changes final payments: {changes:?}");
