@@ -134,7 +134,7 @@ fn a_loss_that_a_forfeit_explains_later_is_not_paid_again() {
     let late = claim_early(&mut town, 3, 2, 50);
     town.pay(3, 4, 50);
     town.anchor();
-    assert_eq!(agency.pay_losses(&town), [(4, Ok(50))]);
+    assert_eq!(agency.pay(&town, &decision(&town, 4, 1, 50, 0)), [(4, Ok(50))]);
     town.sign(2, late);
     town.anchor();
     assert_eq!(agency.pay_forfeits(&town), [(4, Err(Fault::OverLoss))]);

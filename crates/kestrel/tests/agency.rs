@@ -274,20 +274,27 @@ fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
 #[test]
 fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
     let mut machine = Machine::new();
-    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
-    machine.run("kestrel forge trace.csv net --keys 0,1,2,3 --certify 0");
-    // Two exports give all of one cheat's cap, first to one victim and then to another.
-    let address = |account| machine.run(&format!("kestrel key address --key net/keys/{account}.key")).trim().to_owned();
-    for (file, victim) in [("may.csv", 2), ("june.csv", 3)] {
-        machine.write(
-            file,
-            &format!("address,cents,double_spender,cap,lost\n{},900,{},900,900\n", address(victim), address(1)),
-        );
-    }
+    machine.write(
+        "trace.csv",
+        &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,s2,1,2,900,1\n1,s3,1,3,900,1\n1,s4,1,4,900,1\n"),
+    );
+    machine.run("kestrel forge trace.csv net --keys 0,1,2,3,4 --certify 0,1,2,3,4");
     machine.start(LEDGER);
     machine.start(AGENCY);
     machine.run("kestrel mint 5000 --name losses --data net/all");
-    machine.run("kestrel grants may.csv --programme losses --data net/all --pay");
+    // The first export gives all of the cheat's cap to one victim, and the second gives half of it to another.
+    for key in [2, 3, 4] {
+        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
+        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        PATIENCE.until(|| machine.get(&format!("net/s{key}"), "status")["provisional"] == 0);
+        PATIENCE.until(|| machine.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
+        machine.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"));
+        if key == 3 {
+            machine.run("kestrel grants out3/losses.csv --programme losses --data net/all --pay");
+        }
+    }
+    // Only the second victim's row is kept, since the agency has never paid that account.
+    machine.run("grep -v ^$(kestrel key address --key net/keys/3.key) out4/losses.csv > june.csv");
     let june = "kestrel grants june.csv --programme losses --data net/all --pay";
     machine.refuses(june, "above his cap");
 
