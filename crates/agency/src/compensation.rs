@@ -29,7 +29,7 @@ pub struct Loss {
     pub lost: u64,
     /// The most that is payable to all of this cheat's victims together.
     pub cap: u64,
-    /// Her share of that. It leaves out what she has sent on and nobody has claimed yet, since that loss may still move.
+    /// Her share of that. It leaves out what she has sent on, for as long as that loss may still move.
     pub payable: u64,
 }
 

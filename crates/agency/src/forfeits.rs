@@ -40,7 +40,9 @@ impl Forfeit {
                 *bearers.entry(flow.to).or_default() += cents;
             }
         }
-        let is_final = flows.iter().all(|flow| flow.is_final);
+        // With no bearer the payee would be paid, who may have passed all of it on in a forced send.
+        let is_set_aside = bearers.is_empty() && flows[0].fate == Fate::Taken;
+        let is_final = !is_set_aside && flows.iter().all(|flow| flow.is_final);
         Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers, is_final }
     }
 

@@ -6,6 +6,8 @@
 //!
 //! A phone spends bad money only until it learns of the loss, and the blocks do not say when that was. So a payment that
 //! falls short is charged to its payer's latest loss first, and last to one that the agency has made good.
+//!
+//! A send that was forced while its payer still awaited money is charged to nobody until that money is final.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -58,7 +60,8 @@ pub struct Flow {
     pub fate: Fate,
     /// How much of `exposed` she took and did not spend on.
     pub lost: u64,
-    /// How much of `lost` she has sent on in payments that are not claimed. A late claim moves that part to its payee.
+    /// How much of `lost` she has sent on in payments that are not claimed, or may have sent on in payments that were
+    /// forced. That part can still move to their payees.
     pub sent_on: u64,
     /// Whether all that this figure rests on is final.
     pub is_final: bool,
@@ -88,6 +91,11 @@ impl Flow {
     pub(crate) fn exposed_to(self, exposed: u64) -> Self {
         Self { exposed, fate: if exposed > 0 { Fate::Unclaimed } else { Fate::Uncovered }, ..self }
     }
+
+    /// How much of an unfunded send's shortfall no forfeit explains.
+    fn unexplained(&self) -> u64 {
+        self.cents - self.recovered - self.exposed
+    }
 }
 
 /// A double spend, and one of its flows.
@@ -113,6 +121,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
     for (BlockId { account, seq, .. }, flow) in forfeits {
         spends.push(DoubleSpend { account, seq, is_final: true, flows: vec![flow] });
     }
+    let explained_count = spends.len();
     let mut places = BTreeMap::new();
     for (fork, spend) in spends.iter().enumerate() {
         places.extend(spend.flows.iter().enumerate().map(|(index, flow)| (flow.id, vec![(fork, index)])));
@@ -121,7 +130,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
     for (account, step) in steps.iter().flat_map(|(account, steps)| steps.iter().map(move |step| (*account, step))) {
         match step {
             Step::Claim { source, is_final } => _ = claimed.entry((account, *source)).or_insert(*is_final),
-            Step::Unfunded(send) => _ = unreplayed.insert((send.to, send.id)),
+            Step::Unfunded(send) | Step::Forced(send) => _ = unreplayed.insert((send.to, send.id)),
             Step::FromAgency { .. } => {}
         }
     }
@@ -144,11 +153,17 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
                     unreplayed.remove(&(send.to, send.id));
                     due.push(send.to);
                 }
+                Step::Forced(send) => {
+                    replay.leave_unexplained(send);
+                    unreplayed.remove(&(send.to, send.id));
+                    due.push(send.to);
+                }
             }
         }
     }
 
     let mut double_spends = replay.spends;
+    double_spends.truncate(explained_count);
     let forfeits = double_spends.split_off(fork_count).iter().map(|spend| Forfeit::of(&spend.flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
@@ -191,13 +206,34 @@ impl Replay {
     /// `claim` says whether that claim is final. An unclaimed send uses up its part of those losses all the same, so
     /// that a late claim never changes which double spend a later send is charged to.
     fn fall_short(&mut self, send: Flow, claim: Option<bool>) {
-        let Some(held) = self.held.get_mut(&send.id.account).filter(|held| !held.is_empty()) else { return };
+        if self.held.get(&send.id.account).is_none_or(VecDeque::is_empty) {
+            return;
+        }
         if !send.is_final || claim == Some(false) {
             self.undecided.insert(send.id.account);
         }
-        // By double spend: the first flow that the send drew on, and how much of that double spend's money it had.
+        for (fork, (parent, cents)) in self.draw(&send, claim) {
+            self.places.entry(send.id).or_default().push((fork, self.spends[fork].flows.len()));
+            self.spends[fork].flows.push(Flow { parent: Some(parent), ..send.exposed_to(cents) });
+        }
+    }
+
+    /// Sets aside as much of its payer's losses as a forced send may turn out to have spent. Its shortfall moves on as
+    /// a cause of its own, which is never listed, so that its payee's payments are not charged to other losses either.
+    fn leave_unexplained(&mut self, send: Flow) {
+        self.draw(&send, None);
+        let BlockId { account, seq, .. } = send.id;
+        self.places.entry(send.id).or_default().push((self.spends.len(), 0));
+        let flows = vec![send.exposed_to(send.unexplained())];
+        self.spends.push(DoubleSpend { account, seq, is_final: false, flows });
+    }
+
+    /// Takes a send's shortfall from its payer's losses. Returns, by double spend, the first flow that it drew on and
+    /// how much of that double spend's money it had.
+    fn draw(&mut self, send: &Flow, claim: Option<bool>) -> BTreeMap<usize, (usize, u64)> {
         let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
-        let mut short = send.cents - send.recovered - send.exposed;
+        let Some(held) = self.held.get_mut(&send.id.account) else { return parts };
+        let mut short = send.unexplained();
         while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
             let flow = &mut self.spends[fork].flows[parent];
             let part = short.min(flow.lost - flow.sent_on);
@@ -211,9 +247,6 @@ impl Replay {
                 held.pop_front();
             }
         }
-        for (fork, (parent, cents)) in parts {
-            self.places.entry(send.id).or_default().push((fork, self.spends[fork].flows.len()));
-            self.spends[fork].flows.push(Flow { parent: Some(parent), ..send.exposed_to(cents) });
-        }
+        parts
     }
 }

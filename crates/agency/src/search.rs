@@ -1,6 +1,6 @@
 //! Copies out the rejected blocks that follow from double spends and forfeits, a few at a time, and works out each cheat's cap.
 //!
-//! It starts at the cheats and the payers who forfeited, and follows each rejected send to its payee, so its work goes with the damage and not with
+//! It starts at the cheats and the payers who forfeited or still may, and follows each rejected send to its payee, so its work goes with the damage and not with
 //! the size of the lattice. What is final reads the same whenever it is read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -42,6 +42,9 @@ pub(crate) struct Found {
 pub(crate) enum Step {
     /// A send that moved less than its amount. What it says is `exposed` has been explained already.
     Unfunded(Flow),
+    /// The same, if it was anchored after a receive whose money may still come. The lien would forfeit that money, so
+    /// nobody can tell yet what the rest of its shortfall is due to.
+    Forced(Flow),
     /// A receive of a rejected send.
     Claim { source: BlockId, is_final: bool },
     /// A receive of the agency's money, which may be compensation.
@@ -61,6 +64,8 @@ struct Walk {
     peak: u64,
     /// The sends that brought that money.
     income: Vec<Ref>,
+    /// Whether one of the winners so far is a receive that is not final.
+    awaits_money: bool,
 }
 
 /// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
@@ -76,11 +81,12 @@ struct Cap {
 }
 
 impl LossSearch {
-    /// Finds the cheats, and the payers who have forfeited money.
+    /// Finds the cheats, and the payers who have forfeited money or still may.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         let mut queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
         let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
         queued.extend(lattice.forfeits().map(|(send, _)| lattice.address(lattice.fields(send).account)));
+        queued.extend(lattice.may_forfeit_more().map(|account| lattice.address(account)));
         let found = Found { caps, agency: lattice.network().agency().address(), ..Found::default() };
         Self {
             queue: queued.iter().copied().collect(),
@@ -173,6 +179,10 @@ impl LossSearch {
                 }
                 _ => None,
             },
+            // A cheat's missing source is most likely invented, and must not keep his payees from being compensated.
+            Verdict::Unfunded if status.is_final && self.walk.awaits_money && !lattice.is_cheat(record.account) => {
+                self.read_unfunded(lattice, at).map(Step::Forced)
+            }
             Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),
             Verdict::BadSource => {
                 lattice.block(at).source_id().map(|source| Step::Claim { source, is_final: status.is_final })
@@ -184,6 +194,8 @@ impl LossSearch {
         self.walk.believed = believed_after(lattice, at, &record, self.walk.believed);
         if status.is_final {
             self.walk.settle(lattice, at, &record);
+        } else if matches!(record.body, LocalBody::Receive { .. }) {
+            self.walk.awaits_money = true;
         }
     }
 

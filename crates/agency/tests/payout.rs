@@ -256,3 +256,90 @@ fn a_victim_who_has_spent_the_money_in_a_cut_off_valley_is_not_compensated() {
     assert!(!paid_to_victim(false));
     assert!(!paid_to_victim(true), "account 2 was paid for a loss that it had passed on");
 }
+
+/// Account 3 has lost 100 to the cheat. It claims `late` cents that have not arrived, and its 70 to account 4 is forced.
+fn forced_after_a_loss(late: u64, is_claimed: bool) -> (Town, Body) {
+    let mut town = Town::new(&[100, 70, 0, 0, 0]);
+    cheat(&mut town, 1, 3, 100);
+    town.anchor();
+    let late = claim_early(&mut town, 3, 2, late);
+    let source = town.send(3, 4, 70);
+    if is_claimed {
+        town.sign(4, Body::Receive { source });
+    }
+    town.anchor();
+    (town, late)
+}
+
+#[test]
+fn a_forced_send_is_not_charged_to_an_earlier_loss_while_its_money_may_still_come() {
+    for is_claimed in [true, false] {
+        let ((mut town, late), mut agency) = (forced_after_a_loss(70, is_claimed), Agency::default());
+        assert_eq!(agency.pay_losses(&town), [(3, Ok(30))]);
+        assert_eq!(LossSearch::whole(&town.lattice).claims[0].lost, 100);
+        town.sign(2, late);
+        assert_eq!(agency.pay_losses(&town), [], "the late money is provisional");
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(3, Ok(70))]);
+        assert_eq!(agency.pay_forfeits(&town), [(4, Ok(70))]);
+    }
+}
+
+/// Until the money comes, this run and the last have the same blocks but for one hash.
+#[test]
+fn what_the_late_money_does_not_cover_is_charged_to_the_earlier_loss() {
+    let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(30))]);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(20)), (4, Ok(50))]);
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(20))]);
+}
+
+#[test]
+fn nor_is_a_payment_from_a_forced_sends_money_charged_to_its_own_payers_earlier_loss() {
+    let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 4, 100);
+    let late = claim_early(&mut town, 3, 2, 70);
+    town.pay(3, 4, 70);
+    town.pay(4, 5, 70);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(100))]);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), []);
+    assert_eq!(agency.pay_forfeits(&town), [(5, Ok(70))]);
+}
+
+#[test]
+fn nor_is_a_forced_send_charged_to_an_earlier_forfeit() {
+    for (second, to_bearer, to_next) in [(50, 50, 50), (10, 10, 50)] {
+        let (mut town, mut agency) = (Town::new(&[50, 50, 0, 0, 0]), Agency::default());
+        let first = claim_early(&mut town, 3, 1, 50);
+        town.pay(3, 4, 50);
+        let second = claim_early(&mut town, 4, 2, second);
+        town.pay(4, 5, 50);
+        town.anchor();
+        town.sign(1, first);
+        town.anchor();
+        assert_eq!(agency.pay_forfeits(&town), []);
+        town.sign(2, second);
+        town.anchor();
+        let paid = agency.pay_forfeits(&town);
+        let total = |payee| paid.iter().filter(|row| row.0 == payee).map(|row| row.1.unwrap()).sum::<u64>();
+        assert_eq!((total(4), total(5)), (to_bearer, to_next));
+    }
+}
+
+#[test]
+fn a_cheat_cannot_keep_a_loss_from_his_payee_by_inventing_a_source() {
+    let (mut town, mut agency) = (Town::new(&[100, 10, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    let invented = town.fixture.network.id(&Block::after(&town.heads[2], send(town.heads[3].account, 1)));
+    for _ in 0..2 {
+        town.sign(3, Body::Receive { source: invented });
+    }
+    town.pay(3, 4, 100);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(100))]);
+}

@@ -139,6 +139,11 @@ impl<S: BlockStore> Lattice<S> {
             .map(|(account, seq, cents)| (self.winner(account, seq).expect("an anchored send is a winner"), cents))
     }
 
+    /// The accounts that have a short send and a receive that is anchored and not final. Only they can forfeit more.
+    pub fn may_forfeit_more(&self) -> impl Iterator<Item = Acct> {
+        self.liens.keys().copied().filter(|account| self.unsettled_receives(*account).next().is_some())
+    }
+
     /// The sum of `amount - moved` over an account's anchored sends before this sequence number.
     pub fn shortfall_before(&self, account: Acct, seq: u32) -> u128 {
         self.liens.get(&account).map_or(0, |lien| lien.shortfall_of_first(lien.count_before(seq)))
