@@ -9,6 +9,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 
 use csv::ByteRecord;
 use kestrel_lattice::{Address, Amount, Hash, Network};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::compensation::{DECISIONS_HEADER, Decision};
 use crate::payout::{Cause, Compensation};
@@ -40,7 +41,9 @@ pub enum Purpose {
 pub struct RequestKeys {
     /// The key to sign it under.
     pub current: Hash,
-    /// The key that earlier versions signed it under. They took "Food 1 11" and "Food 11 1" for one name.
+    /// The key that earlier versions signed it under. They took "Große" and "GROSSE" for two names.
+    pub unfolded: Hash,
+    /// The key that the versions before those signed it under. They took "Food 1 11" and "Food 11 1" for one name.
     pub former: Hash,
 }
 
@@ -277,22 +280,45 @@ impl RequestKeys {
     /// A name that is typed again with other capitals or spaces must not pay everybody again. Only a space between two
     /// digits counts, since it tells one date from another.
     fn of(kind: &str, name: &str, to: &Address, reference: &[u8]) -> Self {
-        let mut joined = String::new();
-        for word in name.split_whitespace() {
-            if joined.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
-                joined.push(' ');
-            }
-            joined.push_str(word);
-        }
         let key = |context, name: &str| {
-            let parts = postcard::to_stdvec(&(kind, name.to_lowercase(), to, reference));
+            let parts = postcard::to_stdvec(&(kind, name, to, reference));
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
+        let (second_form, joined) = ("kestrel 2027 agency request, second form", join_words(name));
         Self {
-            current: key("kestrel 2027 agency request, second form", &joined),
-            former: key("kestrel 2027 agency request", &joined.replace(' ', "")),
+            current: key(second_form, &join_words(&fold_case(name))),
+            unfolded: key(second_form, &joined.to_lowercase()),
+            former: key("kestrel 2027 agency request", &joined.replace(' ', "").to_lowercase()),
         }
     }
+}
+
+fn join_words(name: &str) -> String {
+    let mut joined = String::new();
+    for word in name.split_whitespace() {
+        if joined.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
+            joined.push(' ');
+        }
+        joined.push_str(word);
+    }
+    joined
+}
+
+/// One spelling for all the ways in which a name is typed in capitals or encoded. It is in lower case and NFKC, as most
+/// names that earlier versions paid were, so those keep their keys.
+fn fold_case(name: &str) -> String {
+    let lower = name.nfkd().flat_map(char::to_lowercase);
+    let (mut folded, mut letter) = (String::new(), ' ');
+    for next in lower.flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfkd() {
+        match (letter, next) {
+            // Turkish capitals put a dot on the i. Greek capitals drop the accent, and may add a diaeresis.
+            ('i', '\u{307}') | ('α'..='ω', '\u{301}' | '\u{308}') => continue,
+            (_, '\u{300}'..='\u{36f}') => {}
+            _ => letter = next,
+        }
+        folded.push(next);
+    }
+    folded.nfc().collect()
 }
 
 /// Line numbers as an editor shows them. The reader's own are off after a blank line or a CRLF.
@@ -368,6 +394,39 @@ mod tests {
         let former = Hash(blake3::derive_key("kestrel 2027 agency request", &parts));
         let rows = read("Food 1 11", &format!("address,cents,reference\n{to},5, a ")).unwrap();
         assert!(matches!(rows.grants[0].purpose, Purpose::Programme(keys) if keys.former == former));
+    }
+
+    #[test]
+    fn capitals_and_encoding_do_not_count_in_any_script() {
+        let key = |name| RequestKeys::of_mint(name, &Address([1; 32])).current;
+        for spellings in [
+            &["Mayıs gıda", "MAYIS GIDA"][..],
+            &["İzmir pirinç", "izmir pirinç", "İZMİR PİRİNÇ"],
+            &["Μάιος ρύζι", "ΜΆΙΟΣ ΡΎΖΙ", "ΜΑΪΟΣ ΡΥΖΙ", "μάιοςρύζι"],
+            &["Große Flut", "GROSSE FLUT", "GROẞE FLUT"],
+            &["d\u{e9}cembre", "de\u{301}cembre", "DE\u{301}CEMBRE"],
+            &["May 1 2", "ＭＡＹ\u{3000}１\u{a0}２"],
+            &["\u{623}يار", "\u{627}\u{654}يار"],
+        ] {
+            assert!(spellings.iter().all(|name| key(name) == key(spellings[0])), "{spellings:?}");
+        }
+        assert_ne!(key("gạo bà"), key("gạo ba"));
+    }
+
+    #[test]
+    fn a_name_that_the_last_version_paid_is_still_known() {
+        let to = Address([1; 32]);
+        let paid_under = |lower: &str| {
+            let parts = postcard::to_stdvec(&("mint", lower, to, &b""[..])).unwrap();
+            Hash(blake3::derive_key("kestrel 2027 agency request, second form", &parts))
+        };
+        for (name, lower) in [("Große Flut", "großeflut"), ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοσρύζι"), ("De\u{301}c", "de\u{301}c")]
+        {
+            assert_eq!(RequestKeys::of_mint(name, &to).unfolded, paid_under(lower));
+        }
+        for (name, lower) in [("Food 1 11", "food1 11"), ("DE\u{301}C", "d\u{e9}c"), ("Große Flut", "grosseflut")] {
+            assert_eq!(RequestKeys::of_mint(name, &to).current, paid_under(lower));
+        }
     }
 
     #[test]

@@ -315,7 +315,9 @@ fn programmes_with_different_dates_each_pay() {
     machine.start(LEDGER);
     machine.start(AGENCY);
     machine.run("kestrel mint 5000 --name appeal --data net/all");
-    for (programme, rows) in [("Food 1 11", 1), ("Food 11 1", 1), ("food1  11", 0)] {
+    for (programme, rows) in
+        [("Food 1 11", 1), ("Food 11 1", 1), ("food1  11", 0), ("Große Flut", 1), ("GROSSE FLUT", 0)]
+    {
         let said = machine.run(&format!("kestrel grants food.csv --programme '{programme}' --data net/all --pay"));
         assert!(said.contains(&format!("Paid {rows} grants")), "{programme}: {said}");
     }

@@ -132,8 +132,9 @@ fn signed_payouts(device: &Device<Folder>) -> Payouts {
 
 /// The order for a grant or a mint, under the key that an earlier version used if that has signed anything.
 pub(super) fn order_for(device: &Device<Folder>, keys: RequestKeys, to: Address, amount: Amount) -> Order {
-    let former = Order { request: keys.former, to, amount, minute: minute() };
-    if device.already_paid(&former) == Ok(None) { Order { request: keys.current, ..former } } else { former }
+    let order = |request| Order { request, to, amount, minute: minute() };
+    let mut earlier = [keys.former, keys.unfolded].into_iter().map(order);
+    earlier.find(|order| device.already_paid(order) != Ok(None)).unwrap_or_else(|| order(keys.current))
 }
 
 /// Whether one of the agency's own blocks has lost or is unfunded.
