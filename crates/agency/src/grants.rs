@@ -83,6 +83,9 @@ pub enum Fault {
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
     Moved,
+    /// The paying node's own blocks give less. The file is old or edited, or the node lags behind the one that exported it.
+    #[error("this node does not find that much payable: let it catch up, or export again")]
+    Unconfirmed,
     /// It names a cheat, and nothing bounds it.
     #[error("it has no cap, and is not a decision that the agency signed as it stands: see `kestrel approve-loss`")]
     Unapproved,
@@ -108,6 +111,7 @@ impl Fault {
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
             Self::Moved => "moved",
+            Self::Unconfirmed => "unconfirmed",
             Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }
@@ -197,23 +201,22 @@ impl Row<'_> {
     fn grant(&self, network: &Network, programme: &str) -> Result<Grant, Fault> {
         let (to, amount) = (self.address("address")?, self.amount("cents")?);
         let purpose = if self.has("double_spender") {
-            Purpose::Compensation(self.compensation(network, amount)?)
+            Purpose::Compensation(self.compensation(network)?)
         } else {
             Purpose::Programme(RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii()))
         };
         Ok(Grant { line: self.line, to, amount, purpose })
     }
 
-    fn compensation(&self, network: &Network, amount: Amount) -> Result<Compensation, Fault> {
+    fn compensation(&self, network: &Network) -> Result<Compensation, Fault> {
         let cause = Cause::cheat(&self.address("double_spender")?);
         if self.has("cap") {
-            let lost = if self.has("lost") { self.cents("lost")? } else { amount.cents() };
-            return Ok(Compensation { cause, cap: Some(self.cents("cap")?), lost });
+            return Ok(Compensation { cause, cap: Some(self.cents("cap")?) });
         }
         let signed = DECISIONS_HEADER.split(',').map(|name| str::from_utf8(self.field(name)).unwrap_or_default());
         let signed = Vec::from_iter(signed).try_into().expect("a decision has seven columns");
         Decision::read(network, signed).ok_or(Fault::Unapproved)?;
-        Ok(Compensation { cause, cap: None, lost: amount.cents() })
+        Ok(Compensation { cause, cap: None })
     }
 
     /// See [`crate::Forfeit::owed`]. What the send has forfeited is the cap, so no money is paid out twice.
@@ -224,7 +227,7 @@ impl Row<'_> {
             (self.address("bearer")?, self.amount("lost")?)
         };
         let cause = Cause::forfeit(&self.text("send").parse().map_err(|_| Fault::Address)?);
-        let compensation = Compensation { cause, cap: Some(self.cents("forfeited")?), lost: amount.cents() };
+        let compensation = Compensation { cause, cap: Some(self.cents("forfeited")?) };
         Ok(Grant { line: self.line, to, amount, purpose: Purpose::Compensation(compensation) })
     }
 

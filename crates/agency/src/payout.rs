@@ -6,6 +6,7 @@
 //! 1. A victim is paid no more for one cause than her row says, and no more for all causes than she has lost.
 //! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
 //! 3. Nobody is paid for a loss that the paying node knows her to have passed on, however old the file is.
+//! 4. Without a decision, the caps and the losses are those that the paying node finds itself, whatever the file says.
 //!
 //! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
 //! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
@@ -45,10 +46,8 @@ impl Cause {
 pub struct Compensation {
     /// What the victim lost the money to.
     pub cause: Cause,
-    /// The most that is payable for that cause. A signed decision has none.
+    /// The most that the row says is payable for that cause. A signed decision has none.
     pub cap: Option<u64>,
-    /// What the row says that she lost to it.
-    pub lost: u64,
 }
 
 impl Compensation {
@@ -67,28 +66,38 @@ pub struct Totals {
     by_cause: Sums<Cause>,
     /// The rows that ask for a loss which their victim has passed on.
     moved: BTreeSet<(Cause, Address)>,
+    /// What an export from this node would pay.
+    payable: Sums<(Cause, Address)>,
+    /// The caps that it would give.
+    caps: BTreeMap<Cause, u64>,
 }
 
 impl Totals {
-    /// What is known to have been lost. A file may have only some of the rows, and the paying node may lag behind the
-    /// one that exported it, so each total is the higher of the two.
+    /// What the paying node finds to have been lost. Of the rows only decisions can add to that, since they are signed.
     pub fn lost(rows: &[Grant], losses: &Losses) -> Self {
-        let (mut in_file, mut known) = (Self::default(), Self::default());
+        let (mut decided, mut known) = (Sums::default(), Self::default());
         for row in rows {
-            if let Purpose::Compensation(compensation) = row.purpose {
-                in_file.add(row.to, compensation.cause, compensation.lost);
+            if matches!(row.purpose, Purpose::Compensation(Compensation { cap: None, .. })) {
+                decided.add(row.to, row.amount.cents());
             }
         }
         for loss in &losses.claims {
-            known.add(loss.victim, Cause::cheat(&loss.cheat), loss.lost);
+            let cause = Cause::cheat(&loss.cheat);
+            known.add(loss.victim, cause, loss.lost);
+            known.payable.add((cause, loss.victim), loss.payable);
+            known.caps.insert(cause, loss.cap);
         }
         for forfeit in &losses.forfeits {
+            let cause = Cause::forfeit(&forfeit.send);
             for (account, cents) in forfeit.owed() {
-                known.add(account, Cause::forfeit(&forfeit.send), cents);
+                known.add(account, cause, cents);
+                if forfeit.is_final {
+                    known.payable.add((cause, account), cents);
+                }
             }
+            known.caps.insert(cause, forfeit.cents);
         }
-        known.by_victim.raise_to(in_file.by_victim);
-        known.by_cause.raise_to(in_file.by_cause);
+        known.by_victim.raise_to(decided);
         known.moved = moved_rows(rows, losses);
         known
     }
@@ -183,9 +192,13 @@ impl Payouts {
         if lost.moved.contains(&(row.cause, victim)) {
             return Err(Fault::Moved);
         }
+        if row.cap.is_some() && total.cents() > lost.payable.of(&(row.cause, victim)) {
+            return Err(Fault::Unconfirmed);
+        }
         let still_short = lost.by_victim.of(&victim).saturating_sub(self.all.by_victim.of(&victim));
         let amount = Amount::try_from(still_short.min(total.cents() - signed)).map_err(|_| Fault::OverLoss)?;
         if let Some(cap) = row.cap {
+            let cap = cap.min(lost.caps.get(&row.cause).copied().unwrap_or(0));
             if amount.cents() > cap.saturating_sub(self.from_cap.of(&row.cause)) {
                 return Err(Fault::OverCap);
             }

@@ -343,3 +343,45 @@ fn a_cheat_cannot_keep_a_loss_from_his_payee_by_inventing_a_source() {
     town.anchor();
     assert_eq!(agency.pay_losses(&town), [(4, Ok(100))]);
 }
+
+#[test]
+fn an_old_file_does_not_pay_from_a_cap_that_has_fallen_since() {
+    let (mut town, mut agency) = (Town::new(&[100, 0, 0, 0]), Agency::default());
+    let source = town.pay(1, 2, 100);
+    town.anchor();
+    cheat(&mut town, 2, 3, 100);
+    town.anchor();
+    let old = losses_csv(&LossSearch::whole(&town.lattice).claims);
+    // All that account 2 had now turns out to have come from another cheat.
+    town.fork(1, &source, false);
+    assert_eq!(agency.pay(&town, &old), [(3, Err(Fault::Unconfirmed))]);
+}
+
+#[test]
+fn an_edited_row_pays_no_more_than_the_node_finds() {
+    let (mut town, mut agency) = (Town::new(&[100, 50, 0, 0, 0]), Agency::default());
+    let before = town.heads[1];
+    cheat(&mut town, 1, 3, 100);
+    town.anchor();
+    let at = Vec::from_iter(town.heads.iter().map(|head| head.account));
+    let row = |victim: usize, cents: u64, cheat: usize| {
+        format!("address,cents,double_spender,cap,lost\n{},{cents},{},5000,5000\n", at[victim], at[cheat])
+    };
+    for (victim, cents, cheat) in [(3, 5000, 1), (4, 100, 1), (3, 100, 2)] {
+        assert_eq!(agency.pay(&town, &row(victim, cents, cheat)), [(victim, Err(Fault::Unconfirmed))]);
+    }
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(100))]);
+    town.heads[1] = before;
+    town.pay(1, 4, 100);
+    town.anchor();
+    assert_eq!(agency.pay(&town, &row(4, 50, 1)), [(4, Err(Fault::OverCap))]);
+
+    let late = claim_early(&mut town, 4, 2, 50);
+    town.pay(4, 5, 50);
+    town.anchor();
+    town.sign(2, late);
+    town.anchor();
+    let edited = forfeits_csv(&LossSearch::whole(&town.lattice).forfeits).replace(",50", ",5000");
+    assert_eq!(agency.pay(&town, &edited), [(5, Err(Fault::Unconfirmed))]);
+    assert_eq!(agency.pay_forfeits(&town), [(5, Ok(50))]);
+}

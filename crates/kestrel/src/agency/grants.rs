@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
@@ -10,6 +11,9 @@ use reqwest::blocking::Response;
 use serde_json::Value;
 
 use crate::client::words::{amount, list, money, text};
+
+/// The agency's node may be a moment behind the one that has just exported a file.
+const WAIT_FOR_LOSSES: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,7 +50,12 @@ pub fn run(args: &Args) -> Result<()> {
         super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())))
     };
 
-    let plan: Value = call("grants/check")?.json()?;
+    let mut plan: Value = call("grants/check")?.json()?;
+    let deadline = Instant::now() + WAIT_FOR_LOSSES;
+    while list(&plan["faults"]).any(|row| row["code"] == "unconfirmed") && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_secs(1));
+        plan = call("grants/check")?.json()?;
+    }
     print(&plan);
     ensure!(
         list(&plan["faults"]).count() == 0 || args.skip_faults,

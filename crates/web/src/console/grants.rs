@@ -63,7 +63,7 @@ struct Total {
 struct BadRow {
     line: u64,
     /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `over-cap`,
-    /// `over-loss`, `moved`, `unapproved` or `doubtful`.
+    /// `over-loss`, `moved`, `unconfirmed`, `unapproved` or `doubtful`.
     code: &'static str,
     detail: String,
     /// For a duplicate, the line that it repeats.

@@ -141,6 +141,7 @@ fault-changed = This programme has already paid it a different amount.
 fault-rejected = Its payment was rejected: the agency’s key has signed on two machines.
 fault-over-cap = With what has been paid for this cheat before, that is above his cap.
 fault-over-loss = This loss has been paid already, to somebody who held it earlier or under another cheat or forfeit.
+fault-unconfirmed = This node does not find that much payable. Let it catch up, or export again.
 fault-moved = Some of this loss has been passed on to somebody else. Export again.
 fault-unapproved = It has no cap, and is not a decision that the agency signed.
 fault-doubtful = Earlier payments could have been for this, and this node has no record of what for.
