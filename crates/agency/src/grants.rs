@@ -71,9 +71,15 @@ pub enum Fault {
     /// Its amount was edited after it was paid.
     #[error("this programme has already paid that account a different amount")]
     Changed,
-    /// It was signed, and then lost or was unfunded.
+    /// It was signed, and then lost.
     #[error("it was paid, but the payment was rejected, because the agency's key has signed on two machines")]
     Rejected,
+    /// It was signed, and the agency turned out not to have the money.
+    #[error(
+        "it was paid, but from money that the agency had received and that was then rejected: unless losses.csv makes \
+         that good, pay what is missing as a grant with a new reference"
+    )]
+    Unfunded,
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
@@ -108,6 +114,7 @@ impl Fault {
             Self::UnknownPayee => "unknown-payee",
             Self::Changed => "changed",
             Self::Rejected => "rejected",
+            Self::Unfunded => "unfunded",
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
             Self::Moved => "moved",

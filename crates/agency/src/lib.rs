@@ -29,6 +29,6 @@ mod search;
 pub use evidence::Evidence;
 pub use forfeits::{Forfeit, forfeits_csv};
 pub use losses::{DoubleSpend, Fate, Flow, Losses};
-pub use money::Money;
+pub use money::{Money, sure_reserve};
 pub use postings::Postings;
 pub use search::LossSearch;

@@ -1,6 +1,6 @@
 //! Where all the money is.
 
-use kestrel_lattice::{Acct, BlockStore, Lattice};
+use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody};
 
 /// In cents. The last five add up to the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -33,4 +33,19 @@ impl Money {
         }
         Self { unclaimed: money.issued - reserve - money.settled - money.provisional - forfeited, ..money }
     }
+}
+
+/// The agency's balance, less what it has received from sends that are not final. A grant that this covers cannot end unfunded.
+pub fn sure_reserve(lattice: &Lattice<impl BlockStore>) -> u64 {
+    let Some(agency) = lattice.account(&lattice.network().agency().address()) else { return 0 };
+    let mut reserve = lattice.balance(agency);
+    for at in lattice.unanchored(agency).iter().copied().chain(lattice.unsettled_receives(agency)) {
+        if !matches!(lattice.fields(at).body, LocalBody::Receive { .. }) {
+            continue;
+        }
+        if lattice.source(at, &lattice.record(at)).is_some_and(|send| !lattice.status(send).is_final) {
+            reserve = reserve.saturating_sub(lattice.moved(at));
+        }
+    }
+    reserve
 }

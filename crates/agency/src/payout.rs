@@ -153,6 +153,8 @@ pub struct Payouts {
     by_loss: Sums<(Cause, Address)>,
     /// The part of `by_loss` that never reached the victim.
     rejected: Sums<(Cause, Address)>,
+    /// Why it did not.
+    rejections: BTreeMap<(Cause, Address), Fault>,
 }
 
 impl Payouts {
@@ -161,15 +163,16 @@ impl Payouts {
         request.0[VICTIM_BYTES] == to.0[..VICTIM_BYTES.len()]
     }
 
-    /// Counts a payment of compensation.
-    pub fn add(&mut self, request: &Hash, to: Address, amount: Amount, is_rejected: bool) {
+    /// Counts a payment of compensation, with the reason if it was rejected.
+    pub fn add(&mut self, request: &Hash, to: Address, amount: Amount, rejection: Option<Fault>) {
         let (cause, cents) = (Cause::of(&request.0), amount.cents());
         self.all.add(to, cause, cents);
         self.by_loss.add((cause, to), cents);
         if request.0[CAPPED_BYTE] == 1 {
             self.from_cap.add(cause, cents);
         }
-        if is_rejected {
+        if let Some(fault) = rejection {
+            self.rejections.insert((cause, to), fault);
             self.rejected.add((cause, to), cents);
         }
     }
@@ -186,8 +189,8 @@ impl Payouts {
         if signed - rejected >= total.cents() {
             return Ok(None);
         }
-        if rejected > 0 {
-            return Err(Fault::Rejected);
+        if let Some(fault) = self.rejections.get(&(row.cause, victim)) {
+            return Err(*fault);
         }
         if lost.moved.contains(&(row.cause, victim)) {
             return Err(Fault::Moved);

@@ -215,6 +215,22 @@ fn the_parts_of_the_money_add_up() {
 }
 
 #[test]
+fn the_sure_reserve_has_mints_and_final_money_and_nothing_provisional() {
+    let mut town = town();
+    let reserve = |town: &Town| kestrel_agency::sure_reserve(&town.lattice);
+    town.sign(0, kestrel_lattice::fixture::mint(5));
+    town.send(0, 4, 1000);
+    town.pay(3, 0, 20);
+    assert_eq!(reserve(&town), 5);
+    town.anchor_only([0]);
+    assert_eq!(reserve(&town), 5, "the receive is anchored, and its send is not");
+    let source = town.send(3, 0, 30);
+    town.anchor();
+    town.sign(0, Body::Receive { source });
+    assert_eq!(reserve(&town), 55);
+}
+
+#[test]
 fn an_audit_passes_an_export_and_no_doctored_one() {
     let mut town = town();
     town.pay(CHEAT, 4, 100);

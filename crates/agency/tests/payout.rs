@@ -28,7 +28,7 @@ impl Agency {
                 Ok(None) => {}
                 Ok(Some((request, amount))) => {
                     assert!(Payouts::is_compensation(&request, &grant.to));
-                    self.payouts.add(&request, grant.to, amount, false);
+                    self.payouts.add(&request, grant.to, amount, None);
                     outcomes.push((payee, Ok(amount.cents())));
                 }
                 Err(fault) => outcomes.push((payee, Err(fault))),

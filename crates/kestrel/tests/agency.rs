@@ -349,6 +349,26 @@ fn a_mint_that_lost_is_not_called_minted() {
 }
 
 #[test]
+fn grants_are_not_paid_from_provisional_money() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,all,1,0,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0,1 --certify 0,1 && cp -r net/all kiosk");
+    machine.run("printf 'address,cents\\n%s,500\\n' $(kestrel key address --key net/keys/1.key) > food.csv");
+    let kiosk = AGENCY.replace("0.key", "1.key").replace("net/all", "kiosk").replace(" --ledger 127.0.0.1:7701", "");
+    machine.start(&kiosk.replace("7702", "7711").replace("7782", "7791"));
+    machine.start(&format!("{AGENCY} --peer 127.0.0.1:7711"));
+    let pay = "kestrel grants food.csv --programme May --data net/all --pay";
+    machine.refuses(pay, "`kestrel mint 500`");
+    let direct = machine.request("net/all", "POST", "grants?programme=May").body(machine.read("food.csv"));
+    assert_eq!(direct.send().unwrap().status(), 422);
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 900);
+
+    machine.start(LEDGER);
+    PATIENCE.until(|| machine.get("net/all", "status")["provisional"] == 0);
+    assert!(machine.run(pay).contains("Paid 1 grants"));
+}
+
+#[test]
 fn a_new_key_never_takes_the_place_of_another() {
     let machine = Machine::new();
     let address = |file: &str| machine.run(&format!("kestrel key address --key {file}"));

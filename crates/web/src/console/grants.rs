@@ -47,7 +47,7 @@ pub(super) struct DryRun {
     due: Total,
     /// What this programme has paid of it already.
     paid: Total,
-    /// The agency's balance, in cents.
+    /// The agency's balance, in cents, less what it has received that is not final.
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,
@@ -62,8 +62,8 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `over-cap`,
-    /// `over-loss`, `moved`, `unconfirmed`, `unapproved` or `doubtful`.
+    /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `unfunded`,
+    /// `over-cap`, `over-loss`, `moved`, `unconfirmed`, `unapproved` or `doubtful`.
     code: &'static str,
     detail: String,
     /// For a duplicate, the line that it repeats.
@@ -192,6 +192,12 @@ fn pay_batch(device: &mut Device<Folder>, rules: Rules, batch: &[Grant]) -> Resu
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("faults"));
     }
     let orders: Vec<Order> = plan.due.into_iter().map(|(_, order)| order).collect();
+    if !orders.is_empty() {
+        let reserve = kestrel_agency::sure_reserve(device.lattice());
+        if total(orders.iter().map(|order| order.amount)).cents > reserve {
+            return Err(Refusal::TooLittle { balance: reserve }.into());
+        }
+    }
     device.grant(&orders)?;
     Ok(orders.len())
 }

@@ -52,7 +52,7 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
         let order = plan::order_for(device, keys, to, amount);
         let earlier =
             device.already_paid(&order).map_err(|_| refuse("that name has minted another amount", "name-used"))?;
-        if earlier.is_some_and(|id| plan::is_rejected(device, &id)) {
+        if earlier.is_some_and(|id| plan::rejection(device, &id).is_some()) {
             let why = "that name's mint was rejected, because the agency's key has signed on two machines";
             return Err(refuse(why, "mint-rejected"));
         }

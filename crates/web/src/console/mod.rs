@@ -154,12 +154,9 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
 }
 
 impl Console {
-    /// The agency's balance, in cents.
+    /// What the agency can pay grants from, in cents.
     async fn reserve(&self) -> Result<u64, Problem> {
-        let agency = self.agency;
-        let balance =
-            self.handle.with(move |device| device.lattice().account(&agency).map(|it| device.lattice().balance(it)));
-        Ok(balance.await?.unwrap_or(0))
+        Ok(self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice())).await?)
     }
 
     fn require_agency(&self) -> Result<(), Problem> {

@@ -68,7 +68,7 @@ impl Plan {
                 Ok(Some(_)) if self.is_doubtful(device, grant)? => self.faults.push((grant.line, Fault::Doubtful)),
                 Ok(Some(order)) => {
                     if let (Purpose::Compensation(_), Some(payouts)) = (grant.purpose, &mut self.payouts) {
-                        payouts.add(&order.request, order.to, order.amount, false);
+                        payouts.add(&order.request, order.to, order.amount, None);
                     }
                     self.due.push((*grant, order));
                 }
@@ -84,8 +84,7 @@ impl Plan {
             Purpose::Programme(keys) => {
                 let order = order_for(device, keys, grant.to, grant.amount);
                 match device.already_paid(&order).map_err(|_| Fault::Changed)? {
-                    Some(id) if is_rejected(device, &id) => return Err(Fault::Rejected),
-                    Some(_) => return Ok(None),
+                    Some(id) => return rejection(device, &id).map_or(Ok(None), Err),
                     None => order,
                 }
             }
@@ -124,7 +123,7 @@ fn signed_payouts(device: &Device<Folder>) -> Payouts {
     let mut payouts = Payouts::default();
     for (request, (id, to, amount)) in device.owner().into_iter().flat_map(|owner| owner.recorded_payments()) {
         if Payouts::is_compensation(request, to) {
-            payouts.add(request, *to, *amount, is_rejected(device, id));
+            payouts.add(request, *to, *amount, rejection(device, id));
         }
     }
     payouts
@@ -137,10 +136,14 @@ pub(super) fn order_for(device: &Device<Folder>, keys: RequestKeys, to: Address,
     earlier.find(|order| device.already_paid(order) != Ok(None)).unwrap_or_else(|| order(keys.current))
 }
 
-/// Whether one of the agency's own blocks has lost or is unfunded.
-pub(super) fn is_rejected(device: &Device<Folder>, id: &BlockId) -> bool {
+/// Why one of the agency's own blocks was rejected, if it was.
+pub(super) fn rejection(device: &Device<Folder>, id: &BlockId) -> Option<Fault> {
     let lattice = device.lattice();
-    lattice.find(id).is_some_and(|at| matches!(lattice.status(at).verdict, Verdict::Lost | Verdict::Unfunded))
+    match lattice.status(lattice.find(id)?).verdict {
+        Verdict::Lost => Some(Fault::Rejected),
+        Verdict::Unfunded => Some(Fault::Unfunded),
+        _ => None,
+    }
 }
 
 /// The agency's node must have its whole chain before it can say what has been paid.

@@ -139,6 +139,7 @@ fault-duplicate = A duplicate of line { $line }.
 fault-unknown-payee = Not enrolled, or its kiosk has not reached the ledger since.
 fault-changed = This programme has already paid it a different amount.
 fault-rejected = Its payment was rejected: the agency’s key has signed on two machines.
+fault-unfunded = It was paid from money that the agency had received and that was then rejected.
 fault-over-cap = With what has been paid for this cheat before, that is above his cap.
 fault-over-loss = This loss has been paid already, to somebody who held it earlier or under another cheat or forfeit.
 fault-unconfirmed = This node does not find that much payable. Let it catch up, or export again.
