@@ -83,6 +83,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B5 | [A restored ledger anchored the money for whose loss it had rejected a send](b05-loser-anchored.md) |
 | B5 | [A ledger's folder from before a restore halted the mesh](b05-old-folder.md) |
 | B5 | [A light gateway did not answer for the checkpoints that it had relayed](b05-light-gateway.md) |
+| B5 | [A stale mirror ended a restore's wait for a gateway](b05-stale-mirror.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [Light wallets under a ledger key that voids checkpoints](b06-void-checkpoints-on-light-wallets.md) |

@@ -155,6 +155,22 @@ fn the_main_copy_takes_nothing_that_the_mirror_refused() {
 }
 
 #[test]
+fn a_mirror_that_has_given_up_a_gateway_does_not_end_a_restores_wait_for_it() {
+    let fixture = Fixture::new(1);
+    let [named, gone] = [1, 2].map(|account| fixture.address(account));
+    for is_main_restored in [true, false] {
+        let [mut restored, mut stale] = [(); 2].map(|()| in_memory(&fixture.network));
+        stale.write_notes(&[(Note::Gateway(named), Some(3)), (Note::Gateway(gone), Some(1))].into()).unwrap();
+        assert_eq!(restore(&mut restored, None, Some(&[named])), Ok(vec![named]));
+        let (main, mirror) = if is_main_restored { (restored, stale) } else { (stale, restored) };
+        let mut database = Mirrored { main, mirror };
+        assert_eq!(Vec::from_iter(gateways(&database.notes().unwrap())), [named]);
+        database.write_notes(&[(Note::Restored, None)].into()).unwrap();
+        assert_eq!(Vec::from_iter(gateways(&database.notes().unwrap())), [named], "later starts wait for it too");
+    }
+}
+
+#[test]
 fn a_database_in_another_format_is_refused_and_left_as_it_was() {
     let network = Fixture::new(1).network;
     for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 4)] {

@@ -3,8 +3,8 @@
 use kestrel_lattice::{Network, Posting};
 use kestrel_node::GatewayList;
 
-use super::notes::merge;
-use super::{Database, DatabaseError, NoteChanges, Notes, Tip};
+use super::notes::{awaited_version, gateways, merge};
+use super::{Database, DatabaseError, Note, NoteChanges, Notes, Tip};
 use crate::Entry;
 
 /// A database whose entries are safe only once both copies have them.
@@ -59,10 +59,24 @@ impl<B: Database> Database for Mirrored<B> {
         self.main.postings(skip, most)
     }
 
-    /// What either copy has.
+    /// What either copy has. A restore writes to one copy alone, so the other may have given up a gateway that the
+    /// restore is to wait for. That gateway gets a later version in both.
     fn notes(&mut self) -> Result<Notes, DatabaseError> {
-        let mut notes = self.main.notes()?;
-        merge(&mut notes, self.mirror.notes()?);
+        let copies = [self.main.notes()?, self.mirror.notes()?];
+        let restored = copies.iter().filter(|notes| notes.contains_key(&Note::Restored));
+        let awaited = Vec::from_iter(restored.flat_map(gateways));
+        let [mut notes, others] = copies;
+        merge(&mut notes, others);
+        let mut changes = NoteChanges::new();
+        for gateway in awaited {
+            let version = awaited_version(&notes, gateway);
+            if notes.insert(Note::Gateway(gateway), version) != Some(version) {
+                changes.insert(Note::Gateway(gateway), Some(version));
+            }
+        }
+        if !changes.is_empty() {
+            self.write_notes(&changes)?;
+        }
         Ok(notes)
     }
 
