@@ -4,6 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
+use kestrel_lattice::Lattice;
+use kestrel_node::files;
+use kestrel_store::{Folder, Log};
 use serde_json::{Value, json};
 
 use crate::rig::{Node, TRACE_HEADER};
@@ -276,4 +279,45 @@ fn a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_
     valley.output(&format!("{replace} --even-if-incomplete")).unwrap();
     let id = payment.rsplit('/').next().unwrap();
     assert!(!valley.output("dump --data newer/ledger").unwrap().contains(id));
+}
+
+#[test]
+fn a_gateway_that_is_changing_ledger_keys_has_an_export_wait() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    valley.copy("net/ledger", "old");
+    valley.copy("net/all", "missed");
+    // This gateway gets one side's payments once they are final, and so without their signatures.
+    let ledger = valley.ledger("");
+    settled(&[&ledger, &valley.gateway(1)]);
+    settled(&[&ledger, &missed_gateway(&valley)]);
+    drop(ledger);
+    valley.copy("old", "net/ledger");
+    settled(&[&valley.ledger(""), &valley.gateway(2)]);
+    let replace = "replace-ledger new --network net/network.json --key net/keys/0.key --side net/s2 --side net/s1";
+    valley.output(replace).unwrap();
+    // The gateway has heard of the handover, and of none of the checkpoints after it.
+    {
+        let (network, log) = Log::inspect(&mut Folder::lock(&valley.path("new/ledger")).unwrap()).unwrap();
+        let carrier = Lattice::new(network, log).network().handover().unwrap().clone();
+        let network = files::read_network(&valley.path("net/network.json")).unwrap();
+        let mut folder = Folder::lock(&valley.path("missed")).unwrap();
+        let mut lattice = Lattice::new(network.clone(), Log::open(&mut folder, &network).unwrap());
+        assert!(lattice.insert_checkpoint(&carrier));
+        lattice.store_mut().commit().unwrap();
+    }
+    let gateway = missed_gateway(&valley);
+    PATIENCE.until(|| gateway.call("GET /v1/console", "").is_some_and(|console| !console["money"].is_null()));
+    for file in ["evidence.bin", "postings.csv", "losses.csv", "forfeits.csv"] {
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let (address, token) = files::read_api(&valley.path("missed")).unwrap();
+        let answer = http.get(format!("http://{address}/v1/export/{file}")).bearer_auth(token).send().unwrap();
+        assert_eq!(answer.status(), 503, "{file}");
+    }
+    std::thread::scope(|scope| {
+        let export = scope.spawn(|| valley.output("export exported --network net/network.json --data missed"));
+        fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+        let _ledger = valley.start("ledger", "new", "new/ledger", 9000);
+        export.join().unwrap().unwrap();
+    });
+    valley.output("audit exported --network net/network.json").unwrap();
 }

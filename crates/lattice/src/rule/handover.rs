@@ -16,6 +16,12 @@ impl<S: BlockStore> Lattice<S> {
         self.checkpoints.is_switching
     }
 
+    /// Whether it knows of a new ledger key, and has yet to count that key's repeats. Until then it may hold blocks
+    /// and checkpoints that only the replaced key proves.
+    pub fn is_changing_key(&self) -> bool {
+        self.network.handover().is_some() && (self.is_switching() || !self.has_counted_repeats())
+    }
+
     /// Whether the ledger has equivocated and that has not been resolved here, so that even a final verdict may change.
     pub fn is_disputed(&self) -> bool {
         self.equivocation().is_some() || self.is_switching()

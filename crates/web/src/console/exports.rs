@@ -27,10 +27,10 @@ const LONGEST_EXPORT: Duration = Duration::from_secs(6 * 3600);
 /// The postings, through the last checkpoint that counts here
 #[utoipa::path(get, path = "/v1/export/postings.csv", responses(
     (status = 200, description = "checkpoint,account,seq,id,change,late,forfeited", body = String, content_type = "text/csv"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    let start = console.handle.with(|device| super::has_history(device).map(|()| Postings::start(device.lattice())));
+    let start = console.handle.with(|device| may_export(device).map(|()| Postings::start(device.lattice())));
     let parts = parts(console.handle.clone(), start.await??, |postings, device| postings.step(device.lattice()));
     let print = |rows: Vec<Posting>| {
         rows.iter().fold(String::new(), |mut text, row| {
@@ -45,9 +45,10 @@ pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl
 /// The final losses of those who have not cheated, as a file of grants whose `cents` are within each cheat's cap
 #[utoipa::path(get, path = "/v1/export/losses.csv", responses(
     (status = 200, description = "address,cents,double_spender,cap,lost", body = String, content_type = "text/csv"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    console.handle.with(|device| may_export(device)).await??;
     let losses = console.search(true).await?;
     Ok((CSV, super::aside(move || losses_csv(&losses.claims)).await?))
 }
@@ -55,9 +56,10 @@ pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl I
 /// What the lien has taken, with a row for each person who bore a part of it
 #[utoipa::path(get, path = "/v1/export/forfeits.csv", operation_id = "export_forfeits", responses(
     (status = 200, description = "send,payee,forfeited,bearer,lost", body = String, content_type = "text/csv"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn forfeits(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    console.handle.with(|device| may_export(device)).await??;
     let losses = console.search(true).await?;
     Ok((CSV, super::aside(move || forfeits_csv(&losses.forfeits)).await?))
 }
@@ -65,14 +67,14 @@ pub(super) async fn forfeits(State(console): State<Arc<Console>>) -> Result<impl
 /// Every checkpoint and block held here, with their proofs
 #[utoipa::path(get, path = "/v1/export/evidence.bin", responses(
     (status = 200, description = "What `kestrel audit` reads", body = Vec<u8>, content_type = "application/octet-stream"),
-    (status = 503, description = "This node has not caught up"),
+    (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
     let start = console.handle.with(|device| {
         if device.is_admitting() {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
         }
-        super::has_history(device).map(|()| (Evidence::start(device.lattice()), device.pause_compaction()))
+        may_export(device).map(|()| (Evidence::start(device.lattice()), device.pause_compaction()))
     });
     let (evidence, pause) = start.await??;
     // A client that stops reading never runs the stream again, so a task of its own has to end the pause.
@@ -84,6 +86,15 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
     let parts = parts(console.handle.clone(), evidence, |evidence, device| evidence.step(device.lattice(), PART));
     let parts = parts.map(move |part| if reading.is_closed() { Err(Stopped) } else { part });
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)))
+}
+
+/// No audit accepts what only a replaced ledger key proves, and it may yet be dropped.
+fn may_export(device: &Device<Folder>) -> Result<(), Problem> {
+    if device.lattice().is_changing_key() {
+        let why = "this node is still changing over to the new ledger key";
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
+    }
+    super::has_history(device)
 }
 
 /// One turn on the device's thread for each part. An error breaks the answer off, so it cannot pass for a whole file.
