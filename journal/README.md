@@ -127,6 +127,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [An export failed its own check while the node changed ledger keys](b18-export-during-a-change-of-key.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
 | B20 | [Commands that misled](b20-commands.md) |
+| B20 | [A replacement ledger key that was restored from its phrase linked to nobody](b20-restored-ledger-key.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
 | B21 | [A hidden signature spoiled every bundle that a node packed](b21-hidden-signature.md) |
 | B21 | [A large entry was never committed over a slow line](b21-slow-line-to-postgresql.md) |

@@ -135,6 +135,12 @@ pub fn run(args: Args) -> Result<()> {
     // Only the database knows whether it belongs to the network's first ledger key or a later one.
     config.network = database.network().clone();
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
+    // The file of the network's keys names only the first ledger key, so gateways know a later one by its voucher alone.
+    ensure!(
+        config.network.handover().is_none() || config.identity.enrolment.is_some(),
+        "this ledger key has replaced an earlier one, and has no voucher, so no gateway would link to it. Give what \
+         `kestrel key public` prints to `kestrel enrol` at the agency's node or a kiosk, and its answer to `kestrel key accept`"
+    );
     let seconds = |seconds: u32| Duration::from_secs(seconds.into());
     let settings = Settings {
         wait_for_gateways: wait_for_gateways.map(seconds),

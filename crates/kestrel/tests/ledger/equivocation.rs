@@ -321,3 +321,30 @@ fn a_gateway_that_is_changing_ledger_keys_has_an_export_wait() {
     });
     valley.output("audit exported --network net/network.json").unwrap();
 }
+
+#[test]
+fn a_new_ledger_key_that_is_restored_from_its_phrase_says_that_it_needs_a_voucher() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    miss_a_side(&valley);
+    fs::write(valley.path("phrase"), valley.output("key phrase --key new/ledger.key").unwrap()).unwrap();
+    fs::remove_file(valley.path("new/ledger.key")).unwrap();
+    let key = "--key new/ledger.key --network net/network.json";
+    let mut restore = valley.command(&format!("key restore {key}"));
+    assert!(restore.stdin(fs::File::open(valley.path("phrase")).unwrap()).output().unwrap().status.success());
+    fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+    let refused = valley.start("ledger", "new", "new/ledger", 9000);
+    PATIENCE.until(|| valley.ledger_log().contains("`kestrel enrol`"));
+    drop(refused);
+
+    let agency = valley.start("node", "0", "net/all", 9020);
+    PATIENCE.wait_for(|| agency.status());
+    let public = valley.output("key public --key new/ledger.key").unwrap();
+    let voucher = valley.output(&format!("enrol {} --data net/all", public.trim())).unwrap();
+    valley.output(&format!("key accept {} {key}", voucher.trim())).unwrap();
+    drop(agency);
+    let [ledger, gateway] = follow(&valley, "new");
+    // The agency's node has opened an account for that key, which does no harm.
+    let agency = valley.start(&format!("node --ledger {}:9000", valley.host), "0", "net/all", 9020);
+    pay(&gateway, &valley.address(2));
+    settled(&[&ledger, &gateway, &agency]);
+}
