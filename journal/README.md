@@ -125,6 +125,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [A forced send was charged to an unrelated loss](b18-forced-send-and-an-old-loss.md) |
 | B18 | [Grants were paid from a cheat's provisional money](b18-grants-from-provisional-money.md) |
 | B18 | [An export failed its own check while the node changed ledger keys](b18-export-during-a-change-of-key.md) |
+| B18 | [`replace-ledger` dropped the agency's orders to force a send](b18-forced-orders-and-a-new-key.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
 | B20 | [Commands that misled](b20-commands.md) |
 | B20 | [A replacement ledger key that was restored from its phrase linked to nobody](b20-restored-ledger-key.md) |

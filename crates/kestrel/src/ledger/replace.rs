@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Address, Lattice, Network, SecretKey};
-use kestrel_ledger::{Change, Database, DatabaseError, HandoverPlan, Postgres, Settings};
+use kestrel_ledger::{Change, Database, DatabaseError, HandoverPlan, Note, NoteChanges, Postgres, Settings};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::Identity;
@@ -66,7 +66,8 @@ pub fn run(args: &Args) -> Result<()> {
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
-    let Sides { lattices: sides, gateways, _locks } = busy("reading the sides", || Sides::read(args, &network))?;
+    let Sides { lattices: sides, gateways, forced, _locks } =
+        busy("reading the sides", || Sides::read(args, &network))?;
     if !trust_replaced_key {
         ensure!(
             !sides.iter().any(|side| rests_on_replaced_key(side, &sides)),
@@ -103,6 +104,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let mut database = super::read(Some(&data), database.as_deref())?;
     busy("writing the database", || Ok(kestrel_ledger::record_checkpoints(&merged, &key, &mut *database)?))?;
+    database.write_notes(&forced)?;
     let changes = plan.changes(&merged);
     fs::write(dir.join("conflicts.csv"), conflicts_csv(&changes))?;
     // Last, so that an unfinished ledger cannot be started.
@@ -129,6 +131,8 @@ struct Sides {
     lattices: Vec<Stored>,
     /// The gateways that their databases list.
     gateways: BTreeSet<Address>,
+    /// The agency's orders to force a send that those databases still have.
+    forced: NoteChanges,
     _locks: Vec<Folder>,
 }
 
@@ -191,7 +195,10 @@ impl Sides {
 
     /// Makes a database a side of its own, unless one has its last checkpoint. The log beside it may contradict it.
     fn add_database(&mut self, args: &Args, database: &mut dyn Database, network: &Network) -> Result<()> {
-        self.gateways.extend(kestrel_ledger::gateways(&database.notes()?));
+        let notes = database.notes()?;
+        self.gateways.extend(kestrel_ledger::gateways(&notes));
+        let forced = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_)));
+        self.forced.extend(forced.map(|(note, value)| (note, Some(value))));
         let tip = database.tip()?;
         let has_tip = |side: &Stored| {
             side.last_checkpoint().0 >= tip.number && (tip.number == 0 || side.holds_checkpoint(tip.number, &tip.hash))

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Hash, Lattice, StoredProof};
+use kestrel_ledger::{Database, Note, Sqlite};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log};
 use serde_json::{Value, json};
@@ -84,4 +85,25 @@ fn the_waiting_send_of_a_proven_cheat_is_anchored_at_his_shorter_deadline() {
     let (_ledger, gateway) = (valley.ledger("--cheat-deadline 12"), valley.gateway(1));
     is_forced(&gateway, id);
     assert!(started.elapsed() >= Duration::from_secs(12));
+}
+
+#[test]
+fn a_new_ledger_key_keeps_the_agencys_order_to_force_a_send() {
+    let valley = Valley::of(
+        &format!("{}0,all,0,2,1000,1\n0,all,0,3,1,1\n0,all,0,4,1,1\n1,s1,0,1,1,1\n", crate::rig::TRACE_HEADER),
+        "0,1,2,3,4",
+    );
+    let id = overspend(&valley, 1);
+    let (ledger, gateway) = (valley.ledger(""), valley.gateway(1));
+    waited(&ledger);
+    drop((ledger, gateway));
+    // The old ledger had saved the order, and was stopped before it could act on it.
+    let order = [(Note::Forced(id), Some(0))].into();
+    Sqlite::in_folder(&valley.path("net/ledger")).unwrap().write_notes(&order).unwrap();
+
+    let replace = "replace-ledger new --network net/network.json --key net/keys/0.key --side net/s1 --side net/ledger";
+    valley.output(replace).unwrap();
+    std::fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+    let (_ledger, gateway) = (valley.start("ledger", "new", "new/ledger", 9000), valley.gateway(1));
+    is_forced(&gateway, id);
 }
