@@ -12,5 +12,6 @@ The keys of both earlier forms are looked up first. Most names fold to what they
 
 **Cost.** Names that differ only in those marks, in ı and i, or in ß and ss are now one name. An earlier build does not know the new key of such a name.
 
-**What remains.** The wallet log has only a hash of each name. If an earlier build paid a name that folding changes, it counts as paid only when it is typed as that build
-would have recognised it.
+**What remains.** The wallet log has only a hash of each name. So for what an earlier build paid, the name is looked up as typed, and in its usual other spellings:
+in capitals, in lower case, with Turkish i's, with ß for every ss, and composed or decomposed. A name that such a build paid, and that is now typed in a spelling
+from which none of those leads back (Greek capitals without their accents, or only one of two ss for ß), pays once more, as it did before.

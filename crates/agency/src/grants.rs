@@ -5,6 +5,7 @@
 //!
 //! An export's files of losses, decisions and forfeits are read here too. Their rows make losses good: see [`crate::payout`].
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use csv::ByteRecord;
@@ -15,7 +16,7 @@ use crate::compensation::{DECISIONS_HEADER, Decision};
 use crate::payout::{Cause, Compensation};
 
 /// One sound row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Grant {
     /// Where it starts in the file, from 1.
     pub line: u64,
@@ -28,7 +29,7 @@ pub struct Grant {
 }
 
 /// What a row is paid for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Purpose {
     /// An ordinary grant.
     Programme(RequestKeys),
@@ -37,14 +38,12 @@ pub enum Purpose {
 }
 
 /// The idempotency keys of one grant or mint.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RequestKeys {
     /// The key to sign it under.
     pub current: Hash,
-    /// The key that earlier versions signed it under. They took "Große" and "GROSSE" for two names.
-    pub unfolded: Hash,
-    /// The key that the versions before those signed it under. They took "Food 1 11" and "Food 11 1" for one name.
-    pub former: Hash,
+    /// The keys that earlier versions may have signed it under.
+    pub earlier: Vec<Hash>,
 }
 
 /// Why a row is not paid.
@@ -152,7 +151,7 @@ impl GrantFile {
         }
 
         let (mut rows, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
-        let mut fields = ByteRecord::new();
+        let (mut fields, programme) = (ByteRecord::new(), Name::new(programme));
         while reader.read_byte_record(&mut fields).expect("bytes in memory, with any number of columns, always read") {
             let start = fields.position().map_or(0, |position| position.byte() as usize);
             let row = Row { line: lines.at(start), header: &header, fields: &fields };
@@ -165,7 +164,7 @@ impl GrantFile {
             } else if is_forfeits {
                 row.forfeit()
             } else {
-                row.grant(network, programme)
+                row.grant(network, &programme)
             };
             match read {
                 Ok(grant) => match first_lines.entry(grant.name()) {
@@ -185,7 +184,7 @@ impl GrantFile {
 impl Grant {
     /// No two rows of a file may share this.
     fn name(&self) -> Hash {
-        match self.purpose {
+        match &self.purpose {
             Purpose::Programme(keys) => keys.current,
             Purpose::Compensation(compensation) => compensation.request(&self.to, 0),
         }
@@ -205,7 +204,7 @@ impl Row<'_> {
         is_blank || (self.has("double_spender") && self.text("cents") == "0")
     }
 
-    fn grant(&self, network: &Network, programme: &str) -> Result<Grant, Fault> {
+    fn grant(&self, network: &Network, programme: &Name) -> Result<Grant, Fault> {
         let (to, amount) = (self.address("address")?, self.amount("cents")?);
         let purpose = if self.has("double_spender") {
             Purpose::Compensation(self.compensation(network)?)
@@ -284,25 +283,50 @@ fn has_open_quote(fields: &ByteRecord, text: &[u8]) -> bool {
 impl RequestKeys {
     /// Those of the mint with this name.
     pub fn of_mint(name: &str, agency: &Address) -> Self {
-        Self::of("mint", name, agency, b"")
+        Self::of("mint", &Name::new(name), agency, b"")
     }
 
-    /// A name that is typed again with other capitals or spaces must not pay everybody again. Only a space between two
-    /// digits counts, since it tells one date from another.
-    fn of(kind: &str, name: &str, to: &Address, reference: &[u8]) -> Self {
+    fn of(kind: &str, name: &Name, to: &Address, reference: &[u8]) -> Self {
         let key = |context, name: &str| {
             let parts = postcard::to_stdvec(&(kind, name, to, reference));
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
-        let (second_form, joined) = ("kestrel 2027 agency request, second form", join_words(name));
-        Self {
-            current: key(second_form, &join_words(&fold_case(name))),
-            unfolded: key(second_form, &joined.to_lowercase()),
-            former: key("kestrel 2027 agency request", &joined.replace(' ', "").to_lowercase()),
-        }
+        let earlier = name.earlier.iter().map(|(context, name)| key(*context, name)).collect();
+        Self { current: key(SECOND_FORM, &name.folded), earlier }
     }
 }
 
+/// Its keys dropped every space, and so took "Food 1 11" and "Food 11 1" for one name.
+const FIRST_FORM: &str = "kestrel 2027 agency request";
+const SECOND_FORM: &str = "kestrel 2027 agency request, second form";
+
+/// The name of a programme or a mint. If it is typed again with other capitals or spaces, it must not pay everybody again.
+struct Name {
+    folded: String,
+    /// What earlier versions may have made of it, each with its form of key. They only put it in lower case.
+    earlier: BTreeSet<(&'static str, String)>,
+}
+
+impl Name {
+    fn new(typed: &str) -> Self {
+        let (folded, composed) = (join_words(&fold_case(typed)), String::from_iter(typed.nfc()));
+        // The wallet log has only hashes, so the usual other spellings have to be tried.
+        let turkish = composed.replace('I', "ı").replace('İ', "i");
+        let german = composed.to_lowercase().replace("ss", "ß");
+        let mut earlier = BTreeSet::new();
+        for spelling in [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german] {
+            for encoded in [spelling.nfc().collect(), spelling.nfd().collect(), spelling] {
+                let joined = join_words(&encoded);
+                earlier.insert((FIRST_FORM, joined.replace(' ', "").to_lowercase()));
+                earlier.insert((SECOND_FORM, joined.to_lowercase()));
+            }
+        }
+        earlier.remove(&(SECOND_FORM, folded.clone()));
+        Self { folded, earlier }
+    }
+}
+
+/// Only a space between two digits counts, since it tells one date from another.
 fn join_words(name: &str) -> String {
     let mut joined = String::new();
     for word in name.split_whitespace() {
@@ -403,7 +427,7 @@ mod tests {
         let parts = postcard::to_stdvec(&("grant", "food111", to, &b"a"[..])).unwrap();
         let former = Hash(blake3::derive_key("kestrel 2027 agency request", &parts));
         let rows = read("Food 1 11", &format!("address,cents,reference\n{to},5, a ")).unwrap();
-        assert!(matches!(rows.grants[0].purpose, Purpose::Programme(keys) if keys.former == former));
+        assert!(matches!(&rows.grants[0].purpose, Purpose::Programme(keys) if keys.earlier.contains(&former)));
     }
 
     #[test]
@@ -432,7 +456,16 @@ mod tests {
         };
         for (name, lower) in [("Große Flut", "großeflut"), ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοσρύζι"), ("De\u{301}c", "de\u{301}c")]
         {
-            assert_eq!(RequestKeys::of_mint(name, &to).unfolded, paid_under(lower));
+            assert!(RequestKeys::of_mint(name, &to).earlier.contains(&paid_under(lower)), "{name}");
+        }
+        for (retyped, lower) in [
+            ("MAYIS GIDA", "mayısgıda"),
+            ("GROSSE FLUT", "großeflut"),
+            ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοςρύζι"),
+            ("Μάιος ρύζι", "μάιοσρύζι"),
+            ("D\u{c9}C", "de\u{301}c"),
+        ] {
+            assert!(RequestKeys::of_mint(retyped, &to).earlier.contains(&paid_under(lower)), "{retyped}");
         }
         for (name, lower) in [("Food 1 11", "food1 11"), ("DE\u{301}C", "d\u{e9}c"), ("Große Flut", "grosseflut")] {
             assert_eq!(RequestKeys::of_mint(name, &to).current, paid_under(lower));

@@ -161,7 +161,7 @@ struct Run {
 
 impl Run {
     async fn step(&mut self) -> Option<Progress> {
-        let batch: Vec<Grant> = self.left.iter().take(BATCH).copied().collect();
+        let batch: Vec<Grant> = self.left.iter().take(BATCH).cloned().collect();
         if batch.is_empty() {
             tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
         }

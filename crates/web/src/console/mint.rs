@@ -49,7 +49,7 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
         plan::is_ready(device)?;
-        let order = plan::order_for(device, keys, to, amount);
+        let order = plan::order_for(device, &keys, to, amount);
         let earlier =
             device.already_paid(&order).map_err(|_| refuse("that name has minted another amount", "name-used"))?;
         if earlier.is_some_and(|id| plan::rejection(device, &id).is_some()) {

@@ -67,10 +67,10 @@ impl Plan {
                 Ok(None) => self.paid.push(grant.amount),
                 Ok(Some(_)) if self.is_doubtful(device, grant)? => self.faults.push((grant.line, Fault::Doubtful)),
                 Ok(Some(order)) => {
-                    if let (Purpose::Compensation(_), Some(payouts)) = (grant.purpose, &mut self.payouts) {
+                    if let (Purpose::Compensation(_), Some(payouts)) = (&grant.purpose, &mut self.payouts) {
                         payouts.add(&order.request, order.to, order.amount, None);
                     }
-                    self.due.push((*grant, order));
+                    self.due.push((grant.clone(), order));
                 }
                 Err(fault) => self.faults.push((grant.line, fault)),
             }
@@ -80,7 +80,7 @@ impl Plan {
 
     /// The payment that the row still needs, going by the wallet log.
     fn unpaid(&mut self, device: &Device<Folder>, grant: &Grant) -> Result<Option<Order>, Fault> {
-        let order = match grant.purpose {
+        let order = match &grant.purpose {
             Purpose::Programme(keys) => {
                 let order = order_for(device, keys, grant.to, grant.amount);
                 match device.already_paid(&order).map_err(|_| Fault::Changed)? {
@@ -90,7 +90,7 @@ impl Plan {
             }
             Purpose::Compensation(row) => {
                 let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device));
-                let Some((request, amount)) = payouts.due(&row, grant.to, grant.amount, &self.rules.lost)? else {
+                let Some((request, amount)) = payouts.due(row, grant.to, grant.amount, &self.rules.lost)? else {
                     return Ok(None);
                 };
                 Order { request, to: grant.to, amount, minute: minute() }
@@ -130,9 +130,9 @@ fn signed_payouts(device: &Device<Folder>) -> Payouts {
 }
 
 /// The order for a grant or a mint, under the key that an earlier version used if that has signed anything.
-pub(super) fn order_for(device: &Device<Folder>, keys: RequestKeys, to: Address, amount: Amount) -> Order {
+pub(super) fn order_for(device: &Device<Folder>, keys: &RequestKeys, to: Address, amount: Amount) -> Order {
     let order = |request| Order { request, to, amount, minute: minute() };
-    let mut earlier = [keys.former, keys.unfolded].into_iter().map(order);
+    let mut earlier = keys.earlier.iter().copied().map(order);
     earlier.find(|order| device.already_paid(order) != Ok(None)).unwrap_or_else(|| order(keys.current))
 }
 
