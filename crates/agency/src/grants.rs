@@ -473,6 +473,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it pays again")]
+    fn so_is_one_that_is_typed_again_without_its_greek_accents() {
+        let to = Address([1; 32]);
+        let parts = postcard::to_stdvec(&("mint", "ρύζι", to, &b""[..])).unwrap();
+        let paid = Hash(blake3::derive_key(SECOND_FORM, &parts));
+        let keys = RequestKeys::of_mint("ΡΥΖΙ", &to);
+        assert!(keys.current == paid || keys.earlier.contains(&paid), "it pays again");
+    }
+
+    #[test]
     fn a_quote_that_is_left_open_is_a_fault() {
         let [a, b, c] = [1, 2, 3].map(|n| Address([n; 32]));
         for rest in [format!("{b},5,Dana\n{c},5,Farid"), format!("{b},5,Dana\"\n"), "mistyped,5,Dana\n".into()] {

@@ -385,3 +385,19 @@ fn an_edited_row_pays_no_more_than_the_node_finds() {
     assert_eq!(agency.pay(&town, &edited), [(5, Err(Fault::Unconfirmed))]);
     assert_eq!(agency.pay_forfeits(&town), [(5, Ok(50))]);
 }
+
+/// Until its source comes, a real claim of a cheat's looks like an invented one.
+#[test]
+#[should_panic(expected = "paid under an unrelated cheat")]
+fn a_cheats_forced_send_is_not_charged_to_his_earlier_loss_if_its_source_is_real() {
+    let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    let late = claim_early(&mut town, 3, 2, 70);
+    claim_early(&mut town, 3, 2, 70);
+    town.pay(3, 4, 70);
+    town.anchor();
+    agency.pay_losses(&town);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(70))], "the payee was paid under an unrelated cheat");
+}
