@@ -84,6 +84,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B5 | [A restored ledger anchored the money for whose loss it had rejected a send](b05-loser-anchored.md) |
 | B5 | [A ledger's folder from before a restore halted the mesh](b05-old-folder.md) |
 | B5 | [A light gateway did not answer for the checkpoints that it had relayed](b05-light-gateway.md) |
+| B5 | [A stale mirror ended a restore's wait for a gateway](b05-stale-mirror.md) |
 | B6 | [`replace-ledger` dropped anchors that only the database had](b06-replace-ledger.md) |
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [Light wallets under a ledger key that voids checkpoints](b06-void-checkpoints-on-light-wallets.md) |
@@ -92,6 +93,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
+| B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
+| B8 | [The paying node took the cap and the loss from the file](b08-cap-from-the-file.md) |
 | B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
 | B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |
 | B10 | [The page paid twice, or said "Paid" when nothing was signed](b10-page-pays-twice.md) |
@@ -124,9 +127,14 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
 | B18 | [A loss was charged to the wrong cheat](b18-loss-charged-to-the-wrong-cheat.md) |
+| B18 | [A forced send was charged to an unrelated loss](b18-forced-send-and-an-old-loss.md) |
+| B18 | [Grants were paid from a cheat's provisional money](b18-grants-from-provisional-money.md) |
+| B18 | [An export failed its own check while the node changed ledger keys](b18-export-during-a-change-of-key.md) |
+| B18 | [`replace-ledger` dropped the agency's orders to force a send](b18-forced-orders-and-a-new-key.md) |
 | B18 | [`settlement force` at a second process was not carried out](b18-forced-at-another-process.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
 | B20 | [Commands that misled](b20-commands.md) |
+| B20 | [A replacement ledger key that was restored from its phrase linked to nobody](b20-restored-ledger-key.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
 | B21 | [A hidden signature spoiled every bundle that a node packed](b21-hidden-signature.md) |
 | B21 | [A large entry was never committed over a slow line](b21-slow-line-to-postgresql.md) |

@@ -5,16 +5,18 @@
 //!
 //! An export's files of losses, decisions and forfeits are read here too. Their rows make losses good: see [`crate::payout`].
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use csv::ByteRecord;
 use kestrel_lattice::{Address, Amount, Hash, Network};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::compensation::{DECISIONS_HEADER, Decision};
 use crate::payout::{Cause, Compensation};
 
 /// One sound row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Grant {
     /// Where it starts in the file, from 1.
     pub line: u64,
@@ -27,7 +29,7 @@ pub struct Grant {
 }
 
 /// What a row is paid for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Purpose {
     /// An ordinary grant.
     Programme(RequestKeys),
@@ -36,12 +38,12 @@ pub enum Purpose {
 }
 
 /// The idempotency keys of one grant or mint.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RequestKeys {
     /// The key to sign it under.
     pub current: Hash,
-    /// The key that earlier versions signed it under. They took "Food 1 11" and "Food 11 1" for one name.
-    pub former: Hash,
+    /// The keys that earlier versions may have signed it under.
+    pub earlier: Vec<Hash>,
 }
 
 /// Why a row is not paid.
@@ -68,9 +70,15 @@ pub enum Fault {
     /// Its amount was edited after it was paid.
     #[error("this programme has already paid that account a different amount")]
     Changed,
-    /// It was signed, and then lost or was unfunded.
+    /// It was signed, and then lost.
     #[error("it was paid, but the payment was rejected, because the agency's key has signed on two machines")]
     Rejected,
+    /// It was signed, and the agency turned out not to have the money.
+    #[error(
+        "it was paid, but from money that the agency had received and that was then rejected: unless losses.csv makes \
+         that good, pay what is missing as a grant with a new reference"
+    )]
+    Unfunded,
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
@@ -80,6 +88,9 @@ pub enum Fault {
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
     Moved,
+    /// The paying node's own blocks give less. The file is old or edited, or the node lags behind the one that exported it.
+    #[error("this node does not find that much payable: let it catch up, or export again")]
+    Unconfirmed,
     /// It names a cheat, and nothing bounds it.
     #[error("it has no cap, and is not a decision that the agency signed as it stands: see `kestrel approve-loss`")]
     Unapproved,
@@ -102,9 +113,11 @@ impl Fault {
             Self::UnknownPayee => "unknown-payee",
             Self::Changed => "changed",
             Self::Rejected => "rejected",
+            Self::Unfunded => "unfunded",
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
             Self::Moved => "moved",
+            Self::Unconfirmed => "unconfirmed",
             Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }
@@ -138,7 +151,7 @@ impl GrantFile {
         }
 
         let (mut rows, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
-        let mut fields = ByteRecord::new();
+        let (mut fields, programme) = (ByteRecord::new(), Name::new(programme));
         while reader.read_byte_record(&mut fields).expect("bytes in memory, with any number of columns, always read") {
             let start = fields.position().map_or(0, |position| position.byte() as usize);
             let row = Row { line: lines.at(start), header: &header, fields: &fields };
@@ -151,7 +164,7 @@ impl GrantFile {
             } else if is_forfeits {
                 row.forfeit()
             } else {
-                row.grant(network, programme)
+                row.grant(network, &programme)
             };
             match read {
                 Ok(grant) => match first_lines.entry(grant.name()) {
@@ -171,7 +184,7 @@ impl GrantFile {
 impl Grant {
     /// No two rows of a file may share this.
     fn name(&self) -> Hash {
-        match self.purpose {
+        match &self.purpose {
             Purpose::Programme(keys) => keys.current,
             Purpose::Compensation(compensation) => compensation.request(&self.to, 0),
         }
@@ -191,26 +204,25 @@ impl Row<'_> {
         is_blank || (self.has("double_spender") && self.text("cents") == "0")
     }
 
-    fn grant(&self, network: &Network, programme: &str) -> Result<Grant, Fault> {
+    fn grant(&self, network: &Network, programme: &Name) -> Result<Grant, Fault> {
         let (to, amount) = (self.address("address")?, self.amount("cents")?);
         let purpose = if self.has("double_spender") {
-            Purpose::Compensation(self.compensation(network, amount)?)
+            Purpose::Compensation(self.compensation(network)?)
         } else {
             Purpose::Programme(RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii()))
         };
         Ok(Grant { line: self.line, to, amount, purpose })
     }
 
-    fn compensation(&self, network: &Network, amount: Amount) -> Result<Compensation, Fault> {
+    fn compensation(&self, network: &Network) -> Result<Compensation, Fault> {
         let cause = Cause::cheat(&self.address("double_spender")?);
         if self.has("cap") {
-            let lost = if self.has("lost") { self.cents("lost")? } else { amount.cents() };
-            return Ok(Compensation { cause, cap: Some(self.cents("cap")?), lost });
+            return Ok(Compensation { cause, cap: Some(self.cents("cap")?) });
         }
         let signed = DECISIONS_HEADER.split(',').map(|name| str::from_utf8(self.field(name)).unwrap_or_default());
         let signed = Vec::from_iter(signed).try_into().expect("a decision has seven columns");
         Decision::read(network, signed).ok_or(Fault::Unapproved)?;
-        Ok(Compensation { cause, cap: None, lost: amount.cents() })
+        Ok(Compensation { cause, cap: None })
     }
 
     /// See [`crate::Forfeit::owed`]. What the send has forfeited is the cap, so no money is paid out twice.
@@ -221,7 +233,7 @@ impl Row<'_> {
             (self.address("bearer")?, self.amount("lost")?)
         };
         let cause = Cause::forfeit(&self.text("send").parse().map_err(|_| Fault::Address)?);
-        let compensation = Compensation { cause, cap: Some(self.cents("forfeited")?), lost: amount.cents() };
+        let compensation = Compensation { cause, cap: Some(self.cents("forfeited")?) };
         Ok(Grant { line: self.line, to, amount, purpose: Purpose::Compensation(compensation) })
     }
 
@@ -271,28 +283,76 @@ fn has_open_quote(fields: &ByteRecord, text: &[u8]) -> bool {
 impl RequestKeys {
     /// Those of the mint with this name.
     pub fn of_mint(name: &str, agency: &Address) -> Self {
-        Self::of("mint", name, agency, b"")
+        Self::of("mint", &Name::new(name), agency, b"")
     }
 
-    /// A name that is typed again with other capitals or spaces must not pay everybody again. Only a space between two
-    /// digits counts, since it tells one date from another.
-    fn of(kind: &str, name: &str, to: &Address, reference: &[u8]) -> Self {
-        let mut joined = String::new();
-        for word in name.split_whitespace() {
-            if joined.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
-                joined.push(' ');
-            }
-            joined.push_str(word);
-        }
+    fn of(kind: &str, name: &Name, to: &Address, reference: &[u8]) -> Self {
         let key = |context, name: &str| {
-            let parts = postcard::to_stdvec(&(kind, name.to_lowercase(), to, reference));
+            let parts = postcard::to_stdvec(&(kind, name, to, reference));
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
-        Self {
-            current: key("kestrel 2027 agency request, second form", &joined),
-            former: key("kestrel 2027 agency request", &joined.replace(' ', "")),
-        }
+        let earlier = name.earlier.iter().map(|(context, name)| key(*context, name)).collect();
+        Self { current: key(SECOND_FORM, &name.folded), earlier }
     }
+}
+
+/// Its keys dropped every space, and so took "Food 1 11" and "Food 11 1" for one name.
+const FIRST_FORM: &str = "kestrel 2027 agency request";
+const SECOND_FORM: &str = "kestrel 2027 agency request, second form";
+
+/// The name of a programme or a mint. If it is typed again with other capitals or spaces, it must not pay everybody again.
+struct Name {
+    folded: String,
+    /// What earlier versions may have made of it, each with its form of key. They only put it in lower case.
+    earlier: BTreeSet<(&'static str, String)>,
+}
+
+impl Name {
+    fn new(typed: &str) -> Self {
+        let (folded, composed) = (join_words(&fold_case(typed)), String::from_iter(typed.nfc()));
+        // The wallet log has only hashes, so the usual other spellings have to be tried.
+        let turkish = composed.replace('I', "ı").replace('İ', "i");
+        let german = composed.to_lowercase().replace("ss", "ß");
+        let mut earlier = BTreeSet::new();
+        for spelling in [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german] {
+            for encoded in [spelling.nfc().collect(), spelling.nfd().collect(), spelling] {
+                let joined = join_words(&encoded);
+                earlier.insert((FIRST_FORM, joined.replace(' ', "").to_lowercase()));
+                earlier.insert((SECOND_FORM, joined.to_lowercase()));
+            }
+        }
+        earlier.remove(&(SECOND_FORM, folded.clone()));
+        Self { folded, earlier }
+    }
+}
+
+/// Only a space between two digits counts, since it tells one date from another.
+fn join_words(name: &str) -> String {
+    let mut joined = String::new();
+    for word in name.split_whitespace() {
+        if joined.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
+            joined.push(' ');
+        }
+        joined.push_str(word);
+    }
+    joined
+}
+
+/// One spelling for all the ways in which a name is typed in capitals or encoded. It is in lower case and NFKC, as most
+/// names that earlier versions paid were, so those keep their keys.
+fn fold_case(name: &str) -> String {
+    let lower = name.nfkd().flat_map(char::to_lowercase);
+    let (mut folded, mut letter) = (String::new(), ' ');
+    for next in lower.flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfkd() {
+        match (letter, next) {
+            // Turkish capitals put a dot on the i. Greek capitals drop the accent, and may add a diaeresis.
+            ('i', '\u{307}') | ('α'..='ω', '\u{301}' | '\u{308}') => continue,
+            (_, '\u{300}'..='\u{36f}') => {}
+            _ => letter = next,
+        }
+        folded.push(next);
+    }
+    folded.nfc().collect()
 }
 
 /// Line numbers as an editor shows them. The reader's own are off after a blank line or a CRLF.
@@ -367,7 +427,59 @@ mod tests {
         let parts = postcard::to_stdvec(&("grant", "food111", to, &b"a"[..])).unwrap();
         let former = Hash(blake3::derive_key("kestrel 2027 agency request", &parts));
         let rows = read("Food 1 11", &format!("address,cents,reference\n{to},5, a ")).unwrap();
-        assert!(matches!(rows.grants[0].purpose, Purpose::Programme(keys) if keys.former == former));
+        assert!(matches!(&rows.grants[0].purpose, Purpose::Programme(keys) if keys.earlier.contains(&former)));
+    }
+
+    #[test]
+    fn capitals_and_encoding_do_not_count_in_any_script() {
+        let key = |name| RequestKeys::of_mint(name, &Address([1; 32])).current;
+        for spellings in [
+            &["Mayıs gıda", "MAYIS GIDA"][..],
+            &["İzmir pirinç", "izmir pirinç", "İZMİR PİRİNÇ"],
+            &["Μάιος ρύζι", "ΜΆΙΟΣ ΡΎΖΙ", "ΜΑΪΟΣ ΡΥΖΙ", "μάιοςρύζι"],
+            &["Große Flut", "GROSSE FLUT", "GROẞE FLUT"],
+            &["d\u{e9}cembre", "de\u{301}cembre", "DE\u{301}CEMBRE"],
+            &["May 1 2", "ＭＡＹ\u{3000}１\u{a0}２"],
+            &["\u{623}يار", "\u{627}\u{654}يار"],
+        ] {
+            assert!(spellings.iter().all(|name| key(name) == key(spellings[0])), "{spellings:?}");
+        }
+        assert_ne!(key("gạo bà"), key("gạo ba"));
+    }
+
+    #[test]
+    fn a_name_that_the_last_version_paid_is_still_known() {
+        let to = Address([1; 32]);
+        let paid_under = |lower: &str| {
+            let parts = postcard::to_stdvec(&("mint", lower, to, &b""[..])).unwrap();
+            Hash(blake3::derive_key("kestrel 2027 agency request, second form", &parts))
+        };
+        for (name, lower) in [("Große Flut", "großeflut"), ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοσρύζι"), ("De\u{301}c", "de\u{301}c")]
+        {
+            assert!(RequestKeys::of_mint(name, &to).earlier.contains(&paid_under(lower)), "{name}");
+        }
+        for (retyped, lower) in [
+            ("MAYIS GIDA", "mayısgıda"),
+            ("GROSSE FLUT", "großeflut"),
+            ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοςρύζι"),
+            ("Μάιος ρύζι", "μάιοσρύζι"),
+            ("D\u{c9}C", "de\u{301}c"),
+        ] {
+            assert!(RequestKeys::of_mint(retyped, &to).earlier.contains(&paid_under(lower)), "{retyped}");
+        }
+        for (name, lower) in [("Food 1 11", "food1 11"), ("DE\u{301}C", "d\u{e9}c"), ("Große Flut", "grosseflut")] {
+            assert_eq!(RequestKeys::of_mint(name, &to).current, paid_under(lower));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it pays again")]
+    fn so_is_one_that_is_typed_again_without_its_greek_accents() {
+        let to = Address([1; 32]);
+        let parts = postcard::to_stdvec(&("mint", "ρύζι", to, &b""[..])).unwrap();
+        let paid = Hash(blake3::derive_key(SECOND_FORM, &parts));
+        let keys = RequestKeys::of_mint("ΡΥΖΙ", &to);
+        assert!(keys.current == paid || keys.earlier.contains(&paid), "it pays again");
     }
 
     #[test]
