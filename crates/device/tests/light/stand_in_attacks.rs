@@ -1,5 +1,7 @@
 //! What a full node's owner must not lose when she changes store (B28).
 
+use std::collections::BTreeSet;
+
 use kestrel_device::{Device, Lookup, Message, stand_in_log};
 use kestrel_lattice::{Address, Block, BlockId, Hash, Run, StoredProof, Verdict, fixture};
 use kestrel_light::{Hello, Message as Light};
@@ -35,6 +37,11 @@ fn money(mesh: &mut Mesh) -> Money {
 
 /// The ledger settles something that her lattice does not get.
 fn fall_behind(mesh: &mut Mesh) {
+    begin_to_fall_behind(mesh);
+    mesh.wait(120);
+}
+
+fn begin_to_fall_behind(mesh: &mut Mesh) {
     mesh.cut_off(OWNER);
     mesh.join(LEDGER, GATEWAY);
     mesh.wait(5);
@@ -42,7 +49,6 @@ fn fall_behind(mesh: &mut Mesh) {
     mesh.wait(5);
     hold_up_download(mesh);
     mesh.join(GATEWAY, OWNER);
-    mesh.wait(120);
 }
 
 /// Only her lattice has the two blocks of the fork, and the blocks before them.
@@ -100,6 +106,12 @@ fn nor_from_one_whose_fork_has_been_settled() {
 
 /// She claims 500, a fork takes them, and her node falls behind.
 fn fall_behind_after_loss(is_settled: bool) -> Mesh {
+    let mut mesh = lose_payment(is_settled);
+    fall_behind(&mut mesh);
+    mesh
+}
+
+fn lose_payment(is_settled: bool) -> Mesh {
     let mut mesh = Mesh::new("LGFF");
     mesh.town.send(STRANGER, GATEWAY, 1);
     let send = mesh.town.send(STRANGER, OWNER, 500);
@@ -113,7 +125,6 @@ fn fall_behind_after_loss(is_settled: bool) -> Mesh {
         mesh.wait(100);
     }
     assert_eq!(money(&mut mesh).at_risk, 500);
-    fall_behind(&mut mesh);
     mesh
 }
 
@@ -136,15 +147,24 @@ fn an_owner_with_a_settled_loss_is_served_too() {
     assert_eq!(money(&mut mesh).at_risk, 500);
 }
 
+/// The stand-in lists it only once it has fetched the send.
 #[test]
 fn she_can_write_off_a_loss_that_her_stand_in_does_not_list() {
-    let mut mesh = fall_behind_after_loss(true);
-    assert!(mesh[OWNER].has_stand_in() && money(&mut mesh).at_risk == 500);
-    let page = mesh[OWNER].page(LIMIT);
-    let [send] = page.final_losses()[..] else { panic!("there is no loss to write off") };
-    assert_eq!((page.number_of(&send), page.final_loss(&send)), (None, 500));
-    drop(page);
-    assert_eq!(mesh[OWNER].page(Limit { written_off: 500, ..LIMIT }).summary().money.unwrap().at_risk, 0);
+    for is_fetched in [false, true] {
+        let mut mesh = lose_payment(true);
+        begin_to_fall_behind(&mut mesh);
+        mesh.within(120, |mesh| mesh[OWNER].has_stand_in());
+        if is_fetched {
+            mesh.wait(120);
+        }
+        assert!(mesh[OWNER].has_stand_in() && money(&mut mesh).at_risk == 500);
+        let page = mesh[OWNER].page(LIMIT);
+        let losses = Vec::from_iter(BTreeSet::from_iter(page.final_losses()));
+        let [send] = losses[..] else { panic!("there is no loss to write off") };
+        assert_eq!((page.number_of(&send).is_some(), page.final_loss(&send)), (is_fetched, 500));
+        drop(page);
+        assert_eq!(mesh[OWNER].page(Limit { written_off: 500, ..LIMIT }).summary().money.unwrap().at_risk, 0);
+    }
 }
 
 /// The marker outlasts a time as a light wallet, so the next full node starts with a stand-in that knows nothing of that time.
