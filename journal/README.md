@@ -147,6 +147,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B25, B32 | [Claims of invented sends made every later checkpoint dear](b25-claims-of-invented-sends.md) |
 | B25 | [Three ways to make a device work for the square of some evidence](b25-work-for-the-square.md) |
 | B25 | [Forced sends and a long dead branch made every start slower](b25-forced-sends-and-dead-branches.md) |
+| B25 | [A light wallet's wallet log grows with every claim](b25-wallet-log-grows.md) |
 | B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |

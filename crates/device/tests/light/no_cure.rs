@@ -92,3 +92,24 @@ fn a_stolen_key_can_be_stopped_from_spending() {
     mesh.wait(60);
     assert!(!mesh.is_final(LEDGER, &theft), "the thief has spent the balance");
 }
+
+/// P58. The wallet log has every block that the owner has signed, and nothing compacts it.
+#[test]
+#[should_panic(expected = "her wallet log has grown")]
+fn a_light_wallet_s_disk_does_not_grow_with_her_settled_claims() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    let mut sizes = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..30 {
+            let send = mesh.pay(GATEWAY, STALL, 1);
+            mesh.within(30, |mesh| mesh.is_claimed(STALL, &send) && mesh.is_final(STALL, &send));
+        }
+        mesh.wait(60);
+        let (name, mut size) = (format!("wallet-{}.log", mesh.address(STALL)), 0);
+        mesh.disk(STALL).tamper(|file, bytes, _| size += if file == name { bytes.len() } else { 0 });
+        sizes.push(size);
+    }
+    assert!(sizes[0] > 0);
+    assert!(sizes[2] < 2 * sizes[0], "her wallet log has grown: {sizes:?}");
+}
