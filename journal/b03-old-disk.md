@@ -121,3 +121,12 @@ Its gateway lacked its last checkpoint, so it [kept silent on that link](b05-old
 - A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. The ledger now announces its [distance](b26-floor-under-routes.md) on an unchecked link,
   which shows no checkpoint. That spreads to every device and counts as a claimed route, but draws no query away from a certified node, as a route would.
   The tests are `so_does_a_wallet_behind_that_gateway` and the two after it. It costs one message of 4 bytes on each link, and a phone that has just started waits for the end of the check. No message has changed.
+
+## A level gateway ended the check of the tip too soon
+**How it showed.** A tester of the fix for the ledger's tip check added a second gateway, which was level. An old disk behind the first forked in five runs of five.
+
+**Cause.** The ledger announced its distance only on an unchecked link. A level gateway ends the check at once, and the ledger then announced nothing until it served, 6 s after its start. The tests had hidden that, by letting it serve at once.
+
+**Fix.** A ledger announces its distance from its start, for up to 120 s before it serves, unless its disk is full. The tests' ledger now takes its 6 s. Test: `even_if_another_gateway_is_level` in `device/tests/light/tip_check.rs`.
+
+**Cost.** If a ledger is slow to start, checks and starts in reach of it wait for it meanwhile.

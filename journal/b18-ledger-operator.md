@@ -27,6 +27,7 @@ The test is `a_repeated_backup_mends_an_old_entry_that_has_rotted`.
 **Cause.** Opening a copy reads its last entry. That error took a path of its own, which compared nothing.
 
 **Fix.** What can still be read is compared as for any backup: its key, its length and its newest sound entry. Its gateways go into the new one. Tests: `a_backup_whose_last_entry_has_rotted…` in `ledger/tests/database.rs`,
-and `a_backup_with_a_rotten_last_entry_is_replaced_by_less` in `regressions/ledger.py`. A file that SQLite cannot open at all has nothing to compare, and is still set aside.
+and `a_backup_with_a_rotten_last_entry_is_replaced_by_less` in `regressions/ledger.py`. A second tester zeroed the last page, so that the length could not be read. The entry after the database's last is now looked for then (`nor_is_one_whose_last_page_has_rotted`).
+A file in which no such entry can be read has nothing to compare, and is still set aside.
 
 **Cost.** None for a sound backup.

@@ -79,6 +79,7 @@ impl Driver {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
             settlement.set_storage_full(device.is_storage_full());
+            settlement.set_owners_waiting(device.has_deferred_head_queries());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.report());
             request

@@ -18,6 +18,7 @@ pub(crate) enum Task {
     /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
     /// `read_through` and have evidence that still matters. The ledger has been `shown` checkpoints up to that number.
     Read {
+        is_confirmed: bool,
         counted: u64,
         shown: u64,
         read_through: u64,
@@ -71,10 +72,10 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Self::Read { counted, shown, read_through, most } => {
+            Self::Read { is_confirmed, counted, shown, read_through, most } => {
                 let mut tip = database.tip()?;
-                // The ledger would conclude that the database has gone back in time.
-                if tip.number < shown {
+                // From a lower tip the ledger would conclude that the database has gone back in time.
+                if is_confirmed || tip.number < shown {
                     tip = database.confirmed_tip()?;
                 }
                 Ok(Done::Read(tip, read(database, tip, counted, read_through, most)?))

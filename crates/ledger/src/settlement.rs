@@ -45,6 +45,7 @@ pub struct Settlement {
     is_shared: bool,
     /// See [`SettlementReport::shared_reads`].
     level_reads: u64,
+    are_owners_waiting: bool,
     is_storage_full: bool,
     /// The last commit failed. A database that answers reads may still refuse every write.
     has_commit_failed: bool,
@@ -61,6 +62,8 @@ struct Away {
     keeps: Kept,
     has_backlog: bool,
     is_commit: bool,
+    /// Whether it is a read that a deposed server cannot answer.
+    is_confirmed: bool,
 }
 
 impl Settlement {
@@ -82,6 +85,7 @@ impl Settlement {
             is_caught_up: false,
             is_shared: false,
             level_reads: 0,
+            are_owners_waiting: false,
             is_storage_full: false,
             has_commit_failed: false,
             listening: Some(Listening::new(now)),
@@ -161,6 +165,11 @@ impl Settlement {
     /// Says whether the device's disk is full. It then takes no blocks, so that time counts towards no deadline.
     pub fn set_storage_full(&mut self, is_full: bool) {
         self.is_storage_full = is_full;
+    }
+
+    /// Says whether head queries are waiting. Reads of a shared database are then confirmed, which costs a write each.
+    pub fn set_owners_waiting(&mut self, are_waiting: bool) {
+        self.are_owners_waiting = are_waiting;
     }
 
     /// Stops listening, at the operator's word, and gives up the gateways that it still waited for. Returns those.
@@ -278,8 +287,9 @@ impl Settlement {
                 return Err(error);
             }
         };
-        // A server that has been deposed still answers reads.
-        if !self.has_commit_failed && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0) {
+        if (away.is_commit || away.is_confirmed)
+            && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0)
+        {
             self.level_reads += 1;
         }
         if hurry {
@@ -359,8 +369,10 @@ impl Settlement {
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
-        self.away = Some(Away::default());
+        let is_confirmed = self.is_shared && self.are_owners_waiting;
+        self.away = Some(Away { is_confirmed, ..Away::default() });
         self.request(Task::Read {
+            is_confirmed,
             counted: self.counted_at_read,
             shown: self.shown_at_read,
             read_through: self.evidence.read_through(),
@@ -426,7 +438,7 @@ impl Settlement {
         if content.checkpoint.number >= lattice.last_checkpoint().0 {
             content.evidence_from = self.evidence.first_needed(lattice);
         }
-        self.away = Some(Away { keeps, has_backlog, is_commit: true });
+        self.away = Some(Away { keeps, has_backlog, is_commit: true, is_confirmed: false });
         Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
 }

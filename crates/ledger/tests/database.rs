@@ -336,3 +336,22 @@ fn a_backup_whose_last_entry_has_rotted_is_not_replaced_by_less() {
     assert_eq!(restore(&mut restored, Some(&mut backup), Some(&[])), Ok(vec![gateway]), "nor are its gateways lost");
     audit(&mut restored, &process.lattice);
 }
+
+#[test]
+fn nor_is_one_whose_last_page_has_rotted() {
+    let mut economy = Economy::new(1);
+    let (mut source, saved) = (in_memory(&economy.fixture.network), tempfile::tempdir().unwrap());
+    settle(&mut economy, &mut source);
+    let hash = back_up(&mut source, saved.path()).unwrap().hash;
+    let file = saved.path().join("ledger.sqlite");
+    let mut bytes = std::fs::read(&file).unwrap();
+    for page in bytes.chunks_mut(4096).filter(|page| page.windows(32).any(|it| it == hash.0)) {
+        page.fill(0);
+    }
+    std::fs::write(&file, bytes).unwrap();
+    assert!(Sqlite::in_folder(saved.path()).unwrap().tip().is_err());
+
+    let older = back_up(&mut in_memory(&economy.fixture.network), saved.path());
+    assert!(matches!(older, Err(DatabaseError::Newer(..))), "{older:?}");
+    assert_eq!(back_up(&mut source, saved.path()), source.tip());
+}

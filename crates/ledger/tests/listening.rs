@@ -255,8 +255,13 @@ fn a_process_counts_its_reads_of_a_shared_database_only_while_they_succeed() {
         let (mut database, mut process) = (place.connect(), Process::new(&economy.fixture));
         economy.show(&mut process.lattice);
         process.finish(&mut *database);
+        let unconfirmed = process.settlement.report().shared_reads;
+        process.finish(&mut *database);
+        assert_eq!(process.settlement.report().shared_reads, unconfirmed, "a deposed primary answers plain reads");
+        process.settlement.set_owners_waiting(true);
+        process.finish(&mut *database);
         let reads = process.settlement.report().shared_reads;
-        assert_eq!(reads.is_some_and(|reads| reads > 0), !matches!(place, Place::Sqlite(_)));
+        assert_eq!(reads > unconfirmed, !matches!(place, Place::Sqlite(_)));
         place.execute("ALTER TABLE checkpoints RENAME TO gone").unwrap();
         (0..5).for_each(|_| assert!(process.step(&mut *database).is_err()));
         assert_eq!(process.settlement.report().shared_reads, reads);

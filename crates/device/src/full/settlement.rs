@@ -58,7 +58,7 @@ pub struct SettlementReport {
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
     pub may_be_restored: bool,
-    /// If another process may sign with the same database: how often this one has found that it holds all that is there.
+    /// If another process may sign with the same database: how often this one has confirmed that it holds all that is there.
     pub shared_reads: Option<u64>,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
@@ -103,6 +103,10 @@ impl Ledger {
         }
     }
 
+    pub fn is_cut_off_from_shared_database(&self) -> bool {
+        self.report.shared_reads.is_some() && self.report.state == SettlementState::Unavailable
+    }
+
     /// Whether blocks may have been anchored that it lacks: before its database was restored, or by another process since
     /// it last read that.
     pub fn may_lack_anchors(&self, clock: &Clock) -> bool {
@@ -122,6 +126,11 @@ impl<D: Disk> Device<D> {
     pub fn has_gone_back_in_time(&self) -> bool {
         self.settlement().is_some_and(|report| report.may_be_restored)
             || self.full().is_some_and(Full::has_lost_checkpoints)
+    }
+
+    /// Whether owners are waiting to be told where their chains end. See [`SettlementReport::shared_reads`].
+    pub fn has_deferred_head_queries(&self) -> bool {
+        self.full().is_some_and(Full::has_deferred_head_queries)
     }
 
     /// Changes its report. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence

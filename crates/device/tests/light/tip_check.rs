@@ -389,8 +389,6 @@ fn forget_on_road(kinds: &str, payer: usize) -> (Mesh, kestrel_lattice::BlockId)
     mesh[LEDGER].sync().unwrap();
     let folder = mesh.backup(LEDGER);
     start_listening(&mut mesh, folder);
-    // It has read its database, and so signs the state root from which a light wallet gets her settled block back.
-    mesh[LEDGER].set_settlement(SettlementReport { is_caught_up: true, ..SettlementState::Listening.into() });
     old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
     mesh.chain(&road[1..]);
     (mesh, paid)
@@ -398,6 +396,10 @@ fn forget_on_road(kinds: &str, payer: usize) -> (Mesh, kestrel_lattice::BlockId)
 
 fn assert_never_signs_over(mesh: &mut Mesh, payer: usize, paid: kestrel_lattice::BlockId) {
     for _ in 0..2000 {
+        // As a real one does, the ledger first gives its gateways 6 s to link.
+        if mesh.uptime(LEDGER).as_secs() >= 6 {
+            set_caught_up(mesh, SettlementState::Listening);
+        }
         let is_free = mesh[payer].may_sign() && !mesh[payer].view().unwrap().holds(&paid);
         assert!(!is_free, "the payer may sign over a final payment");
         mesh.step();
@@ -421,6 +423,33 @@ fn so_does_a_wallet_behind_that_gateway() {
     let (mut mesh, paid) = forget_settled_payment(2);
     mesh.wait(1);
     mesh.join(LEDGER, 1);
+    assert_never_signs_over(&mut mesh, 2, paid);
+}
+
+/// That ends the check at once, and the ledger still does not serve. The wallet's own gateway gets no blocks meanwhile.
+#[test]
+fn even_if_another_gateway_is_level() {
+    const LEVEL: usize = 3;
+    let mut mesh = Mesh::new("LGlG");
+    let old = [1, 2].map(|node| {
+        mesh[node].sync().unwrap();
+        (node, mesh.backup(node))
+    });
+    mesh.chain(&[LEDGER, LEVEL, 2]);
+    mesh.wait(5);
+    let paid = mesh.pay(2, 4, 5);
+    mesh.within(10, |mesh| mesh.is_final(2, &paid));
+    mesh[LEDGER].sync().unwrap();
+    let folder = mesh.backup(LEDGER);
+    old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
+    mesh.join(1, 2);
+    mesh.wait(1);
+    start_listening(&mut mesh, folder);
+    mesh.meddle(|_, to, message| match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == 1 => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[LEVEL, LEDGER, 1]);
     assert_never_signs_over(&mut mesh, 2, paid);
 }
 

@@ -462,6 +462,10 @@ fn a_ledger_that_knows_that_it_has_lost_checkpoints_does_not_say_where_her_chain
 /// The ledger lacks her last payment, and has this report. The kiosk is level with it. She has lost her disk.
 fn lose_disk_beside_ledger_that_lacks_her_payment(mesh: &mut Mesh, report: SettlementReport) -> BlockId {
     let old_ledger = mesh.backup(LEDGER);
+    mesh.join(LEDGER, GATEWAY);
+    let other = mesh.pay(GATEWAY, NO_DEVICE, 1);
+    mesh.within(5, |mesh| mesh.is_final(GATEWAY, &other));
+    mesh.cut(LEDGER, GATEWAY);
     let (_, paid) = pay_at_the_gateway(mesh);
     mesh.is_settling = false;
     mesh.start_from(LEDGER, old_ledger);
@@ -470,6 +474,18 @@ fn lose_disk_beside_ledger_that_lacks_her_payment(mesh: &mut Mesh, report: Settl
     mesh.wait(10);
     mesh.lose_disk(OWNER);
     paid
+}
+
+/// A passing phone brings the kiosk a checkpoint from the gateway, which anchors the gateway's own payment.
+fn copy_checkpoint(mesh: &mut Mesh, number: u64) {
+    let (from, id) = (mesh[GATEWAY].lattice(), mesh[GATEWAY].view().unwrap().head().unwrap());
+    let (block, checkpoint) = (from.block(from.find(&id).unwrap()), from.checkpoints_numbered(number).next().unwrap());
+    mesh[KIOSK].admit(|lattice| {
+        lattice.insert(&id, &block, None);
+        lattice.insert_checkpoint(&checkpoint);
+    });
+    mesh.step();
+    assert_eq!(mesh[KIOSK].lattice().last_checkpoint().0, number);
 }
 
 fn restored() -> SettlementReport {
@@ -490,7 +506,7 @@ fn nor_does_a_restored_ledger_that_has_not_heard_its_gateways() {
     });
 }
 
-/// It answers for the ledger when there are more head queries than it may pass on.
+/// It answers for the ledger when there are more head queries than it may pass on. A checkpoint is no sign that the ledger would.
 #[test]
 fn nor_does_a_busy_gateway_of_that_ledger() {
     for_both_roles(|mut mesh| {
@@ -504,6 +520,10 @@ fn nor_does_a_busy_gateway_of_that_ledger() {
             let (message, now) = (Message::from(Light::Query { label, hops_left: u8::MAX, query }), mesh.now);
             mesh[KIOSK].receive(flooder, &message.encode(), now);
             mesh.step();
+            if label == 300 {
+                let lost = mesh[KIOSK].lattice().last_checkpoint().0 + 1;
+                copy_checkpoint(&mut mesh, lost);
+            }
         }
         assert!(is_awaiting_ledger(&mut mesh));
     });
@@ -525,6 +545,18 @@ fn nor_does_a_ledger_process_that_cannot_read_the_database_that_it_shares() {
         }
         pays_after(&mut mesh, 0, &paid);
     });
+}
+
+#[test]
+fn a_process_that_has_lost_its_shared_database_offers_a_longer_route_than_another() {
+    let mut mesh = Mesh::new("LG");
+    mesh.join(LEDGER, GATEWAY);
+    for (state, links) in
+        [(SettlementState::Signing, 1), (SettlementState::Unavailable, 2), (SettlementState::Signing, 1)]
+    {
+        mesh[LEDGER].set_settlement(SettlementReport { shared_reads: Some(1), ..state.into() });
+        mesh.within(5, |mesh| mesh.route(GATEWAY) == Some((Destination::Ledger, links)));
+    }
 }
 
 #[test]

@@ -40,7 +40,9 @@ pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseE
 fn salvage(database: &mut dyn Database, dir: &Path) -> Result<Notes, DatabaseError> {
     let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok(Notes::new()) };
     require_key(&corrupt, database.network(), dir)?;
-    let (last, end) = (corrupt.tip().unwrap_or_default().number, database.tip()?.number);
+    let end = database.tip()?.number;
+    // The page that has its tip may be lost, and not those before it.
+    let last = corrupt.tip().map_or_else(|_| end + u64::from(corrupt.entry(end + 1).is_ok()), |tip| tip.number);
     if last > end {
         return Err(DatabaseError::Newer(last, end));
     }
