@@ -18,12 +18,11 @@ impl LightWallet {
         if !is_route_free || self.payments.memory.lacking().is_some() {
             return Vec::new();
         }
-        self.payments
-            .unseen
-            .iter()
-            .take(MOST_WANTS)
-            .map(|send| Want { item: Item::Tail(*send, 1), known: None })
-            .collect()
+        // The rejected ones go first, since they count against her limit. Only those are final before their sends have come.
+        let is_rejected = |send: &&BlockId| self.payments.get(send).is_some_and(|entry| entry.judgement.is_final);
+        let unseen = self.payments.unseen.iter();
+        let sends = unseen.clone().filter(is_rejected).chain(unseen.filter(|send| !is_rejected(send)));
+        sends.take(MOST_WANTS).map(|send| Want { item: Item::Tail(*send, 1), known: None }).collect()
     }
 
     /// Takes the sends that were asked for out of a report's evidence, and lists them.

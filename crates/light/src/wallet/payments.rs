@@ -217,13 +217,18 @@ impl Payments {
     }
 
     /// Gives a settled payment from another account an entry with only her anchored receive of it, if the history has room.
+    /// It always has for a rejected one, which counts against her limit.
     fn note_unseen(&mut self, held: &PartialLattice, config: &Config, claim: BlockId, send: BlockId) -> Option<Record> {
         let has_room = self.forgettable.len() < config.light_history - config.light_history / 8;
-        let is_settled = held.judge_by_anchored_claim(&claim, &send, Amount::MIN).is_some();
-        if !has_room || !is_settled || send.account == self.owner {
+        let settled = held.judge_by_anchored_claim(&claim, &send, Amount::MIN)?;
+        let is_rejected = settled.verdict != Verdict::Applied;
+        if !has_room && !is_rejected || send.account == self.owner {
             return None;
         }
-        let entry = Entry { claim: Some(claim), closed_at: Some(held.last_root()), ..self.new_entry(claim.seq) };
+        // Only the send says what an applied payment has moved.
+        let judgement = if is_rejected { settled } else { Judgement::WAITING };
+        let closed_at = Some(held.last_root());
+        let entry = Entry { judgement, claim: Some(claim), closed_at, ..self.new_entry(claim.seq) };
         self.store(send, entry);
         Some(Record::Entry(send, entry))
     }
@@ -231,7 +236,11 @@ impl Payments {
     /// Fills in such an entry with what its send says.
     pub fn list_unseen(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
         let old = *self.get(&send).filter(|_| terms.to == self.owner)?;
-        let judgement = held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?;
+        let judgement = if old.judgement.is_final {
+            old.judgement
+        } else {
+            held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?
+        };
         let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..old };
         self.store(send, entry);
         Some(Record::Entry(send, entry))
@@ -460,10 +469,8 @@ impl Payments {
         }
 
         let is_incoming = send.account != self.owner;
-        let is_loss = is_incoming
-            && entry.claim.is_some()
-            && entry.terms.is_some()
-            && entry.judgement.verdict != Verdict::Applied;
+        let is_rejected = matches!(entry.judgement.verdict, Verdict::Lost | Verdict::Unfunded);
+        let is_loss = is_incoming && entry.claim.is_some() && is_rejected;
         let brings_nothing = self.brings_nothing(&send, &entry);
         if entry.judgement.is_final || entry.closed_at.is_some() {
             self.reopened.remove(&send);
@@ -475,7 +482,8 @@ impl Payments {
             && entry.judgement.verdict != Verdict::Applied
             && !entry.judgement.is_final;
         put(&mut self.unproved_claims, send, entry.closed_at.is_none() && is_unproved_claim);
-        let is_unseen = entry.terms.is_none() && entry.claim.is_some() && !entry.judgement.is_final;
+        // Her leaf alone can make a rejection final, but it does not say how much was sent.
+        let is_unseen = entry.terms.is_none() && entry.claim.is_some() && (is_rejected || !entry.judgement.is_final);
         put(&mut self.unseen, send, entry.closed_at.is_some() && is_incoming && is_unseen);
         put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && is_incoming && !is_loss);
     }

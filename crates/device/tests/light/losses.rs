@@ -1,0 +1,60 @@
+//! What the owner of a light wallet has lost comes back into her history after a lost disk, and counts against her limit.
+
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_sync::Config;
+use kestrel_wallet::page::Limit;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const CHEAT: usize = 2;
+const STALL: usize = 3;
+/// This account has no device.
+const STRANGER: usize = 4;
+
+fn lost(mesh: &mut Mesh) -> Option<u64> {
+    while !mesh[STALL].review_history() {}
+    Some(mesh[STALL].page(Limit { cents: 10_000, written_off: 0 }).summary().money?.lost)
+}
+
+/// She claims some payments of 50 cents. They lose, and so many honest ones follow.
+fn lose(mesh: &mut Mesh, losses: u64, later_payments: u32) -> Vec<BlockId> {
+    mesh.join(CHEAT, STALL);
+    let losers = Vec::from_iter((0..losses).map(|_| mesh.pay(CHEAT, STALL, 50)));
+    mesh.within(100, |mesh| losers.iter().all(|send| mesh.is_claimed(STALL, send)));
+    mesh.cut_off(CHEAT);
+    mesh.town.send(CHEAT, STRANGER, 1);
+    (0..later_payments).for_each(|_| _ = mesh.town.send(STRANGER, STALL, 1));
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.wait(120);
+    assert_eq!(lost(mesh), Some(50 * losses));
+    losers
+}
+
+#[test]
+fn losses_come_back_to_an_empty_or_an_old_disk() {
+    let small = Config { light_history: 8, light_page_blocks: 16, ..Config::DEFAULT };
+    let cases = [(1, 0, Config::DEFAULT), (1, 200, Config::DEFAULT), (1, 200, small), (40, 200, small)];
+    for (is_wiped, (losses, later_payments, config)) in [true, false].into_iter().flat_map(|it| cases.map(|c| (it, c)))
+    {
+        println!("wiped: {is_wiped}, {losses} losses, {later_payments} later, room for {}", config.light_history);
+        let mut mesh = Mesh::new("LGll");
+        let old = mesh.backup(STALL);
+        let losers = lose(&mut mesh, losses, later_payments);
+        mesh.configure(STALL, config);
+        if is_wiped {
+            mesh.lose_disk(STALL);
+        } else {
+            mesh.start_from(STALL, old);
+        }
+        for _ in 0..2 {
+            mesh.join(GATEWAY, STALL);
+            mesh.within(60, |mesh| lost(mesh) == Some(50 * losses));
+            assert!(losers.iter().all(|send| mesh.verdict(STALL, send) == Some(Verdict::Lost)));
+            assert!(mesh[STALL].keep_all());
+            mesh.cut_power(STALL);
+        }
+    }
+}
