@@ -99,6 +99,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B12 | [Forfeited money had no way back](b12-forfeits-paid-out.md) |
 | B12 | [Saved payments that never got out with a walker](b12-walkers.md) |
 | B13 | [A power cut took back "final"](b13-final-is-durable.md) |
+| B13 | [The history said saved, and a retry said not](b13-history-and-retry.md) |
 | B13 | [A saved payment was unsaved again if it lost while the disk was full](b13-saved-after-a-flip.md) |
 | B14 | [A light wallet showed provisional money as final](b14-provisional-shown-as-final.md) |
 | B14 | [A wallet that had missed a ledger key kept what that key had voided](b14-missed-ledger-key.md) |

@@ -169,18 +169,29 @@ fn a_payment_is_called_saved_only_once_a_full_disk_has_room_to_record_that() {
 
 /// The payee's claim shows the history that the payment is on two disks.
 #[test]
-#[should_panic(expected = "the history says saved")]
 fn nor_does_the_history_call_it_saved_before_that() {
-    let mut mesh = Mesh::new("LGFF");
-    mesh.join(PAYER, WITNESS);
-    mesh.wait(1);
-    mesh.delay(WITNESS, PAYER, Duration::from_secs(1));
-    let paid = mesh.pay(PAYER, WITNESS, 700);
-    mesh.step();
-    mesh.disk(PAYER).set_room(Some(0));
-    mesh.wait(10);
+    for (kinds, has_ledger) in [("LGFF", false), ("LGFl", false), ("LGlF", false), ("LGFF", true), ("LGlF", true)] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(PAYER, WITNESS);
+        if has_ledger {
+            mesh.chain(&[LEDGER, GATEWAY, WITNESS]);
+        }
+        mesh.wait(1);
+        mesh.delay(WITNESS, PAYER, Duration::from_secs(1));
+        let paid = mesh.pay(PAYER, WITNESS, 700);
+        mesh.step();
+        mesh.disk(PAYER).set_room(Some(0));
+        mesh.wait(10);
+        assert_eq!(is_shown_saved(&mut mesh), mesh.is_saved(PAYER, &paid), "the history says saved: {kinds}");
+
+        mesh.disk(PAYER).set_room(None);
+        mesh.within(10, |mesh| mesh.is_saved(PAYER, &paid));
+        assert!(is_shown_saved(&mut mesh), "{kinds}");
+    }
+}
+
+fn is_shown_saved(mesh: &mut Mesh) -> bool {
     while !mesh[PAYER].review_history() {}
     let history = mesh[PAYER].owner().unwrap().history().entries();
-    let is_shown_saved = history.values().any(|entry| entry.cents == 700 && entry.state.saved == Some(true));
-    assert_eq!(is_shown_saved, mesh.is_saved(PAYER, &paid), "the history says saved");
+    history.values().any(|entry| entry.cents == 700 && entry.state.saved == Some(true))
 }

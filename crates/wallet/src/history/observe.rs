@@ -19,7 +19,11 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
         // The ledger, or a payee that claims, first makes the send durable.
         let is_anchored = is_final && verdict != Verdict::Lost;
         let is_claimed_by_other = claimed && payment.payee != owner.address();
-        if is_anchored || is_claimed_by_other {
+        // A retry of the order goes by her wallet log, and so must the history. The first test spares working out most ids.
+        let may_be_unsaved = owner.unsaved().next().is_some_and(|first| first.seq <= entry.turn);
+        if may_be_unsaved && owner.is_saved(&view.id_of(number)) == Some(false) {
+            Some(false)
+        } else if is_anchored || is_claimed_by_other {
             Some(true)
         } else if entry.state.saved == Some(false) {
             owner.is_saved(&view.id_of(number))
