@@ -37,19 +37,24 @@ and meets the ledger days later. If its contact ends first, that lasts until the
 2. The phone stays switched off in its village. It then starts beside the same walker.
 
 The phone holds the same bytes and hears the same messages. In the second run it must show its owner her balance and her payments, since the checkpoints may be weeks away. So it does in the first.
-A wait is not kept across a restart, so a second restart with nobody better in reach ends it. That is a choice: nothing else would free a phone whose contact with a gateway was too short.
+Such a wait is not kept across a restart, so a second restart with nobody better in reach ends it. That is a choice: nothing else would free a phone whose contact with a gateway was too short.
 The two runs do not cover a phone that had proof that its disk was old, which is the next case.
 
-## A further restart forgets that the disk was old
+## A further restart forgot that the disk was old
 **Seen.** A tester saw it once, on real processes (P17, P18). A wallet on an old disk withheld its balance, since blocks of its owner's had come back. After a further plain restart it told a stale one,
 and showed a final payment as provisional.
 
-**Cause.** `is_old_disk`, in `device/src/finality.rs`, is kept only in memory. At the next start the disk has those blocks, so none comes back.
+**Cause.** `is_old_disk`, in `device/src/finality.rs`, was kept only in memory. At the next start the disk has those blocks, so none comes back.
 
-**Open.** This is not impossible, since the phone knew and could have written it down. A durable record was not tried. It would keep her balance withheld until the phone has caught up, however often it restarts.
+**Fix.** A disk that is proved old says so in `old-disk-ADDRESS.log`, with the state roots that it waits for. The file is deleted once the device has caught up and that is durable, or she has overruled.
+It is a file of its own, so the folder's format is unchanged, and an earlier build ignores it.
 
-**Test.** `a_further_restart_does_not_make_a_disk_forget_that_it_is_old` is expected to fail. It shows both answers on a full phone, and its control, with no further restart, gives neither.
-A light wallet in the same steps got its leaf from its neighbour, and its answers were right.
+**Test.** `a_further_restart_does_not_make_a_disk_forget_that_it_is_old`, on both roles, with one restart and with two after she has signed. It also requires the wait to end for good.
+
+**Cost.** A restart no longer frees such a phone. It shows only its last known balance, and none of its earlier provisional payments, until the checkpoints or a certified node reach it. She can trade meanwhile.
+A restore takes a few more syncs.
+
+**What remains.** The file is written in the flush that first finds her head further on. A crash before that, or while the disk has no room for the file, can keep the blocks and not the file.
 
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.

@@ -6,6 +6,8 @@
 //!
 //! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
 
+mod old_disk;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -32,6 +34,10 @@ pub(crate) struct EarlierFinality {
     is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one.
     is_old_disk: bool,
+    /// The root that an earlier run on this old disk was waiting for.
+    inherited_root: u64,
+    /// What the disk says of all that.
+    recorded: Option<old_disk::Record>,
     /// Whether she has chosen to go on with what the devices in reach know.
     pub has_overruled: bool,
     /// None while the owner may not sign.
@@ -63,7 +69,7 @@ impl EarlierFinality {
 
     /// The numbers that the old ledger key signed may never count.
     pub fn follow_key_rotation(&mut self) {
-        (self.certified_root, self.claimed_root) = (0, 0);
+        (self.certified_root, self.claimed_root, self.inherited_root) = (0, 0, 0);
     }
 }
 
@@ -100,10 +106,11 @@ impl<D: Disk> Device<D> {
     pub(crate) fn note_what_disk_had(&mut self) {
         let (head, root) = (self.role.view().head(), self.state_root().map_or(0, |root| root.number));
         let is_judging_again = self.lacks_repeated_leaf();
-        if let Some(Account { earlier_finality: earlier, .. }) = &mut self.account {
-            earlier.is_judging_again = is_judging_again;
+        if let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account {
+            (earlier.is_judging_again, earlier.has_overruled) = (is_judging_again, owner.has_overruled());
             (earlier.head_at_start, earlier.root_at_start) = (head, root);
         }
+        self.read_old_disk_record();
     }
 
     pub(crate) fn poll_earlier_finality(&mut self) {
@@ -136,6 +143,7 @@ impl<D: Disk> Device<D> {
                 earlier.unproved = wallet.unproved_finals();
             }
         }
+        self.update_old_disk_record();
     }
 
     fn poll_claimed_checkpoints(&mut self) {
@@ -223,7 +231,8 @@ impl<D: Disk> Device<D> {
     }
 
     fn highest_signed(&self, earlier: &EarlierFinality) -> u64 {
-        earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held())
+        let held = earlier.at_ready.map_or(u64::MAX, |it| it.highest_signed).min(self.highest_held());
+        if earlier.has_overruled { held } else { held.max(earlier.inherited_root) }
     }
 
     /// The highest checkpoint that some node in reach says that it has.

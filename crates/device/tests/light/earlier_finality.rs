@@ -148,8 +148,8 @@ fn an_old_disk_that_meets_only_a_newer_root_takes_nothing_back() {
 
 /// A block of hers comes back to an old disk, which then withholds its answers. Says whether it later tells a stale
 /// balance, and whether it shows a final payment as provisional.
-fn wrong_answers_once_proved_old(restarts: bool) -> [bool; 2] {
-    let (mut mesh, paid) = go_back_to_before_finality("LGlFl");
+fn wrong_answers_once_proved_old(kinds: &str, restart: impl Fn(&mut Mesh)) -> [bool; 2] {
+    let (mut mesh, paid) = go_back_to_before_finality(kinds);
     let settled = |mesh: &Mesh| mesh[OWNER].view().unwrap().balance().settled;
     let old = mesh.backup(OWNER);
     mesh.join(GATEWAY, OWNER);
@@ -166,20 +166,42 @@ fn wrong_answers_once_proved_old(restarts: bool) -> [bool; 2] {
     mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
     assert!(mesh[OWNER].may_sign() && !mesh[OWNER].has_compared());
     assert!(mesh[OWNER].keep_all());
-    if restarts {
-        mesh.cut_power(OWNER);
-        mesh.join(OWNER, STALL);
-    }
+    restart(&mut mesh);
     mesh.wait(130);
     assert!(mesh[OWNER].may_sign());
     let is_stale = mesh[OWNER].has_compared() && settled(&mesh) != told;
-    [is_stale, !mesh.is_final(OWNER, &paid) && mesh[OWNER].may_show_provisional(&paid)]
+    let wrong = [is_stale, !mesh.is_final(OWNER, &paid) && mesh[OWNER].may_show_provisional(&paid)];
+
+    // Once it has caught up, the wait is over for good, even if a walker then brings a newer root.
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(60, |mesh| mesh[OWNER].has_compared() && mesh.is_final(OWNER, &later));
+    mesh.cut_off(OWNER);
+    mesh.join(GATEWAY, STALL);
+    mesh.pay(GATEWAY, NO_DEVICE, 1);
+    mesh.wait(30);
+    mesh.cut_off(STALL);
+    mesh.cut_power(OWNER);
+    mesh.join(OWNER, STALL);
+    mesh.within(130, |mesh| mesh[OWNER].has_compared());
+    wrong
 }
 
-/// B15: that its disk was proved old is kept only in memory.
 #[test]
-#[should_panic(expected = "a restart has ended the wait")]
 fn a_further_restart_does_not_make_a_disk_forget_that_it_is_old() {
-    assert_eq!(wrong_answers_once_proved_old(false), [false; 2], "the control");
-    assert_eq!(wrong_answers_once_proved_old(true), [false; 2], "a restart has ended the wait");
+    let restart = |mesh: &mut Mesh| {
+        mesh.cut_power(OWNER);
+        mesh.join(OWNER, STALL);
+    };
+    let sign_and_restart_twice = |mesh: &mut Mesh| {
+        mesh.pay(OWNER, STALL, 2);
+        mesh.wait(5);
+        restart(mesh);
+        mesh.wait(130);
+        restart(mesh);
+    };
+    for kinds in ["LGlFl", "LGlll"] {
+        assert_eq!(wrong_answers_once_proved_old(kinds, |_| {}), [false; 2], "the control: {kinds}");
+        assert_eq!(wrong_answers_once_proved_old(kinds, restart), [false; 2], "a restart has ended the wait: {kinds}");
+        assert_eq!(wrong_answers_once_proved_old(kinds, sign_and_restart_twice), [false; 2], "{kinds}");
+    }
 }

@@ -1,0 +1,99 @@
+//! A disk that has been proved old says so in a file, until it has caught up. The proof is that blocks of the owner's have
+//! come back, and at the next start the disk has those, so none would.
+
+use kestrel_lattice::Address;
+use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_sync::Timer;
+use serde::{Deserialize, Serialize};
+
+use crate::Device;
+
+/// What the device still waits for.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// The key that has signed the numbers below. Under another they may never count.
+    ledger: Address,
+    /// None once it has all that was settled before.
+    roots: Option<Roots>,
+}
+
+/// See the fields of [`super::EarlierFinality`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Roots {
+    at_start: u64,
+    certified: u64,
+    awaited: u64,
+}
+
+fn file_name(owner: &Address) -> String {
+    format!("old-disk-{owner}.log")
+}
+
+impl<D: Disk> Device<D> {
+    pub(super) fn read_old_disk_record(&mut self) {
+        let records = RecordLog::read::<Record>(&mut self.cx.disk, &file_name(&self.cx.identity.address()));
+        let record = records.ok().and_then(|mut records| records.sound.pop());
+        let (Some(record), Some(account)) = (record, &mut self.account) else { return };
+        let earlier = &mut account.earlier_finality;
+        earlier.recorded = Some(record);
+        if let Some(roots) = record.roots {
+            earlier.is_old_disk = true;
+            if record.ledger == self.role.network().ledger().address() {
+                earlier.root_at_start = roots.at_start;
+                (earlier.certified_root, earlier.inherited_root) = (roots.certified, roots.awaited);
+            }
+        }
+    }
+
+    pub(super) fn update_old_disk_record(&mut self) {
+        let Some(account) = &self.account else { return };
+        let record = self.old_disk_record();
+        // The numbers are the old key's until the device has followed the new one.
+        if record == account.earlier_finality.recorded || self.has_unheeded_ledger_key() {
+            return;
+        }
+        if !self.write_old_disk_record(record) {
+            return self.cx.clock.wake_after(Timer::Retry);
+        }
+        self.account.as_mut().expect("it was just read").earlier_finality.recorded = record;
+    }
+
+    /// What the file should say now.
+    fn old_disk_record(&self) -> Option<Record> {
+        let earlier = &self.account.as_ref()?.earlier_finality;
+        if !earlier.awaits_any_root() {
+            return None;
+        }
+        let is_unproved = |send| self.payment(send).is_some_and(|judgement| !judgement.is_final);
+        if self.has_compared_chain() && !self.lacks_earlier_finality() && !earlier.unproved.iter().any(is_unproved) {
+            return None;
+        }
+        // Until she is ready the newest root keeps changing, and the next run will find it in any case.
+        let awaited = if earlier.at_ready.is_some() { self.highest_signed(earlier) } else { earlier.inherited_root };
+        let roots = Roots { at_start: earlier.root_at_start, certified: earlier.certified_root, awaited };
+        Some(Record { ledger: self.role.network().ledger().address(), roots: Some(roots) })
+    }
+
+    /// False if the disk has no room.
+    fn write_old_disk_record(&mut self, record: Option<Record>) -> bool {
+        // What ends a wait must be durable before the file says so.
+        let may_end_wait = self.account.as_ref().is_some_and(|account| account.earlier_finality.recorded.is_some());
+        if may_end_wait && !self.keep_all() {
+            return false;
+        }
+        let name = file_name(&self.cx.identity.address());
+        let Some(record) = record else {
+            self.cx.disk.remove(&name);
+            return true;
+        };
+        let Ok((mut log, _)) = RecordLog::open::<Record>(&mut self.cx.disk, name) else { return false };
+        match log.replace(&mut self.cx.disk, &[record]) {
+            Ok(()) => true,
+            Err(ReplaceError::Harmless(_)) => false,
+            Err(ReplaceError::Fatal(error)) => {
+                self.cx.note_sync(Err(error));
+                false
+            }
+        }
+    }
+}
