@@ -236,11 +236,10 @@ impl Payments {
     /// Fills in such an entry with what its send says.
     pub fn list_unseen(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
         let old = *self.get(&send).filter(|_| terms.to == self.owner)?;
-        let judgement = if old.judgement.is_final {
-            old.judgement
-        } else {
-            held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?
-        };
+        let mut judgement = old.judgement;
+        if !judgement.is_final {
+            judgement = held.judge_by_anchored_claim(&old.claim?, &send, terms.amount)?;
+        }
         let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..old };
         self.store(send, entry);
         Some(Record::Entry(send, entry))
