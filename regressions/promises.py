@@ -931,9 +931,20 @@ def old_disk_denies_a_claimed_payment(binary, trigger):
         was = G.money()["balance"]
         G.restart("old" if trigger else None)
         mesh.heal("G-L")
-        now = rig.wait_for(G.money, 60, "balance")["balance"]
-        status = G.ask(f"payments/{got}")[0]
-        return (now != was or status == 404) and f"the balance was {was} and is {now}, and her saved income gets {status}"
+
+        def wrong_answer():
+            now, status = (G.money() or {"balance": was})["balance"], G.ask(f"payments/{got}")[0]
+            return (now != was or status == 404) and f"the balance was {was} and is {now}, and her saved income gets {status}"
+
+        # Only the payer has the send, so until it is back in reach the right answer may be none.
+        rig.wait_for(lambda: (G.status() or {}).get("may_sign"), 60, "may sign")
+        if wrong := poll(wrong_answer, bool, 10):
+            return wrong
+        mesh.heal("G-p")
+        rig.wait_for(G.money, 60, "balance")
+        if wrong := wrong_answer():
+            return wrong
+        G.see_final(got)
 
 
 def attempt(name, binary, trigger):
