@@ -56,6 +56,20 @@ A restore takes a few more syncs.
 
 **What remains.** The file is written in the flush that first finds her head further on. A crash before that, or while the disk has no room for the file, can keep the blocks and not the file.
 
+## A receive came back without its send
+**Seen.** A tester's [check of the promises](promise-check-4.md) found it (P17). A gateway on an old disk got its chain back from a light witness, and only the payer had the send that one of its receives named.
+It answered 404 for that payment, and told a balance without it. A light wallet told that balance too.
+
+**Cause.** Catching up looked only at her chain and at the checkpoints.
+
+**Fix.** Once blocks of hers have come back, the balance waits until no receive of hers is `waiting` (`device/src/finality/returned_claims.rs`). The same file keeps that across restarts.
+No device answers 404 for a send that its owner has claimed and that may still come. The send may be on no disk any more, so after two minutes she can overrule the wait, on the page or with `kestrel overrule`.
+
+**Tests.** `device/tests/light/returned_claims.rs`, on both roles, and `old_disk_denies_a_claimed_payment` on real processes. That case used to require the whole balance while the only copy of the send was cut off,
+which no device can know. It now allows no wrong answer during the cut, and requires the balance and a final verdict after it.
+
+**Cost.** She has only her last known balance until the send comes or she overrules, and can trade meanwhile. A receive that waits for another reason when her disk is restored, such as a cheat's stuck send, holds it up too.
+
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.
 

@@ -7,6 +7,7 @@
 //! That stops no trade. The owner may sign, and payments that are new since she could are shown as usual.
 
 mod old_disk;
+mod returned_claims;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,13 +28,15 @@ pub(crate) struct EarlierFinality {
     pub certified_root: u64,
     /// The same from an uncertified node, which is only hearsay.
     pub claimed_root: u64,
-    /// The owner's last block, and the number of the newest state root, that the disk had.
+    /// The owner's last block, and the number of the newest state root, that the disk had. The first moves on as her blocks come back.
     head_at_start: Option<BlockId>,
     root_at_start: u64,
     /// Whether a light wallet's disk had no leaf of hers that takes the place of the void ones.
     is_judging_again: bool,
     /// Whether blocks of hers have come back since, which proves that the disk was an old one.
     is_old_disk: bool,
+    /// Some from then until no receive of hers waits for its money.
+    awaits_income: Option<returned_claims::Wait>,
     /// The root that an earlier run on this old disk was waiting for.
     inherited_root: u64,
     /// What the disk says of all that.
@@ -77,7 +80,8 @@ impl<D: Disk> Device<D> {
     /// Whether it may say what its owner has, and that any payment is unknown or not final. The ledger has no owner,
     /// and may unless it knows that it has gone back in time.
     pub fn has_compared(&self) -> bool {
-        self.has_compared_chain() && !self.lacks_earlier_finality() && !self.is_behind_other_role()
+        let is_behind = self.lacks_earlier_finality() || self.is_behind_other_role() || self.awaits_income();
+        self.has_compared_chain() && !is_behind
     }
 
     /// Whether it may say that this payment, which it holds, is not final.
@@ -130,8 +134,10 @@ impl<D: Disk> Device<D> {
         earlier.at_ready = at_ready;
         if !owner.has_signed()
             && let (Some(head), Some(at_start)) = (self.role.view().head(), earlier.head_at_start)
+            && head.seq > at_start.seq
         {
-            earlier.is_old_disk |= head.seq > at_start.seq;
+            (earlier.is_old_disk, earlier.head_at_start) = (true, Some(head));
+            earlier.awaits_income = Some(returned_claims::Wait::default());
         }
         if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
@@ -143,6 +149,7 @@ impl<D: Disk> Device<D> {
                 earlier.unproved = wallet.unproved_finals();
             }
         }
+        self.poll_awaited_income();
         self.update_old_disk_record();
     }
 
@@ -202,7 +209,9 @@ impl<D: Disk> Device<D> {
     /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
     /// later block of hers.
     fn has_compared_chain(&self) -> bool {
-        self.owner().is_none_or(|owner| owner.has_compared()) && !self.can_overrule() && !self.is_restoring_stand_in()
+        self.owner().is_none_or(|owner| owner.has_compared())
+            && !self.can_overrule_signing()
+            && !self.is_restoring_stand_in()
     }
 
     fn lacks_earlier_finality(&self) -> bool {

@@ -204,11 +204,12 @@ impl<D: Disk> Device<D> {
         {
             return Lookup::Found(judgement);
         }
-        let Some(wallet) = self.role.wallet_mut() else { return Lookup::Absent };
-        let lookup = wallet.look_up_payment(&self.cx.clock, *id);
+        let wallet = self.role.wallet_mut();
+        let lookup = wallet.map_or(Lookup::Absent, |wallet| wallet.look_up_payment(&self.cx.clock, *id));
         self.sleep.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
-        if lookup == Lookup::Absent && self.has_stand_in() && !self.is_level() { Lookup::Pending } else { lookup }
+        let may_exist = self.has_stand_in() && !self.is_level() || self.has_claimed_unheld(id);
+        if lookup == Lookup::Absent && may_exist { Lookup::Pending } else { lookup }
     }
 
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says

@@ -21,9 +21,14 @@ impl<D: Disk> Device<D> {
         self.owner().is_none_or(|owner| owner.has_met_peer())
     }
 
+    /// Whether its owner waits for something that may never come, before she may sign or is told her balance.
+    pub fn can_overrule(&self) -> bool {
+        self.can_overrule_signing() || self.can_give_up_income()
+    }
+
     /// Whether its owner waits for the ledger, for a certified node, for a later block of hers that nobody has given back,
     /// or for the repeats of a new ledger key.
-    pub fn can_overrule(&self) -> bool {
+    pub(crate) fn can_overrule_signing(&self) -> bool {
         self.awaits_certified_node() || self.owner().is_some_and(|owner| owner.can_overrule(&*self.role.view()))
     }
 
@@ -43,6 +48,9 @@ impl<D: Disk> Device<D> {
     /// Durably ends the first of those waits, and says whether there was one. If she has signed a block that no device in
     /// reach holds, her next block then forks her account. So only she may decide this, after seeing her last known payment.
     pub fn overrule_wait(&mut self) -> io::Result<bool> {
+        if self.can_give_up_income() {
+            return self.give_up_income().map(|()| true);
+        }
         let is_caught_up = self.is_store_caught_up();
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
             return Ok(false);

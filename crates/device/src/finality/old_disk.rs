@@ -15,6 +15,7 @@ pub(super) struct Record {
     ledger: Address,
     /// None once it has all that was settled before.
     roots: Option<Roots>,
+    awaits_income: bool,
 }
 
 /// See the fields of [`super::EarlierFinality`].
@@ -36,6 +37,9 @@ impl<D: Disk> Device<D> {
         let (Some(record), Some(account)) = (record, &mut self.account) else { return };
         let earlier = &mut account.earlier_finality;
         earlier.recorded = Some(record);
+        if record.awaits_income {
+            earlier.awaits_income = Some(super::returned_claims::Wait::default());
+        }
         if let Some(roots) = record.roots {
             earlier.is_old_disk = true;
             if record.ledger == self.role.network().ledger().address() {
@@ -45,21 +49,31 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    pub(super) fn update_old_disk_record(&mut self) {
-        let Some(account) = &self.account else { return };
+    /// Says whether the file is up to date. If not, the next flush tries again.
+    pub(super) fn update_old_disk_record(&mut self) -> bool {
         let record = self.old_disk_record();
-        // The numbers are the old key's until the device has followed the new one.
-        if record == account.earlier_finality.recorded || self.has_unheeded_ledger_key() {
-            return;
+        if self.account.as_ref().is_none_or(|account| account.earlier_finality.recorded == record) {
+            return true;
         }
-        if !self.write_old_disk_record(record) {
-            return self.cx.clock.wake_after(Timer::Retry);
+        // The numbers are the old key's until the device has followed the new one.
+        if self.has_unheeded_ledger_key() || !self.write_old_disk_record(record) {
+            self.cx.clock.wake_after(Timer::Retry);
+            return false;
         }
         self.account.as_mut().expect("it was just read").earlier_finality.recorded = record;
+        true
     }
 
     /// What the file should say now.
     fn old_disk_record(&self) -> Option<Record> {
+        let (roots, awaits_income) = (self.awaited_roots(), self.awaits_income());
+        if roots.is_none() && !awaits_income {
+            return None;
+        }
+        Some(Record { ledger: self.role.network().ledger().address(), roots, awaits_income })
+    }
+
+    fn awaited_roots(&self) -> Option<Roots> {
         let earlier = &self.account.as_ref()?.earlier_finality;
         if !earlier.awaits_any_root() {
             return None;
@@ -70,8 +84,7 @@ impl<D: Disk> Device<D> {
         }
         // Until she is ready the newest root keeps changing, and the next run will find it in any case.
         let awaited = if earlier.at_ready.is_some() { self.highest_signed(earlier) } else { earlier.inherited_root };
-        let roots = Roots { at_start: earlier.root_at_start, certified: earlier.certified_root, awaited };
-        Some(Record { ledger: self.role.network().ledger().address(), roots: Some(roots) })
+        Some(Roots { at_start: earlier.root_at_start, certified: earlier.certified_root, awaited })
     }
 
     /// False if the disk has no room.

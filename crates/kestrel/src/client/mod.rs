@@ -213,8 +213,15 @@ fn claim(api: &Api, id: BlockId, yes: bool) -> Result<Value> {
 }
 
 fn overrule(api: &Api, yes: bool) -> Result<Value> {
-    if api.get("status")?["can_overrule"] != true {
+    let status = api.get("status")?;
+    if status["can_overrule"] != true {
         return Ok(json!({ "overruled": null }));
+    }
+    if status["may_sign"] == true {
+        eprintln!(
+            "This wallet lacks a payment that you have received. Your balance will leave that out until it comes."
+        );
+        return api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true })));
     }
     match &api.get("wallet/overrule")?["last_known_payment"] {
         Value::Null => eprintln!("This wallet knows of no payment of yours."),

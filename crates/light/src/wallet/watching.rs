@@ -149,7 +149,8 @@ impl LightWallet {
         if may_bring_new_money { Urgency::Awaited } else { Urgency::Next }
     }
 
-    pub(super) fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
+    /// A payment's entry, if that is open.
+    pub fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
         self.payments.get(send).filter(|entry| entry.closed_at.is_none())
     }
 

@@ -45,9 +45,9 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
     }
 
-    /// In place of 404, while a light wallet asks about a payment that its history may have lost.
+    /// In place of 404, while a device asks about a payment that it may have had and lost.
     pub fn looking_up() -> Self {
-        let detail = "this light wallet's history may have lost that payment, so it is asking a full node; try again";
+        let detail = "this device may have lost its record of that payment, and is asking others; try again";
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("looking-up")
     }
 

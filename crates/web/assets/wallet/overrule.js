@@ -17,16 +17,18 @@ export function overrule(_, { watch, left }) {
       (error) => show(complaint, note("bad", "warning", explain(error))),
     );
   };
-  const button = h("button", { hidden: true, onclick }, t("overrule-confirm"));
+  // An owner who may pay already waits only for her balance, and risks nothing.
+  const isForBalance = state.wallet?.may_sign === true;
+  const button = h("button", { hidden: true, onclick }, t(isForBalance ? "income-confirm" : "overrule-confirm"));
   // More of her history may arrive while she reads.
   watch(oneAtATime(async () => {
     show(last, describe((await call("wallet/overrule")).last_known_payment));
-    button.hidden = !state.wallet.can_overrule;
+    button.hidden = !state.wallet.can_overrule || state.wallet.may_sign !== isForBalance;
   }, left));
   return [
-    heading(t("overrule-title")),
-    last,
-    note("bad", "warning", t("overrule-warning")),
+    heading(t(isForBalance ? "income-title" : "overrule-title")),
+    !isForBalance && last,
+    isForBalance ? note("care", "wait", t("income-warning")) : note("bad", "warning", t("overrule-warning")),
     complaint,
     h("a.button.main", { href: to("") }, t("overrule-keep-waiting")),
     button,

@@ -22,7 +22,7 @@ struct Request {
 
 #[derive(Serialize, ToSchema)]
 pub struct Overruled {
-    /// The wait that has ended, `ledger`, `neighbours` or `own_blocks`. Null if there was none to overrule.
+    /// The wait that has ended, `ledger`, `neighbours`, `own_blocks` or `income`. Null if there was none to overrule.
     overruled: Option<&'static str>,
 }
 
@@ -60,6 +60,9 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
 ///
 /// Show her her last known payment first. If she has signed any block since, the next one makes her a cheat for
 /// good, and one of the two is rejected. Each call ends one wait. She still signs only after a peer has answered.
+///
+/// If she may sign already, this ends the wait for a payment that she had claimed on a lost disk. That risks nothing:
+/// her balance is told without it until it comes.
 #[utoipa::path(post, path = "/v1/wallet/overrule", request_body = Request, responses(
     (status = 200, description = "The wait is over, or there was none", body = Overruled),
     (status = 422, description = "It was not confirmed"),
@@ -70,7 +73,8 @@ pub async fn overrule(State(wallet): State<Arc<Wallet>>, body: Bytes) -> Result<
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, r#"the body must be {"confirm": true}"#));
     }
     let overruled = wallet.handle.with(|device| {
-        let wait = device.readiness().and_then(|readiness| readiness.waits_for());
+        let signing_wait = device.readiness().and_then(|readiness| readiness.waits_for());
+        let wait = if device.can_give_up_income() { Some("income") } else { signing_wait };
         device.overrule_wait().map(|has_ended| if has_ended { wait } else { None })
     });
     match overruled.await? {

@@ -1,0 +1,76 @@
+//! A receive names only the id of its send, and can come back to an old disk without that. The owner was told of money that
+//! the device then knows nothing of, not even how much. So it tells no balance until that money has come or has lost.
+//!
+//! The send's last copy may be gone, and only she can decide to go on without it.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+
+use crate::Device;
+
+#[derive(Default)]
+pub(super) struct Wait {
+    /// When she was first found ready to sign with a receive still waiting.
+    since: Option<Duration>,
+    /// Whether the neighbours have had their time to bring the send.
+    is_long: bool,
+}
+
+impl<D: Disk> Device<D> {
+    /// Whether she has long waited for the money of a receive that has come back, and may give that up.
+    pub fn can_give_up_income(&self) -> bool {
+        let wait = self.account.as_ref().and_then(|account| account.earlier_finality.awaits_income.as_ref());
+        wait.is_some_and(|wait| wait.is_long) && self.may_sign()
+    }
+
+    /// Her balance is told without that money from now on. It still counts if it comes.
+    pub(crate) fn give_up_income(&mut self) -> std::io::Result<()> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.earlier_finality.awaits_income = None;
+        tracing::warn!("the owner has overruled the wait for a payment that she had claimed");
+        self.sleep.has_news = true;
+        if self.update_old_disk_record() { Ok(()) } else { Err(std::io::ErrorKind::StorageFull.into()) }
+    }
+
+    pub(super) fn awaits_income(&self) -> bool {
+        self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
+    }
+
+    pub(super) fn poll_awaited_income(&mut self) {
+        if !self.awaits_income() {
+            return;
+        }
+        let is_ready = self.has_compared_chain() && self.role.view().head().is_some();
+        let has_all = is_ready && !self.has_waiting_receive();
+        let (Some(account), clock) = (&mut self.account, &self.cx.clock) else { return };
+        let earlier = &mut account.earlier_finality;
+        if has_all || earlier.has_overruled {
+            earlier.awaits_income = None;
+        } else if let (Some(wait), true) = (&mut earlier.awaits_income, is_ready) {
+            wait.is_long = clock.expired(Timer::Hearsay, *wait.since.get_or_insert(clock.now()));
+        }
+    }
+
+    fn has_waiting_receive(&self) -> bool {
+        if let Some(wallet) = self.role.wallet() {
+            let mut incoming = wallet.open_entries().filter(|(send, _)| send.account != self.cx.identity.address());
+            return incoming.any(|(_, entry)| entry.claim.is_some() && entry.judgement.verdict == Verdict::Waiting);
+        }
+        let lattice = self.lattice();
+        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return false };
+        let mut unsettled = lattice.unanchored(owner).iter().copied().chain(lattice.unsettled_receives(owner));
+        unsettled.any(|at| lattice.status(at).verdict == Verdict::Waiting && lattice.block(at).source_id().is_some())
+    }
+
+    /// Whether the owner has claimed a send that is neither held nor known to have lost.
+    pub(crate) fn has_claimed_unheld(&self, send: &BlockId) -> bool {
+        if let Some(wallet) = self.role.wallet() {
+            return wallet.open_entry(send).is_some_and(|entry| entry.claim.is_some());
+        }
+        let (lattice, owner) = (self.lattice(), self.cx.identity.address());
+        self.account.is_some() && lattice.awaiting(*send).any(|account| lattice.address(account) == owner)
+    }
+}

@@ -1,0 +1,80 @@
+//! The owner's receive can come back to an old disk without the send that it names. She is then told no balance that leaves
+//! that payment out, and it is not denied.
+
+use kestrel_device::Lookup;
+use kestrel_lattice::BlockId;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const OWNER: usize = 2;
+const PAYER: usize = 3;
+const WITNESS: usize = 4;
+const TOLD: u64 = BALANCE + 272 - 389;
+
+/// She is paid, claims and pays. Her chain comes back from her witness, and only the payer has the send.
+fn get_claim_back(kinds: &str, has_ledger: bool) -> (Mesh, BlockId) {
+    println!("{kinds}, with the ledger: {has_ledger}");
+    let mut mesh = Mesh::new(kinds);
+    let old = mesh.backup(OWNER);
+    mesh.join(PAYER, OWNER);
+    let income = mesh.pay(PAYER, OWNER, 272);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &income));
+    mesh.cut_off(PAYER);
+    mesh.join(OWNER, WITNESS);
+    let paid = mesh.pay(OWNER, WITNESS, 389);
+    mesh.within(10, |mesh| mesh.is_saved(OWNER, &paid));
+    assert_eq!(mesh.balance(OWNER), TOLD);
+
+    mesh.start_from(OWNER, old);
+    mesh.join(OWNER, WITNESS);
+    if has_ledger {
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    }
+    mesh.within(130, |mesh| mesh[OWNER].may_sign());
+    assert_eq!(mesh.verdict(OWNER, &income), None);
+    (mesh, income)
+}
+
+fn denies_nothing(mesh: &mut Mesh, income: &BlockId) -> bool {
+    !mesh[OWNER].has_compared() || mesh.balance(OWNER) == TOLD && mesh[OWNER].look_up_payment(income) != Lookup::Absent
+}
+
+#[test]
+fn her_balance_waits_for_the_send_even_across_a_restart() {
+    for (kinds, has_ledger) in [("LGFll", true), ("LGFll", false), ("LGlll", true), ("LGlll", false)] {
+        let (mut mesh, income) = get_claim_back(kinds, has_ledger);
+        mesh.throughout(200, |mesh| denies_nothing(mesh, &income));
+        mesh.cut_power(OWNER);
+        mesh.join(OWNER, WITNESS);
+        mesh.throughout(200, |mesh| denies_nothing(mesh, &income));
+
+        mesh.join(PAYER, OWNER);
+        mesh.within(130, |mesh| {
+            assert!(denies_nothing(mesh, &income));
+            mesh[OWNER].has_compared()
+        });
+        assert!(!mesh[OWNER].can_overrule());
+    }
+}
+
+#[test]
+fn she_trades_meanwhile_and_may_give_up_on_a_send_that_never_comes() {
+    for kinds in ["LGFll", "LGlll"] {
+        let (mut mesh, income) = get_claim_back(kinds, true);
+        assert!(!mesh[OWNER].overrule_wait().unwrap(), "the send may be on its way");
+        for new in [mesh.pay(OWNER, WITNESS, 3), mesh.pay(WITNESS, OWNER, 3)] {
+            mesh.within(5, |mesh| mesh.is_applied(OWNER, &new) && mesh[OWNER].may_show_provisional(&new));
+        }
+        mesh.within(130, |mesh| mesh[OWNER].can_overrule());
+        assert!(!mesh[OWNER].has_compared() && mesh[OWNER].overrule_wait().unwrap());
+
+        for _ in 0..2 {
+            mesh.within(130, |mesh| mesh[OWNER].has_compared());
+            assert_eq!(mesh.balance(OWNER), TOLD - 272);
+            mesh.throughout(20, |mesh| mesh[OWNER].look_up_payment(&income) == Lookup::Pending);
+            mesh.cut_power(OWNER);
+            mesh.join(GATEWAY, OWNER);
+        }
+    }
+}
