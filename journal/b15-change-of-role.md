@@ -27,3 +27,14 @@ A tester then went back from `--light` in a cut-off village, with no checkpoint 
 Only final payments were compared, and she was not its witness, so the start was not refused either. A full node is now also behind while it lacks a payment to her that the light log has counted, unless that has lost for good.
 
 The test is `going_back_to_a_full_node_denies_no_provisional_payment`. The cost is the same 503s, until a neighbour brings that payment. Refusing the start would have stopped her trade.
+
+## The balance was then withheld for good
+A tester showed that this wait had no end if no neighbour ever brought the payment, or if it was far along a dead branch, where the checkpoints do not show that it has lost.
+
+**Cause.** The node waited for others to bring what was in its own folder.
+
+**Fix.** Once it has the light wallet's checkpoints, it takes the proofs of those payments from the light log into its lattice (`import_light_proofs`). So it waits for no block, and the payment reaches the ledger.
+
+**Tests.** `nor_does_it_withhold_her_balance_for_ever` and `nor_if_the_payment_is_far_along_a_dead_branch`. The test above required that no balance be told, and now requires that none be told without the payment.
+
+**Cost.** Those blocks go in past the caps on an account. A light wallet's own limits bound them.

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor};
+use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
 use kestrel_light::LightWallet;
+use kestrel_proof::{Builder, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, View};
@@ -22,8 +23,8 @@ pub(crate) struct OtherRole {
     successors: Vec<Successor>,
     /// A light wallet's final payments. A full node may get them as news, from a neighbour that is behind.
     finals: BTreeSet<BlockId>,
-    /// The provisional payments that it has counted, and that the lattice lacked at the start.
-    lacking: Vec<BlockId>,
+    /// Its proofs of the provisional payments that it has counted, until the lattice has them. No other device may.
+    proofs: Option<Verified>,
     /// What the owner has claimed and lost for good. That counts against her limit in either role.
     losses: BTreeMap<BlockId, Loss>,
 }
@@ -42,11 +43,25 @@ impl<D: Disk> Device<D> {
         let awaited = self.role.other_role().awaited(self.role.network());
         match &self.role {
             _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => {
-                let lattice = &full.lattice;
-                lattice.last_checkpoint().0 < awaited || full.other_role.lacking.iter().any(|id| may_come(lattice, id))
-            }
+            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited || full.other_role.proofs.is_some(),
             AnyRole::Light(_) => awaited > 0,
+        }
+    }
+
+    /// Gives a full node the light log's proofs, once it has the settled blocks that they start from.
+    ///
+    /// The light wallet has checked them and bounded their size, so no cap applies.
+    pub(crate) fn import_light_proofs(&mut self) {
+        let AnyRole::Full(full) = &mut self.role else { return };
+        if full.other_role.proofs.is_none() || self.cx.storage_full {
+            return;
+        }
+        if full.lattice.last_checkpoint().0 >= full.other_role.awaited(full.lattice.network())
+            && let Some(proofs) = full.other_role.proofs.take()
+        {
+            let heads = proofs.insert_into(&mut full.lattice, |_, _| true);
+            full.lattice.update();
+            heads.into_iter().for_each(|head| full.gossip.announce(head, None));
         }
     }
 
@@ -108,12 +123,8 @@ pub(crate) fn check_light_log(
     if stranded > 0 {
         return Err(Error::UnsettledInLightLog(stranded));
     }
-    let counted = wallet.entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
     Ok(OtherRole {
-        lacking: counted
-            .map(|(send, _)| *send)
-            .filter(|id| id.account != identity.address() && may_come(lattice, id))
-            .collect(),
+        proofs: provisional_proofs(&wallet, lattice, &identity.address()),
         losses: losses(&wallet, &identity.address()),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
@@ -126,9 +137,19 @@ fn losses(wallet: &LightWallet, owner: &Address) -> BTreeMap<BlockId, Loss> {
     claimed.filter_map(|(send, _)| Some((*send, Loss::of(&view.payment(send)?, owner)?))).collect()
 }
 
-/// Whether a block is not held, and has not lost for good.
-fn may_come(lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
-    lattice.find(id).is_none() && !lattice.is_dead(id)
+/// The proofs of the provisional payments to the owner that a light wallet has counted, and that a lattice has not decided.
+fn provisional_proofs(wallet: &LightWallet, lattice: &Lattice<impl BlockStore>, owner: &Address) -> Option<Verified> {
+    let mut builder = Builder::new(wallet.held(), usize::MAX);
+    for (send, entry) in wallet.open_entries() {
+        let is_counted = send.account != *owner && !entry.judgement.is_final && entry.judgement.moved > 0;
+        let is_decided = lattice.find(send).is_some_and(|at| lattice.status(at).verdict != Verdict::Waiting);
+        if is_counted && !is_decided && !lattice.is_dead(send) {
+            let proved = builder.whole(usize::MAX, |builder| builder.add_payment(owner, send, Sources::Fewest));
+            _ = proved.or_else(|_| builder.whole(usize::MAX, |builder| builder.add_chain(send)));
+        }
+    }
+    let evidence = builder.finish().for_full_node();
+    if evidence.runs.is_empty() { None } else { Some(evidence.trusted(lattice.network())) }
 }
 
 /// The light wallet that a log describes, if there is one of this network.

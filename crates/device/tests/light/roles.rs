@@ -1,6 +1,7 @@
 //! Adding or dropping `--light` takes back nothing that the other role has shown as final.
 
 use kestrel_device::Lookup;
+use kestrel_proof::Judgement;
 use kestrel_wallet::Refusal;
 use kestrel_wallet::page::Limit;
 
@@ -94,7 +95,6 @@ fn going_back_to_a_full_node_denies_no_provisional_payment() {
 
 /// The payment's only other copies are gone, and the node is level with the ledger.
 #[test]
-#[should_panic(expected = "her balance is still withheld")]
 fn nor_does_it_withhold_her_balance_for_ever() {
     let (relay, payer) = (3, 4);
     let mut mesh = Mesh::new("LGFFll");
@@ -112,6 +112,33 @@ fn nor_does_it_withhold_her_balance_for_ever() {
     mesh.within(200, |mesh| mesh[OWNER].may_sign());
     mesh.wait(600);
     assert!(mesh[OWNER].has_compared(), "her balance is still withheld");
+    assert!(mesh.is_final(LEDGER, &paid) && mesh.balance(OWNER) == BALANCE + 2000);
+}
+
+/// The payment is not the first block of its branch, so the checkpoints do not show that it has lost.
+#[test]
+fn nor_if_the_payment_is_far_along_a_dead_branch() {
+    let (relay, payer, stranger) = (3, 4, 5);
+    let mut mesh = Mesh::new("LGFFll");
+    change_role(&mut mesh);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
+    mesh.cut(GATEWAY, OWNER);
+    mesh.chain(&[payer, relay, OWNER]);
+    mesh.wait(30);
+    (0..5).for_each(|_| _ = mesh.pay(payer, relay, 1));
+    let paid = mesh.pay(payer, OWNER, 2000);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &paid));
+    mesh.cut_off(OWNER);
+    mesh.town.send(payer, stranger, 1);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+
+    change_role(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, |mesh| mesh[OWNER].has_compared());
+    mesh.within(30, |mesh| mesh[OWNER].payment(&paid) == Some(Judgement::DEAD));
+    assert_eq!((mesh.balance(OWNER), lost(&mut mesh)), (BALANCE, 2000));
 }
 
 fn lost(mesh: &mut Mesh) -> u64 {
