@@ -108,6 +108,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
 | B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
+| B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |
 | B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |

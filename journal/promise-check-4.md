@@ -163,5 +163,6 @@ Some first tries at the small cases showed nothing. That of finding 4 passed unt
 That one, and the cases of the failed check, each failed once to set up, through mistakes in the scripts.
 
 ## Since this check
-The flip on a full disk, the late claim in the changes, the pages across a restart and [the stale certified node](b15-stale-certified-node.md) are fixed. The other three finds are in the README's known issues, each with a test.
+The flip on a full disk, the late claim in the changes, the pages across a restart and [the stale certified node](b15-stale-certified-node.md) are fixed. So are [the lost losses](b16-losses-after-a-lost-disk.md),
+[the receive without its send](b15-answers-before-catching-up.md#a-receive-came-back-without-its-send), [the history that said saved](b13-history-and-retry.md) and [the withheld flip](b15-withheld-flip.md).
 The check was not repeated after those fixes, or after the reserve of disk was removed.

@@ -770,6 +770,42 @@ def pages_miss_a_payment_that_is_claimed_between_them(binary, trigger):
 
 
 @case
+def a_withheld_flip_is_told_as_a_payment(binary, trigger):
+    """P43. A payment flips while a wiped full phone withholds provisional verdicts, and becomes final before that ends."""
+    with running(binary, "fs-F F-G fc-F fc'-F") as mesh:
+        stall, kiosk = mesh["fs F"]
+        mesh.cut("F-G fc-F fc'-F")
+        signed = {mesh.nodes[name].order(stall, cents)[1]["id"]: name for name, cents in (("fc", 1), ("fc'", 2))}
+        winner, loser = sorted(signed)
+        time.sleep(11)
+        stall.restart("empty" if trigger else None)
+        rig.wait_for(lambda: (view := stall.status()) and view["may_sign" if not trigger else "caught_up"], START_S, "start")
+        told, events = stall.call("changes"), []
+
+        def follow():
+            nonlocal told
+            told = stall.call(f"changes?since={told['cursor']}")
+            rule.require(not told["reset"], "the changes began again")
+            events.extend((change["event"], change["payment"]) for change in told["changed"] if change["payment"]["id"] == loser)
+            return events and not events[-1][1]["can_flip"]
+
+        for id in (loser, winner):
+            blocks = stall.status()["blocks"]
+            mesh.heal(f"{signed[id]}-F")
+            rig.wait_for(lambda: kiosk.payment(id) and stall.status()["blocks"] > blocks, START_S, "payment")
+            poll(follow, bool, 3)
+        mesh.cut("fs-F")
+        mesh.heal("F-G")
+        kiosk.see_final(loser)
+        mesh.cut("F-G")
+        time.sleep(11)
+        mesh.heal("fs-F")
+        rig.wait_for(follow, START_S, "final verdict")
+        heard = [(event, payment["verdict"]) for event, payment in events]
+        return heard.count(("flip", "lost")) != 1 and f"the client was told {heard}"
+
+
+@case
 def old_write_off_hides_a_new_loss(binary, trigger):
     """P49. A stall writes off a loss, and becomes a light wallet, whose history lacks that loss. Then it is cheated again."""
     with running(binary, "fk-G fs-fk fc-fk fd-fk fc'-G fd'-G") as mesh:

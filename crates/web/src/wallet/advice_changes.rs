@@ -2,7 +2,7 @@
 //!
 //! The history knows when a payment's own state changes. Its advice also rests on other people's blocks, on checks and on the
 //! owner's limit, and is worked out only when somebody asks. So while a client follows the changes, it is worked out again.
-//! The same goes for a final payment that is claimed late, or whose payer cheats.
+//! The same goes for a final payment that is claimed late, or whose payer cheats, and for a flip that could not be told when it happened.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -31,6 +31,8 @@ pub struct AdviceChanges {
     next_checked: u32,
     /// The final payments that have changed since the history stopped following them, as they were last found.
     changed_late: BTreeMap<u32, State>,
+    /// The payments that have flipped while their verdicts were withheld, each with the version at which that ended.
+    withheld_flips: BTreeMap<u32, Option<u64>>,
 }
 
 struct Seen {
@@ -48,6 +50,16 @@ impl AdviceChanges {
         self.seen.iter().filter(move |(_, seen)| seen.changed > version).map(|(number, _)| *number)
     }
 
+    /// A client could not be told that this payment has flipped.
+    pub fn note_withheld_flip(&mut self, number: u32) {
+        self.withheld_flips.insert(number, None);
+    }
+
+    /// Whether such a flip can be told now, and could not at that version.
+    pub fn has_released_flip(&self, number: u32, version: u64) -> bool {
+        self.withheld_flips.get(&number).is_some_and(|released| released.is_some_and(|at| at > version))
+    }
+
     /// Looks at some payments again, unless it has just done so.
     pub fn look(&mut self, view: &View<'_>) {
         if self.looked_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
@@ -61,10 +73,16 @@ impl AdviceChanges {
         let mut unsettled = Vec::from_iter(history.unsettled().filter(is_incoming));
         unsettled.sort_unstable();
         self.changed_late.retain(|number, _| history.entries().contains_key(number));
+        self.withheld_flips.retain(|number, _| history.entries().get(number).is_some_and(|entry| entry.flipped > 0));
         self.seen.retain(|number, _| {
-            latest.contains(number) || unsettled.binary_search(number).is_ok() || self.changed_late.contains_key(number)
+            let is_kept = self.changed_late.contains_key(number) || self.withheld_flips.contains_key(number);
+            is_kept || latest.contains(number) || unsettled.binary_search(number).is_ok()
         });
         self.check_in_turn(view);
+        let withheld = self.withheld_flips.iter().filter(|(_, released)| released.is_none());
+        for number in Vec::from_iter(withheld.map(|(number, _)| *number).take(CHECKED_AT_ONCE)) {
+            self.note(view, number);
+        }
 
         let in_turn = &unsettled[unsettled.partition_point(|number| *number < self.next_turn)..];
         self.next_turn = in_turn.get(AT_ONCE).copied().unwrap_or(0);
@@ -86,10 +104,16 @@ impl AdviceChanges {
 
     /// Looks at one payment. Call it for each that a client is told of, or a change back would go unnoticed.
     pub fn note(&mut self, view: &View<'_>, number: u32) {
-        let hash = self.hasher.hash_one(view.payment(number).ok());
+        let payment = view.payment(number).ok();
+        let hash = self.hasher.hash_one(&payment);
         if self.seen.get(&number).is_none_or(|seen| seen.hash != hash) {
             self.version += 1;
             self.seen.insert(number, Seen { hash, changed: self.version });
+        }
+        if payment.is_some()
+            && let Some(released) = self.withheld_flips.get_mut(&number)
+        {
+            released.get_or_insert(self.version);
         }
     }
 }

@@ -149,8 +149,12 @@ fn changed_since(
     let mut changed = Vec::new();
     for number in numbers {
         advice.note(view, number);
-        let event = if entries[&number].flipped > since { "flip" } else { "payment" };
-        changed.extend(view.payment(number).ok().map(|payment| Change { event, payment }));
+        let is_flip = entries[&number].flipped > since || advice.has_released_flip(number, advice_since);
+        match view.payment(number) {
+            Ok(payment) => changed.push(Change { event: if is_flip { "flip" } else { "payment" }, payment }),
+            Err(_) if is_flip => advice.note_withheld_flip(number),
+            Err(_) => {}
+        }
     }
     Some(changed)
 }
