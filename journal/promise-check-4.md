@@ -102,7 +102,7 @@ In the 27 extended runs, clients polled `/v1/changes` 74,447 times, and read 82,
 - In 27 of 189,565 comparisons under load, a poller had other advice than the history. In those that were examined, the advice had just changed back, or the event was about 12 s late behind a burst, which is [a known cost](b17-stale-advice-in-the-stream.md).
 - The phones of 85499259 that ran a1996c31 are left out of these counts. They showed the stale advice and the missed payment that have been fixed since.
 
-**Not explained.** A light wallet's check of a payment with no cheat in its past was sometimes `failed`, so that it was called risky: 39 payments in 19027500, some for 8 s or more, while the ledger was restarting. Six small cases did not show it.
+**Not explained.** A light wallet's check of a payment with no cheat in its past was sometimes `failed`, so that it was called risky: 39 payments in 19027500, some for 8 s or more, while the ledger was restarting. Six small cases did not show it. [One cause](b17-check-failed-by-a-late-node.md) has been found since.
 
 ### The runs
 *Current* is `bench/history.py`, and *saved* is that script as at 30086d5. *Extended* is the current one with the clients above and further faults and requests, and is not in the repository:

@@ -481,3 +481,27 @@ fn a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run()
     let seconds = seconds_risky_after_payer_dies(300);
     assert!(seconds <= 30, "an honest payment was risky for {seconds} s");
 }
+
+/// A kiosk has passed the payment. A gateway then comes into reach, and answers before it has been given the payer's money.
+#[test]
+fn a_better_node_gets_its_time_to_take_a_payment_before_the_check_fails() {
+    const PAYER: usize = 3;
+    const KIOSK: usize = 4;
+    let mut mesh = Mesh::new("LGllG");
+    mesh.join(LEDGER, GATEWAY);
+    mesh.chain(&[STALL, KIOSK, PAYER]);
+    mesh.wait(10);
+    let source = mesh.pay(KIOSK, PAYER, 500);
+    mesh.within(10, |mesh| mesh.is_claimed(PAYER, &source));
+    let send = mesh.pay(PAYER, STALL, mesh.balance(PAYER));
+    mesh.within(10, |mesh| mesh.is_applied(STALL, &send) && mesh.check(STALL, &send) == Check::Passed);
+    mesh.wait(10);
+
+    mesh.cut_off(STALL);
+    mesh.delay(STALL, GATEWAY, Duration::from_millis(200));
+    mesh.join(STALL, GATEWAY);
+    mesh.within(10, |mesh| {
+        assert!(matches!(mesh.check(STALL, &send), Check::Passed | Check::Pending));
+        mesh.is_final(STALL, &send)
+    });
+}
