@@ -99,6 +99,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B12 | [Forfeited money had no way back](b12-forfeits-paid-out.md) |
 | B12 | [Saved payments that never got out with a walker](b12-walkers.md) |
 | B13 | [A power cut took back "final"](b13-final-is-durable.md) |
+| B13 | [The history said saved, and a retry said not](b13-history-and-retry.md) |
 | B13 | [A saved payment was unsaved again if it lost while the disk was full](b13-saved-after-a-flip.md) |
 | B14 | [A light wallet showed provisional money as final](b14-provisional-shown-as-final.md) |
 | B14 | [A wallet that had missed a ledger key kept what that key had voided](b14-missed-ledger-key.md) |
@@ -107,10 +108,13 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
 | B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
+| B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |
 | B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
+| B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
+| B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
