@@ -6,24 +6,26 @@
 //! the lattice is level. So neither change takes back a block of hers, a verdict or finality.
 //!
 //! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
-//! device stays a full node: only the lattice witnesses, answers and vouches.
+//! device stays a full node: only the lattice witnesses, answers queries and vouches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Verdict};
-use kestrel_light::{Destination, Exchange, LightWallet, cheat_evidence};
-use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Signature, Verdict};
+use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_evidence};
+use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified};
 use kestrel_store::{Disk, Error, File};
-use kestrel_sync::{Clock, Timer, gossip};
+use kestrel_sync::{Clock, Peer, Timer, gossip};
 use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
+use super::roots::ACCOUNTS_A_SLICE;
+use super::serving::Source;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
-use crate::{Context, Device};
+use crate::{Context, Device, Offence};
 
 pub(crate) struct StandIn<D: Disk> {
     pub light: Light<D>,
@@ -31,7 +33,8 @@ pub(crate) struct StandIn<D: Disk> {
     is_serving: bool,
     /// Until she does: the runs of her wallet log that it has yet to take.
     pending: BTreeMap<BlockId, Run>,
-    /// It has no links, since the lattice exchanges evidence with the neighbours.
+    /// Its links are to the full neighbours, whose stand-ins may have what neither lattice has. The lattice exchanges
+    /// evidence with the light ones.
     exchange: Exchange,
     /// The cheats that it has been shown from the lattice.
     cheats: BTreeSet<Address>,
@@ -39,6 +42,15 @@ pub(crate) struct StandIn<D: Disk> {
     shown_head: Option<(BlockId, Duration)>,
     /// When it may next be compared with the lattice.
     compare_at: Duration,
+    standing_state: Option<StandingState>,
+}
+
+/// The lattice's state at the last checkpoint before the newest ledger key.
+struct StandingState {
+    /// The lattice's resets, and whether it was switching keys. A change of either voids the tree.
+    history: (u32, bool),
+    /// None once the stand-in has been given the owner's leaf in it, if she has one.
+    tree: Option<State>,
 }
 
 /// What a node knows of its stand-ins in this run.
@@ -124,8 +136,8 @@ impl<D: Disk> StandIn<D> {
         if let Some(checkpoint) = lattice.network().handover() {
             light.wallet.follow_key_rotation(&Clock::default(), checkpoint);
         }
-        let (is_serving, pending, exchange, cheats, shown_head, compare_at) = Default::default();
-        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at }))
+        let (is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state) = Default::default();
+        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state }))
     }
 
     /// Offers it a run of the owner's. Says whether it is done with that, or None if she does not wait for it.
@@ -155,6 +167,67 @@ impl<D: Disk> StandIn<D> {
     }
 }
 
+/// Trading with the neighbours' stand-ins, as two light wallets do. A full node that has none ignores these messages.
+impl<D: Disk> StandIn<D> {
+    fn update_links(&mut self, cx: &Context<D>) {
+        let is_linked = |peer: &Peer| self.is_serving && cx.neighbours.get(peer).is_some_and(|it| !it.is_light);
+        for (peer, _) in Vec::from_iter(self.exchange.links().filter(|(peer, _)| !is_linked(peer))) {
+            self.exchange.link_down(peer);
+        }
+        // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
+        for (&peer, _) in cx.neighbours.iter().filter(|(_, it)| it.head_exchange.has_answered()) {
+            self.link_up(cx, peer);
+        }
+    }
+
+    fn link_up(&mut self, cx: &Context<D>, peer: Peer) {
+        let neighbour = &cx.neighbours[&peer];
+        let is_phone = !peer.is_circuit() && neighbour.key != *self.light.network().ledger();
+        if !self.is_serving || !is_phone || neighbour.is_light || self.exchange.has_link(peer) {
+            return;
+        }
+        self.exchange.link_up(peer, neighbour.address, true);
+        // Lattices tell each other of cheats, so the first offers name none.
+        let hello = self.light.wallet.hello();
+        self.light.wallet.greet(&cx.clock, &mut self.exchange, peer, neighbour.address, &hello);
+    }
+
+    pub(crate) fn hear_offer(&mut self, cx: &Context<D>, peer: Peer, items: &[Item]) {
+        self.link_up(cx, peer);
+        if self.exchange.has_link(peer) {
+            self.exchange.hear_offer(peer, items);
+            self.light.wallet.hear_offer(&cx.clock, &mut self.exchange, (peer, cx.address_of(peer)), items);
+        }
+    }
+
+    pub(crate) fn hear_want(&mut self, cx: &Context<D>, peer: Peer, want: Want) {
+        self.link_up(cx, peer);
+        if self.exchange.has_link(peer) {
+            self.exchange.hear_want(peer, want);
+            self.light.wallet.hear_want(&cx.clock, &mut self.exchange, (peer, cx.address_of(peer)), want.item);
+        }
+    }
+}
+
+impl<D: Disk> Full<D> {
+    /// Takes the answer of a neighbour's stand-in, if it was asked for. The lattice holds what it can of that too.
+    pub(crate) fn hear_supply_for_stand_in(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        (item, page_end): (&Item, Option<BlockId>),
+        evidence: Evidence,
+    ) -> Result<Verified, Offence> {
+        let Some(stand_in) = &mut self.stand_in else { return Ok(Verified::default()) };
+        let Some(is_needed) = stand_in.exchange.hear_supply(peer, item, page_end) else {
+            return Ok(Verified::default());
+        };
+        let verified = stand_in.light.hear_supply(cx, peer, item, is_needed, evidence.clone())?;
+        self.take_evidence(cx, peer, Source::Neighbour(cx.address_of(peer)), evidence)?;
+        Ok(verified)
+    }
+}
+
 /// What the lattice tells the stand-in.
 impl<D: Disk> Full<D> {
     pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
@@ -175,18 +248,21 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, and payments to the owner.
+    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, refusals and payments to the owner.
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
+        self.share_standing_leaf(cx);
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
+        stand_in.update_links(cx);
         stand_in.pending.retain(|_, run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
         if let Some(root) = self.roots.newest()
             && stand_in.light.wallet.root().is_none_or(|known| known.minute < root.minute)
         {
             stand_in.light.wallet.hear_root(root);
         }
+        stand_in.light.wallet.set_refused(lattice.refused().map(|account| lattice.address(account)).collect());
         // Blocks have no proofs while a bundle is partly in.
         let has_proofs = !self.sessions.is_admitting();
         if lattice.cheats().len() != stand_in.cheats.len() {
@@ -237,6 +313,42 @@ impl<D: Disk> Full<D> {
         stand_in.show(&cx.clock, builder.finish_message());
     }
 
+    /// Gives it her leaf at the last checkpoint before a new ledger key, if that key has voided all of hers that it had.
+    ///
+    /// No root of a replaced key is believed, but the new key's first checkpoint names the one before it by hash, so the lattice
+    /// can work that state out. The root has no signature and no date. Like any of a replaced key, it proves nothing to others.
+    fn share_standing_leaf(&mut self, cx: &Context<D>) {
+        let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &self.account, &self.lattice) else {
+            return;
+        };
+        let (wallet, owner) = (&mut stand_in.light.wallet, cx.identity.address());
+        if !stand_in.is_serving || wallet.held().leaves(&owner).next().is_some() {
+            stand_in.standing_state = None;
+            return;
+        }
+        let Some(first) = lattice.network().handover() else { return };
+        let is_tied = lattice.last_checkpoint().0 >= first.number && lattice.equivocation().is_none();
+        let is_busy = self.next_network.is_some() || self.sessions.is_admitting();
+        if !is_tied || is_busy || first.number == 1 || lattice.anchored(account.account()) == 0 {
+            return;
+        }
+        let (number, history) = (first.number - 1, (lattice.resets(), lattice.is_switching()));
+        stand_in.standing_state.take_if(|state| state.history != history);
+        let begin = || StandingState { history, tree: Some(State::at(lattice, number)) };
+        let state = stand_in.standing_state.get_or_insert_with(begin);
+        let Some(tree) = &mut state.tree else { return };
+        let Some(hash) = tree.work(lattice, ACCOUNTS_A_SLICE) else { return cx.clock.wake_after(Timer::NextSlice) };
+
+        let root = StateRoot { number: tree.number(), hash, minute: 0, signature: Signature::default() };
+        let prover = FullProver::new(lattice, Some((tree, root)));
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        if let Some(base) = prover.newest(&owner) {
+            _ = builder.add_base(base.id(), &[], 0);
+        }
+        wallet.admit_trusted(&cx.clock, builder.finish_message());
+        state.tree = None;
+    }
+
     fn share_payment(&mut self, cx: &Context<D>, send: &BlockId) {
         let Some(stand_in) = &mut self.stand_in else { return };
         let (prover, owner) = (self.roots.prover(&self.lattice), cx.identity.address());
@@ -278,9 +390,7 @@ impl<D: Disk> Full<D> {
         }
         let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
         let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
-        // The lattice calls an account's money untraced if it has refused some of its blocks, and a stand-in would not.
-        let has_refused = lattice.refused().next().is_some();
-        if has_served && (is_busy || !is_ahead || has_refused) || !cx.clock.reached(stand_in.compare_at) {
+        if has_served && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
         // The search below reads every send that nobody has claimed.

@@ -1,13 +1,15 @@
 //! What a full node's owner must not lose when she changes store (B28).
 
 use kestrel_device::{Device, Lookup, Message, stand_in_log};
-use kestrel_lattice::{Block, BlockId, StoredProof, Verdict, fixture};
-use kestrel_light::Message as Light;
+use kestrel_lattice::{Address, Block, BlockId, Hash, Run, StoredProof, Verdict, fixture};
+use kestrel_light::{Hello, Message as Light};
+use kestrel_proof::Evidence;
 use kestrel_store::{Disk, Error};
-use kestrel_sync::{Config, gossip};
-use kestrel_wallet::Readiness;
+use kestrel_sync::{Config, Peer, gossip};
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
+use kestrel_wallet::provenance::Origin;
+use kestrel_wallet::{Keep, Message as Owner, Readiness, Refusal};
 
 use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
 use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
@@ -135,6 +137,58 @@ fn an_owner_with_a_settled_loss_is_served_too() {
 }
 
 #[test]
+fn she_can_write_off_a_loss_that_her_stand_in_does_not_list() {
+    let mut mesh = fall_behind_after_loss(true);
+    assert!(mesh[OWNER].has_stand_in() && money(&mut mesh).at_risk == 500);
+    let page = mesh[OWNER].page(LIMIT);
+    let [send] = page.final_losses()[..] else { panic!("there is no loss to write off") };
+    assert_eq!((page.number_of(&send), page.final_loss(&send)), (None, 500));
+    drop(page);
+    assert_eq!(mesh[OWNER].page(Limit { written_off: 500, ..LIMIT }).summary().money.unwrap().at_risk, 0);
+}
+
+/// The marker outlasts a time as a light wallet, so the next full node starts with a stand-in that knows nothing of that time.
+#[test]
+fn a_stand_in_from_before_a_time_as_a_light_wallet_takes_nothing_back() {
+    for (peer, is_other_level, is_held_up) in
+        [(OTHER, false, false), (OTHER, true, false), (OTHER, true, true), (GATEWAY, false, true)]
+    {
+        println!("peer: {peer}, level: {is_other_level}, held up: {is_held_up}");
+        let mut mesh = new_node("LGFF");
+        let earlier = trade(&mut mesh);
+        assert!(mesh[OWNER].keep_all());
+        mesh.stop_meddling();
+        mesh.change_role(OWNER);
+        mesh.join(GATEWAY, OWNER);
+        mesh.within(200, is_served);
+        let sends = [earlier, trade(&mut mesh)].concat();
+        if is_other_level {
+            mesh.join(GATEWAY, OTHER);
+        }
+        mesh.wait(60);
+        mesh.cut_off(OTHER);
+        assert!(mesh[OWNER].keep_all());
+        mesh.change_role(OWNER);
+        assert!(mesh[OWNER].has_stand_in());
+
+        let keeps_word = |mesh: &mut Mesh| {
+            sends.iter().all(|send| takes_nothing_back(mesh, send))
+                && (!mesh[OWNER].has_compared() || mesh.balance(OWNER) == BALANCE + 26)
+        };
+        if is_held_up {
+            hold_up_download(&mut mesh);
+        }
+        mesh.join(peer, OWNER);
+        mesh.throughout(200, keeps_word);
+        finish_download(&mut mesh);
+        mesh.throughout(200, keeps_word);
+        assert!(!mesh[OWNER].has_stand_in() && is_served(&mut mesh));
+        trade(&mut mesh);
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
 fn a_start_as_a_light_wallet_does_not_strand_a_payment_that_only_the_stand_in_holds() {
     let mut mesh = new_node("LGFl");
     mesh.cut_off(OWNER);
@@ -217,16 +271,79 @@ fn her_stand_in_then_has_proof_of_her_money() {
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
 }
 
-/// A new node's lattice has no leaf to give it, so all that it has had are void.
-#[test]
-#[should_panic(expected = "the owner cannot pay")]
-fn so_has_that_of_a_new_node() {
+/// A new node's lattice had no leaf to give it when she went over, so all that it has had are void.
+fn overrule_on_new_node() -> Mesh {
     let mut mesh = Mesh::new("LGFF");
     mesh.lose_disk(OWNER);
     fall_behind(&mut mesh);
-    let mut mesh = trade_and_overrule_after_new_key(mesh);
+    trade_and_overrule_after_new_key(mesh)
+}
+
+#[test]
+fn so_has_that_of_a_new_node() {
+    let mut mesh = overrule_on_new_node();
     let order = mesh.order(OTHER, 1);
     assert!(mesh.submit(OWNER, &order).is_ok(), "the owner cannot pay");
+}
+
+/// She has paid 7, and the 20 that she was paid have no proof here.
+#[test]
+fn that_proof_is_of_no_more_than_she_has_and_outlasts_a_power_cut() {
+    let mut mesh = overrule_on_new_node();
+    let too_much = mesh.order(OTHER, BALANCE + 14);
+    assert!(mesh.submit(OWNER, &too_much).is_err());
+    assert!(mesh[OWNER].keep_all());
+    mesh.cut_power(OWNER);
+    mesh.join(OWNER, OTHER);
+    mesh.wait(300);
+    mesh[OWNER].overrule_wait().unwrap();
+    mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    assert!(mesh[OWNER].has_stand_in());
+    let send = mesh.pay(OWNER, OTHER, BALANCE - 7);
+    mesh.within(10, |mesh| mesh.is_applied(OTHER, &send));
+
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(300, |mesh| mesh.is_final(OWNER, &send) && mesh.balance(OWNER) == 20);
+    mesh.assert_nobody_cheated();
+}
+
+/// Only void checkpoints had the blocks between that leaf and those in her wallet log, and no neighbour has them.
+#[test]
+fn that_leaf_does_not_make_her_sign_over_her_later_blocks() {
+    for has_signed in [true, false] {
+        println!("has signed: {has_signed}");
+        let mut mesh = Mesh::new("LGFF");
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        trade(&mut mesh);
+        mesh.wait(5);
+        mesh.lose_disk(OWNER);
+        fall_behind(&mut mesh);
+        assert!(mesh[OWNER].has_stand_in());
+        if has_signed {
+            mesh.pay(OWNER, GATEWAY, 8);
+            mesh.wait(10);
+        }
+        let head = mesh[OWNER].view().unwrap().head().unwrap();
+        replace_ledger_with_repeats(&mut mesh, 5);
+        hear_of_new_key(&mut mesh);
+        mesh.wait(300);
+        assert!(mesh[OWNER].overrule_wait().unwrap());
+        mesh.wait(300);
+        let order = mesh.order(OTHER, 1);
+        assert!(mesh.submit(OWNER, &order).ok().is_none_or(|send| send.seq > head.seq), "she has forked");
+    }
+}
+
+#[test]
+fn a_second_new_key_does_not_take_that_proof_away() {
+    let mut mesh = overrule_on_new_node();
+    replace_ledger_with_repeats(&mut mesh, 5);
+    mesh.publish_to(OTHER);
+    mesh.wait(300);
+    assert_eq!(*mesh[OWNER].network().ledger(), mesh.town.fixture.ledger.public());
+    mesh[OWNER].overrule_wait().unwrap();
+    mesh.within(300, |mesh| mesh[OWNER].may_sign());
+    mesh.pay(OWNER, OTHER, 1);
 }
 
 #[test]
@@ -288,27 +405,93 @@ fn she_does_not_sign_over_a_block_that_only_a_lost_stand_in_held() {
     }
 }
 
-/// Her lattice has refused some account's blocks. It then calls that account's money untraced, and a stand-in would not.
-fn fall_behind_after_refusal() -> Mesh {
+/// Her lattice refuses some account's blocks, before she goes over or after. Its money is untraced, whoever passes it on.
+#[test]
+fn a_stand_in_serves_beside_a_lattice_that_has_refused_blocks_and_calls_that_money_untraced() {
+    for (is_before, is_after) in [(true, false), (false, true), (false, false)] {
+        println!("before: {is_before}, after: {is_after}");
+        let mut mesh = Mesh::new("LGFF");
+        let stranger = mesh.address(STRANGER);
+        if is_before {
+            mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+        }
+        fall_behind(&mut mesh);
+        assert!(mesh[OWNER].has_stand_in(), "no stand-in serves her");
+        trade(&mut mesh);
+        mesh.cut_off(OWNER);
+        mesh.wait(30);
+        if is_after {
+            mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+        }
+        let direct = mesh.town.send(STRANGER, OWNER, 50);
+        mesh.publish_to(OWNER);
+        mesh.wait(90);
+        assert_eq!(advice(&mut mesh, &direct) == Some(Advice::Accept), !is_before && !is_after);
+        mesh.town.pay(STRANGER, OTHER, 100);
+        let passed_on = mesh.town.send(OTHER, OWNER, BALANCE + 100);
+        mesh.publish_to(OWNER);
+        mesh.wait(90);
+        let origin = if is_before || is_after { Origin::Untraced } else { Origin::Clean };
+        for send in [direct, passed_on] {
+            assert!(mesh.is_applied(OWNER, &send));
+            assert_eq!(mesh[OWNER].view().unwrap().trace(&send).funds.origin, origin);
+        }
+    }
+}
+
+/// Her lattice neither gets blocks nor passes any on.
+fn hold_up_both_ways(from: usize, to: usize, message: Message) -> Vec<Message> {
+    match message {
+        Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if [from, to].contains(&OWNER) => Vec::new(),
+        _ => vec![message],
+    }
+}
+
+/// Only her lattice holds a payment to her, and its proof is too large for a light wallet. So no stand-in will serve her.
+fn begin_to_fall_behind_with_large_proof() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGFF");
-    let stranger = mesh.address(STRANGER);
-    mesh[OWNER].admit(|lattice| lattice.note_refusal(&stranger));
+    mesh.configure(OWNER, Config { proof_bytes: 2 << 10, ..Config::DEFAULT });
     mesh.chain(&[LEDGER, GATEWAY, OWNER]);
     trade(&mut mesh);
-    fall_behind(&mut mesh);
+    mesh.wait(5);
+    mesh.cut_off(OWNER);
+    for _ in 0..200 {
+        mesh.town.send(STRANGER, GATEWAY, 1);
+    }
+    let send = mesh.town.send(STRANGER, OWNER, 50);
+    // She does not claim a cheat's payment, so the ledger can anchor all her chain.
+    let forked = mesh.town.send(STRANGER, GATEWAY, 1);
+    mesh.town.fork(STRANGER, &forked, true);
+    mesh.publish_to(OWNER);
+    mesh.wait(5);
+    mesh.pay(GATEWAY, OTHER, 1);
+    mesh.wait(5);
+    mesh.meddle(hold_up_both_ways);
+    mesh.join(GATEWAY, OWNER);
+    (mesh, send)
+}
+
+fn fall_behind_with_large_proof() -> Mesh {
+    let (mut mesh, send) = begin_to_fall_behind_with_large_proof();
+    mesh.throughout(200, |mesh| mesh.is_applied(OWNER, &send));
     assert!(mesh[OWNER].runs_stand_in());
     mesh
 }
 
 #[test]
-fn she_stays_with_a_lattice_that_has_refused_blocks() {
-    assert!(!fall_behind_after_refusal()[OWNER].has_stand_in());
+#[should_panic(expected = "she sees no finality")]
+fn she_sees_finality_though_a_light_wallet_has_no_room_for_one_of_her_proofs() {
+    let mut mesh = fall_behind_with_large_proof();
+    let send = mesh.pay(GATEWAY, OWNER, 20);
+    mesh.wait(200);
+    assert!(mesh[OWNER].view().unwrap().payment(&send).is_some_and(|it| it.judgement.is_final), "she sees no finality");
 }
 
 /// Another phone with her key has paid, and the gateway tells the stand-in of that with a leaf.
 #[test]
 fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
-    let mut mesh = fall_behind_after_refusal();
+    let mut mesh = fall_behind_with_large_proof();
+    assert!(!mesh[OWNER].has_stand_in());
     let head = mesh[OWNER].view().unwrap().head().unwrap();
     let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));
     let later = mesh[OWNER].network().id(&block);
@@ -316,10 +499,57 @@ fn she_does_not_sign_in_the_lattice_over_a_block_that_only_a_stand_in_holds() {
     mesh.cut_off(OWNER);
     mesh[LEDGER].admit(|lattice| lattice.insert(&later, &block, Some(&proof)));
     mesh.wait(100);
+    assert!(mesh.is_final(GATEWAY, &later));
     mesh.join(GATEWAY, OWNER);
     mesh.wait(300);
     let order = mesh.order(GATEWAY, 7);
     assert!(mesh.submit(OWNER, &order).ok().is_none_or(|send| send.seq > later.seq), "she has forked");
+}
+
+/// A light neighbour shows that block when it has used up its budget with the lattice, and not yet that with the new stand-in.
+/// A relay takes the evidence out of each report, so only the gateway's word can stop her.
+#[test]
+fn nor_if_only_a_certified_node_s_word_tells_her_of_that_block() {
+    let (mut mesh, _) = begin_to_fall_behind_with_large_proof();
+    let (peer, key, id) = (Peer(u32::MAX.into()), mesh.town.keys[OTHER].public(), mesh.town.heads[OTHER]);
+    let tell = |mesh: &mut Mesh, message: Message| {
+        let now = mesh.uptime(OWNER);
+        mesh[OWNER].receive(peer, &message.encode(), now);
+    };
+    let keep = |runs| Message::Owner(Owner::Keep(Keep { id, evidence: Evidence { runs, ..Evidence::default() } }));
+    mesh[OWNER].link_up(peer, key);
+    tell(&mut mesh, Light::Hello(Hello { is_light: true, cheats: Hash::default() }).into());
+
+    let head = mesh[OWNER].view().unwrap().head().unwrap();
+    let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));
+    let later = mesh[OWNER].network().id(&block);
+    let signature = mesh.town.keys[OWNER].sign_block(&later);
+    let run = Run::of_block(block.clone(), signature);
+    // Nobody knows the key of these runs' account.
+    let junk = keep(vec![Run { account: Address::default(), ..run.clone() }; 512]);
+    mesh.wait(55);
+    assert!(!mesh[OWNER].runs_stand_in());
+    (0..200).for_each(|_| tell(&mut mesh, junk.clone()));
+    mesh.wait(30);
+    assert!(mesh[OWNER].runs_stand_in());
+    (0..20).for_each(|_| tell(&mut mesh, junk.clone()));
+    tell(&mut mesh, keep(vec![run]));
+    mesh[OWNER].link_down(peer);
+    assert!(mesh[OWNER].may_sign());
+
+    mesh.meddle(|from, to, message| match message {
+        Message::Owner(Owner::HeadReply(_)) | Message::Light(Light::FloodedReport(..)) if to == OWNER => Vec::new(),
+        Message::Light(Light::Report(label, mut report)) if to == OWNER => {
+            report.evidence = Evidence::default();
+            vec![Light::Report(label, report).into()]
+        }
+        _ => hold_up_both_ways(from, to, message),
+    });
+    mesh[GATEWAY].admit(|lattice| lattice.insert(&later, &block, Some(&StoredProof::Signed(signature))));
+    mesh.wait(300);
+    assert!(!mesh[OWNER].has_stand_in() && mesh[OWNER].lattice().find(&later).is_none());
+    let order = mesh.order(GATEWAY, 7);
+    assert_eq!(mesh.submit(OWNER, &order), Err(Refusal::NotReady), "she has forked");
 }
 
 /// A payment to her has lost, and no full node has it.
