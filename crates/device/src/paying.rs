@@ -110,6 +110,8 @@ impl<D: Disk> Device<D> {
         let entry = match self.propose(|owner, view| owner.pay(view, order)) {
             // The other role may have shown her more money.
             Err(Refusal::TooLittle { .. }) if self.is_behind_other_role() => return Err(Refusal::NotReady),
+            // A full node asks nobody, and may stay behind for days.
+            Err(Refusal::CheckingPayee) if self.role.wallet().is_none() => return Err(Refusal::NotReady),
             proposed => proposed?,
         };
         self.check_room(order)?;
@@ -208,7 +210,7 @@ impl<D: Disk> Device<D> {
         let lookup = wallet.map_or(Lookup::Absent, |wallet| wallet.look_up_payment(&self.cx.clock, *id));
         self.sleep.has_news |= lookup == Lookup::Pending;
         // A full node answers for every send, and not only for its owner's.
-        let may_exist = self.has_stand_in() && !self.is_level() || self.has_claimed_unheld(id);
+        let may_exist = self.has_stand_in() && !self.is_level() || self.awaits_backlog() || self.has_claimed_unheld(id);
         if lookup == Lookup::Absent && may_exist { Lookup::Pending } else { lookup }
     }
 

@@ -32,7 +32,7 @@ pub enum Refusal {
     /// A wallet has asked a new neighbour about its chain, or for proof of its own money. It is worth asking again.
     #[error("this wallet is waiting for a neighbour's answer; nothing was paid")]
     Checking,
-    /// A light wallet is asking whether the payee is enrolled. It is worth asking again.
+    /// A light wallet is asking whether the payee is enrolled, or a full node is too far behind to know. It is worth asking again.
     #[error("this wallet is still asking whether the payee is enrolled, which can take a minute; nothing was paid")]
     CheckingPayee,
     /// The block could not be made durable.

@@ -221,7 +221,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     (status = 200, description = "As far as this node knows", body = Account),
     (status = 404, description = "No such account is known here"),
     (status = 422, description = "That is no address"),
-    (status = 503, description = "This node has not caught up since it started"),
+    (status = 503, description = "This node has not caught up since it started, or is behind and does not know the account"),
     (status = 507, description = "The disk is full, and the final balance might not outlast a crash"),
 ))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
@@ -233,7 +233,8 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
         // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
         let is_beyond_stand_in =
             !is_owners && !is_known || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());
-        if !may_answer || device.has_gone_back_in_time() || device.has_stand_in() && is_beyond_stand_in {
+        let may_lack_it = !is_known && device.is_behind();
+        if !may_answer || may_lack_it || device.has_gone_back_in_time() || device.has_stand_in() && is_beyond_stand_in {
             return Err(Problem::not_caught_up());
         }
         if !device.keep_final() {

@@ -3,6 +3,7 @@
 mod backlog;
 mod inbox;
 mod index;
+mod lag;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use index::Index;
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
 use kestrel_proof::{FullProver, Judgement, Prover};
 use kestrel_sync::cap;
+pub use lag::Lag;
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Listing, Loss, Payment, Trace, View};
@@ -28,6 +30,7 @@ pub struct FullView<'a, S: BlockStore> {
     lattice: &'a Lattice<S>,
     account: &'a FullAccount,
     is_caught_up: bool,
+    lag: Lag,
     search: RefCell<Provenance<'a, S>>,
 }
 
@@ -45,7 +48,7 @@ impl FullAccount {
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
         let search = RefCell::new(Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET));
-        FullView { lattice, account: self, is_caught_up, search }
+        FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search }
     }
 
     /// The sends to the account that have become worth claiming since the last call.
@@ -73,6 +76,11 @@ impl FullAccount {
 }
 
 impl<S: BlockStore> FullView<'_, S> {
+    /// The same on a node that may know that it is behind.
+    pub fn with_lag(self, lag: Lag) -> Self {
+        Self { lag, ..self }
+    }
+
     fn payment_at(&self, at: Ref) -> Option<Payment> {
         let (lattice, fields) = (self.lattice, self.lattice.fields(at));
         let (payee, amount, minute, claim) = match fields.body {
@@ -153,7 +161,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_enrolled(&self, payee: &Address) -> Option<bool> {
-        Some(self.lattice.enrolled(payee).is_some())
+        let is_held = self.lattice.enrolled(payee).is_some();
+        if !is_held && self.lag.is_behind { None } else { Some(is_held) }
     }
 
     fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)> {
@@ -178,7 +187,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
         if funds.origin == Origin::Clean && self.is_payer_far_ahead(send) {
             funds.origin = Origin::Untraced;
         }
-        Trace { funds, check: Check::Passed }
+        let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
+        Trace { funds, check: if is_delayed { Check::Pending } else { Check::Passed } }
     }
 
     fn is_payer_far_ahead(&self, send: &BlockId) -> bool {
@@ -186,12 +196,15 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_all_clean(&self) -> bool {
-        self.lattice.cheats().len() == 0 && self.lattice.refused().next().is_none() && self.lattice.waiting().len() == 0
+        let lattice = self.lattice;
+        let has_doubts =
+            lattice.cheats().len() > 0 || lattice.refused().next().is_some() || lattice.waiting().len() > 0;
+        !has_doubts && self.lag.waits_from.is_none()
     }
 
     fn revision(&self) -> u64 {
         let lattice = self.lattice;
-        lattice.revisions() + lattice.last_checkpoint().0 + u64::from(lattice.len())
+        lattice.revisions() + lattice.last_checkpoint().0 + u64::from(lattice.len()) + self.lag.changes
     }
 
     fn is_forked(&self) -> bool {

@@ -132,6 +132,7 @@ pub struct Payment {
     /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `failed`: a certified
     /// node does not confirm it. `unchecked`: none has answered. `outdated`: none has, and its proof is over a day older
     /// than the newest state root. `maybe-claimed`: the owner cannot tell it from an old payment that she has claimed.
+    /// A full node gives only `pending`, while it waits for a backlog.
     check: Option<&'static str>,
     /// Unless its check has passed, the date of the oldest proof that it rests on, in seconds since 1970, if it has one.
     proof_time: Option<u64>,
@@ -239,8 +240,9 @@ impl<'a> View<'a> {
             return Err(Problem::not_caught_up());
         }
         let (trace, advice) = advice.unzip();
-        let light_trace = if self.device.owners_wallet().is_some() { trace } else { None };
-        let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
+        // A full node has a check only while it waits for a backlog.
+        let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check == Check::Pending);
+        let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(Payment {
             id: id.to_string(),
@@ -264,7 +266,7 @@ impl<'a> View<'a> {
                 Origin::Untraced => "untraced",
                 Origin::Cheat => "cheat",
             }),
-            check: light_trace.map(|trace| match trace.check {
+            check: checked.map(|trace| match trace.check {
                 Check::Passed => "passed",
                 Check::Pending => "pending",
                 Check::Failed => "failed",

@@ -1,0 +1,283 @@
+//! What a full node says while it knows that it is behind.
+
+use std::time::Duration;
+
+use kestrel_device::{Lookup, Message};
+use kestrel_lattice::{Block, BlockId, Body};
+use kestrel_light::Message as Light;
+use kestrel_sync::{Config, Timer, session, transfer};
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::page::Limit;
+use kestrel_wallet::{Check, Order, Refusal};
+
+use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
+
+/// An uncertified full node that has all the checkpoints.
+const TOWN: usize = 1;
+const NODE: usize = 2;
+const PAYER: usize = 3;
+const LIGHT_STALL: usize = 4;
+/// This account has no device.
+const STRANGER: usize = 5;
+
+pub fn advice(mesh: &mut Mesh, stall: usize, send: &BlockId) -> Option<Advice> {
+    while !mesh[stall].review_history() {}
+    let page = mesh[stall].page(Limit { cents: BALANCE, written_off: 0 });
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+fn is_accepted(mesh: &mut Mesh, stall: usize, send: &BlockId) -> bool {
+    advice(mesh, stall, send) == Some(Advice::Accept)
+}
+
+/// A village whose full node is of this kind. `meanwhile` is settled elsewhere, in one checkpoint.
+fn village(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
+    let mut mesh = Mesh::new(&format!("LF{kind}ll"));
+    mesh.configure(TOWN, Config { inline_bytes: 1024, ..Config::DEFAULT });
+    mesh.chain(&[PAYER, NODE, LIGHT_STALL]);
+    mesh.wait(10);
+    let first = [mesh.pay(NODE, LIGHT_STALL, 1), mesh.pay(LIGHT_STALL, NODE, 1)];
+    mesh.within(10, |mesh| mesh.is_claimed(LIGHT_STALL, &first[0]) && mesh.is_claimed(NODE, &first[1]));
+    meanwhile(&mut mesh);
+    mesh.town.send(STRANGER, TOWN, 1);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.join(LEDGER, TOWN);
+    mesh.wait(20);
+    mesh.cut_off(LEDGER);
+    mesh.wait(20);
+    mesh
+}
+
+fn spend_all(mesh: &mut Mesh) {
+    mesh.town.pay(PAYER, STRANGER, BALANCE);
+}
+
+fn make_backlog(mesh: &mut Mesh) {
+    let (mut dice, to) = (Dice::new(1), mesh.address(STRANGER + 1));
+    // The dates keep the bundle from being packed into one piece.
+    for _ in 0..2 * Config::DEFAULT.large_blocks {
+        let minute = dice.roll(0..1 << 32) as u32;
+        mesh.town.sign(STRANGER, Body::Send { to, amount: 1.try_into().unwrap(), minute });
+    }
+}
+
+/// The town's node says what it has, and sends no block.
+fn meet_without_blocks(mesh: &mut Mesh) {
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(_) | Message::Feed(_) if from == TOWN => Vec::new(),
+        Message::Gossip(kestrel_sync::gossip::Message::Runs(_)) if from == TOWN => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, NODE);
+    mesh.wait(1);
+}
+
+/// It offers a large bundle, whose pieces do not come.
+fn begin_download(mesh: &mut Mesh) {
+    mesh.meddle(|_, _, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].merge_progress().is_some());
+}
+
+fn finish_download(mesh: &mut Mesh) {
+    mesh.stop_meddling();
+    mesh.cut(TOWN, NODE);
+    mesh.join(TOWN, NODE);
+}
+
+fn village_with_backlog(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
+    let mut mesh = village(kind, |mesh| {
+        make_backlog(mesh);
+        meanwhile(mesh);
+    });
+    begin_download(&mut mesh);
+    mesh
+}
+
+#[test]
+fn a_stall_that_is_taking_in_a_backlog_does_not_accept_spent_money() {
+    let mut mesh = village_with_backlog('F', spend_all);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
+    assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Wait));
+    assert!(!mesh[NODE].is_caught_up());
+    finish_download(&mut mesh);
+    mesh.within(90, |mesh| advice(mesh, NODE, &send) == Some(Advice::Refuse));
+}
+
+#[test]
+fn nor_does_it_after_a_restart() {
+    let mut mesh = village_with_backlog('F', spend_all);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.cut_power(NODE);
+    mesh.chain(&[TOWN, NODE, PAYER]);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
+}
+
+#[test]
+fn nor_does_one_that_lacks_one_checkpoint_of_a_neighbour_s() {
+    let mut mesh = village('F', spend_all);
+    meet_without_blocks(&mut mesh);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, &send));
+    assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Wait));
+}
+
+#[test]
+fn nor_does_one_whose_backlog_has_no_checkpoint() {
+    let mut mesh = village('F', |_| {});
+    mesh.join(TOWN, NODE);
+    mesh.wait(30);
+    mesh.cut(TOWN, NODE);
+    make_backlog(&mut mesh);
+    mesh.publish_to(TOWN);
+    begin_download(&mut mesh);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, &send));
+    mesh.within(30, |mesh| is_accepted(mesh, NODE, &send));
+}
+
+#[test]
+fn a_certified_node_that_is_taking_in_a_backlog_passes_no_check() {
+    let mut mesh = village_with_backlog('G', spend_all);
+    let send = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.throughout(300, |mesh| !is_accepted(mesh, LIGHT_STALL, &send) && !mesh.is_claimed(LIGHT_STALL, &send));
+    assert!(mesh.is_saved(PAYER, &send));
+    finish_download(&mut mesh);
+    mesh.within(90, |mesh| advice(mesh, LIGHT_STALL, &send) == Some(Advice::Refuse));
+}
+
+#[test]
+fn honest_payments_are_accepted_once_the_backlog_has_come() {
+    let mut mesh = village_with_backlog('G', |_| {});
+    let sends = [NODE, LIGHT_STALL].map(|stall| (stall, mesh.pay(PAYER, stall, 49)));
+    mesh.wait(60);
+    finish_download(&mut mesh);
+    mesh.within(90, |mesh| sends.iter().all(|(stall, send)| is_accepted(mesh, *stall, send)));
+    assert_eq!(mesh.check(LIGHT_STALL, &sends[1].1), Check::Passed);
+}
+
+#[test]
+fn a_backlog_takes_back_no_earlier_advice() {
+    let mut mesh = village('G', make_backlog);
+    let sends = [NODE, LIGHT_STALL].map(|stall| (stall, mesh.pay(PAYER, stall, 49)));
+    mesh.wait(10);
+    begin_download(&mut mesh);
+    mesh.throughout(30, |mesh| sends.iter().all(|(stall, send)| is_accepted(mesh, *stall, send)));
+}
+
+#[test]
+fn a_root_that_a_walker_has_brought_delays_nothing() {
+    let mut mesh = village('G', |_| {});
+    meet_without_blocks(&mut mesh);
+    mesh.cut_off(TOWN);
+    assert!(mesh[NODE].state_root().unwrap().number > mesh[NODE].lattice().last_checkpoint().0);
+    for stall in [NODE, LIGHT_STALL] {
+        let send = mesh.pay(PAYER, stall, 49);
+        mesh.within(1, |mesh| is_accepted(mesh, stall, &send));
+    }
+}
+
+#[test]
+fn a_claim_to_have_the_checkpoints_gets_one_wait_however_often_it_is_made() {
+    let mut mesh = village('G', |_| {});
+    for _ in 0..4 {
+        mesh.cut_off(TOWN);
+        mesh.wait(10);
+        meet_without_blocks(&mut mesh);
+        mesh.wait(Timer::Hearsay.period().as_secs() / 4);
+    }
+    for stall in [NODE, LIGHT_STALL] {
+        let send = mesh.pay(PAYER, stall, 49);
+        mesh.within(1, |mesh| is_accepted(mesh, stall, &send));
+    }
+}
+
+/// A stall is paid as a download begins that never ends. Says whether she is told to accept within the longest wait.
+fn accepts_during_endless_download(meanwhile: impl FnOnce(&mut Mesh)) -> bool {
+    let mut mesh = village_with_backlog('F', meanwhile);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.wait((Timer::ClaimedCheckpoints.period() + Timer::Hearsay.period()).as_secs() + 5);
+    is_accepted(&mut mesh, NODE, &send)
+}
+
+#[test]
+fn a_bundle_that_never_ends_gets_a_bounded_wait() {
+    assert!(accepts_during_endless_download(|_| {}));
+}
+
+/// The stall cannot tell this from the last test.
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn spent_money_is_not_accepted_after_half_an_hour_of_one_download() {
+    assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
+}
+
+/// Every checkpoint reaches the node a second after its state root.
+#[test]
+fn a_busy_mesh_that_is_always_some_checkpoints_behind_delays_nothing() {
+    let mut mesh = Mesh::new("LGFlF");
+    mesh.chain(&[4, LEDGER, TOWN, NODE, PAYER]);
+    mesh.join(4, NODE);
+    mesh.wait(20);
+    mesh.delay(TOWN, NODE, Duration::from_secs(1));
+    mesh.meddle(|from, to, message| match message {
+        Message::Light(Light::Root(_)) => vec![message],
+        _ if (from, to) == (4, NODE) => Vec::new(),
+        _ => vec![message],
+    });
+    let mut was_behind = false;
+    for second in 0..70 {
+        mesh.pay(4, TOWN, 1);
+        let send = mesh.pay(PAYER, NODE, 1);
+        mesh.throughout(1, |mesh| {
+            was_behind |= mesh[NODE].state_root().unwrap().number > mesh[NODE].lattice().last_checkpoint().0;
+            second < 10 || mesh.verdict(NODE, &send).is_none() || mesh.check(NODE, &send) == Check::Passed
+        });
+    }
+    assert!(was_behind);
+}
+
+/// An order to an account that is enrolled while the village is cut off.
+fn village_that_lacks_an_account(kind: char) -> (Mesh, Order) {
+    let mut mesh = village_with_backlog(kind, |mesh| {
+        let open: Block = mesh.town.fixture.open(99);
+        mesh.town.lattice.insert(&mesh.town.fixture.network.id(&open), &open, None);
+    });
+    let order = Order { to: mesh.town.fixture.address(99), ..mesh.order(TOWN, 7) };
+    (mesh, order)
+}
+
+#[test]
+fn a_node_that_is_behind_denies_no_payee_and_no_payment() {
+    let (mut mesh, order) = village_that_lacks_an_account('F');
+    mesh.throughout(200, |mesh| mesh[NODE].pay(&order) == Err(Refusal::NotReady));
+    let settled = mesh.town.heads[STRANGER];
+    assert_eq!(mesh[NODE].look_up_payment(&settled), Lookup::Pending);
+    finish_download(&mut mesh);
+    mesh.within(90, |mesh| mesh[NODE].pay(&order).is_ok());
+    mesh.wait(1);
+    let typo = Order { to: mesh.town.fixture.address(98), ..mesh.order(TOWN, 7) };
+    assert_eq!(mesh[NODE].pay(&typo), Err(Refusal::UnknownPayee));
+}
+
+#[test]
+fn nor_does_it_once_the_download_is_cut_off() {
+    let (mut mesh, order) = village_that_lacks_an_account('F');
+    mesh.cut_off(TOWN);
+    mesh.wait(200);
+    assert_eq!(mesh[NODE].pay(&order), Err(Refusal::NotReady));
+}
+
+#[test]
+fn nor_does_a_certified_one_deny_a_light_wallet_s_payee() {
+    let (mut mesh, order) = village_that_lacks_an_account('G');
+    mesh.throughout(100, |mesh| mesh[PAYER].pay(&order) != Err(Refusal::UnknownPayee));
+    finish_download(&mut mesh);
+    mesh.within(150, |mesh| mesh[PAYER].pay(&order).is_ok());
+}
