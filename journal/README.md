@@ -110,6 +110,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |
 | B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
+| B15 | [A full node that knew that it was behind denied an enrolled account](b15-denied-while-behind.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
@@ -118,6 +119,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
+| B17 | [A full node that knew that it was behind said "Hand it over" for spent money](b17-full-node-that-is-behind.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
