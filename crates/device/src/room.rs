@@ -1,15 +1,18 @@
 //! A light wallet gives a payment a verdict only if it can keep its proof of funds. Where the ledger is out of reach, a payment
 //! without one would stay `waiting` for days. So a payer whose proof is large asks the payee first, if that is a neighbour.
+//!
+//! A full node can do nothing with a leaf. If it is cut off, it may lack the settled blocks that a light payer's proof starts
+//! from, and would never see the payment. So she asks that payee too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Verdict};
 use kestrel_light::{Destination, Message, Room};
-use kestrel_proof::{BLOCK_BYTES, Builder, Prover, Span};
+use kestrel_proof::{BLOCK_BYTES, Builder, Evidence, Prover, Span};
 use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer, Timer};
-use kestrel_wallet::{Order, Refusal};
+use kestrel_wallet::{Keep, Order, Refusal};
 
 use crate::Device;
 
@@ -23,29 +26,48 @@ pub(crate) struct RoomExchange {
     is_ours_low: bool,
     /// By amount: when the neighbour was asked, and what it has answered.
     questions: BTreeMap<u64, (Duration, Option<bool>)>,
+    /// The owner's head that a full payee was asked to fetch because it had said no, and when.
+    shown_head: Option<(BlockId, Duration)>,
+    /// The sequence number after which that node was last given her settled blocks.
+    pub given_after: Option<u32>,
+}
+
+impl RoomExchange {
+    /// A payee that now holds her chain may answer otherwise.
+    pub fn note_receipt(&mut self, id: &BlockId) {
+        if self.shown_head.is_some_and(|(head, _)| head == *id) {
+            self.questions.clear();
+        }
+    }
 }
 
 /// The payer's side.
 impl<D: Disk> Device<D> {
-    /// Refuses an order if its payee says that she has no room for the proof. Silence stops no payment.
+    /// Refuses an order if its payee says that she has no room for the proof, or is too far behind to use it.
+    /// Silence stops no payment.
     pub(crate) fn check_room(&mut self, order: &Order) -> Result<(), Refusal> {
         let route = self.cx.router.route();
         if self.cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
             return Ok(());
         }
-        let mut neighbours = self.cx.neighbours.iter_mut();
-        let Some((&peer, payee)) = neighbours.find(|(_, it)| it.is_light && it.address == order.to) else {
+        let has_leaves = self.role.wallet().is_some_and(|wallet| wallet.held().last_root() > 0);
+        let may_lack_proof = |peer: Peer| self.cx.is_light(peer) || has_leaves && self.cx.is_cut_off_full_node(peer);
+        let mut neighbours = self.cx.neighbours.iter();
+        let Some((&peer, _)) = neighbours.find(|(peer, it)| it.address == order.to && may_lack_proof(**peer)) else {
             return Ok(());
         };
+        let payee = self.cx.neighbours.get_mut(&peer).expect("it was just found");
         let (clock, cents) = (&self.cx.clock, order.amount.cents());
         payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::RoomAnswer.period());
         match payee.room.questions.get(&cents) {
-            Some((_, Some(false))) => return Err(Refusal::PayeeHasNoRoom),
+            Some((_, Some(false))) if payee.is_light => return Err(Refusal::PayeeHasNoRoom),
+            Some((_, Some(false))) => return Err(self.show_chain(peer)),
             Some((at, None)) if !clock.expired(Timer::RoomQuestion, *at) => return Err(Refusal::Checking),
             Some(_) => return Ok(()),
             None => {}
         }
-        let sure_bytes = if payee.room.is_theirs_low { 0 } else { self.cx.config.light_proved_bytes / SURE_FRACTION };
+        let is_unsure = payee.room.is_theirs_low || !payee.is_light;
+        let sure_bytes = if is_unsure { 0 } else { self.cx.config.light_proved_bytes / SURE_FRACTION };
         let Some(head) = self.role.view().head() else { return Ok(()) };
         let Some(spans) = self.role.proof_spans(&self.cx.config, head, cents, sure_bytes) else { return Ok(()) };
 
@@ -55,6 +77,38 @@ impl<D: Disk> Device<D> {
         self.sleep.has_news = true;
         Err(Refusal::Checking)
     }
+
+    /// Asks a full payee that has said no for a receipt of her last block, so that it fetches her chain. Returns why she
+    /// may not pay yet.
+    fn show_chain(&mut self, peer: Peer) -> Refusal {
+        let Some(head) = self.role.view().head() else { return Refusal::NotReady };
+        if let Some((shown, at)) = self.cx.neighbour(peer).room.shown_head
+            && shown == head
+        {
+            let has_had_time = self.cx.clock.expired(Timer::RoomQuestion, at);
+            return if has_had_time { Refusal::PayeeIsBehind } else { Refusal::Checking };
+        }
+        self.cx.neighbour(peer).room.shown_head = Some((head, self.cx.clock.now()));
+        self.cx.send(peer, kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::default() }));
+        self.sleep.has_news = true;
+        Refusal::Checking
+    }
+}
+
+/// Whether a full node could give a verdict to a payer's next send, whose proof has these blocks.
+fn could_judge(lattice: &Lattice<impl BlockStore>, payer: &Address, cents: u64, spans: &[Span]) -> bool {
+    let is_funded_here = |span: &Span| {
+        let Some(account) = lattice.account(payer).filter(|_| span.account == *payer) else { return false };
+        lattice.height(account) >= span.last && lattice.balance(account) >= cents && !lattice.has_waiting_send(account)
+    };
+    // The proof starts at leaves. It must hold the blocks that each stands for, with the money that they have claimed.
+    let has_start = |span: &Span| {
+        let Some(account) = lattice.account(&span.account) else { return span.first <= 1 };
+        let mut earlier = lattice.unanchored(account).iter().take_while(|at| lattice.fields(**at).seq < span.first);
+        lattice.height(account) >= span.first && earlier.all(|at| lattice.status(*at).verdict != Verdict::Waiting)
+    };
+    let accounts = BTreeMap::from_iter(spans.iter().map(|span| (span.account, span)));
+    spans.iter().any(is_funded_here) || accounts.into_values().all(has_start)
 }
 
 /// The blocks in the proof of a send of so many cents after `head`, unless that takes no more than `sure_bytes`. The prover
@@ -94,7 +148,10 @@ impl<D: Disk> Device<D> {
             Room::IsLow(is_low) => self.cx.neighbour(peer).room.is_theirs_low = is_low,
             Room::Question(cents, spans) => {
                 let payer = self.cx.address_of(peer);
-                let has_room = self.role.wallet().is_none_or(|wallet| wallet.has_room_for(&payer, &spans));
+                let has_room = match self.role.wallet() {
+                    Some(wallet) => wallet.has_room_for(&payer, &spans),
+                    None => could_judge(self.lattice(), &payer, cents, &spans),
+                };
                 self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
             }
             Room::Answer(cents, has_room) => {

@@ -28,6 +28,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_receipt(&mut self, peer: Peer, receipt: &Receipt) -> Result<(), Offence> {
+        self.cx.neighbour(peer).room.note_receipt(&receipt.id);
         let Some(account) = &mut self.account else { return Ok(()) };
         // The signature covers only the hash, so the rest of the id must be that of a payment of hers.
         if account.owner.is_saved(&receipt.id).is_none() {

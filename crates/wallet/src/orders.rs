@@ -32,7 +32,7 @@ pub enum Refusal {
     /// A wallet has asked a new neighbour about its chain, or for proof of its own money. It is worth asking again.
     #[error("this wallet is waiting for a neighbour's answer; nothing was paid")]
     Checking,
-    /// A light wallet is asking whether the payee is enrolled, or a full node is too far behind to know. It is worth asking again.
+    /// A light wallet is asking whether the payee is enrolled. It is worth asking again.
     #[error("this wallet is still asking whether the payee is enrolled, which can take a minute; nothing was paid")]
     CheckingPayee,
     /// The block could not be made durable.
@@ -58,6 +58,11 @@ pub enum Refusal {
         "the payee's phone has no room to check this payment until earlier ones have reached the ledger; nothing was paid"
     )]
     PayeeHasNoRoom,
+    /// The payee is a full node in range that is cut off, and lacks settled blocks that the money comes from.
+    #[error(
+        "the payee's phone is cut off, and has not yet heard of the payments that this money comes from; nothing was paid"
+    )]
+    PayeeIsBehind,
     /// A receive of it would bring nothing, or might be a second one.
     #[error("that payment cannot be claimed now")]
     NotClaimable,

@@ -23,6 +23,7 @@ pub struct Problem {
     /// For programs, where one status has several causes: `not-ready`, `checking-payee`, `waiting`, `storage-full`,
     /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
+    /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
@@ -96,6 +97,7 @@ impl From<Refusal> for Problem {
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
             Refusal::PayeeHasNoRoom => (StatusCode::SERVICE_UNAVAILABLE, "payee-no-room"),
+            Refusal::PayeeIsBehind => (StatusCode::SERVICE_UNAVAILABLE, "payee-behind"),
             Refusal::NotClaimable => (StatusCode::UNPROCESSABLE_ENTITY, "not-claimable"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),

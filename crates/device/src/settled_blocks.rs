@@ -1,0 +1,81 @@
+//! A light wallet gives a full node that is cut off the blocks of hers that have been settled elsewhere.
+//!
+//! The wallet holds only a leaf in their place, and a lattice can take no block without those before it. So she could not pay
+//! that node's owner. But her wallet log has every block that she has signed.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Block, BlockId, Network, Proof, Run};
+use kestrel_light::{Destination, Item, Want};
+use kestrel_proof::Evidence;
+use kestrel_store::Disk;
+use kestrel_sync::{Meter, Peer, Timer};
+use kestrel_wallet::{Keep, LogEntry, Message};
+
+use crate::{Context, Device};
+
+/// Each answer reads the whole wallet log. All neighbours together get so many at once.
+const ANSWERS: u32 = 4;
+
+pub(crate) fn meter() -> Meter<()> {
+    Meter::new(ANSWERS, Timer::OwnBlockRefetch.period())
+}
+
+impl<D> Context<D> {
+    /// Whether a neighbour is a full node that claims no route to the ledger, and so will get no checkpoint.
+    pub(crate) fn is_cut_off_full_node(&self, peer: Peer) -> bool {
+        let has_route = self.router.heard(peer).is_some_and(|route| route.destination == Destination::Ledger);
+        // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
+        let is_full = self.neighbours.get(&peer).is_some_and(|it| it.head_exchange.has_answered() && !it.is_light);
+        is_full && !peer.is_circuit() && !has_route
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf.
+    pub(crate) fn give_settled_blocks(&mut self, peer: Peer, want: Want) {
+        let (Item::Chain(id), Some(wallet)) = (want.item, self.light_wallet()) else { return };
+        let Some(known) = want.known else { return };
+        let Some(leaf) = wallet.held().leaves(&self.cx.identity.address()).next().map(|proof| proof.leaf.head) else {
+            return;
+        };
+        if id.account != leaf.account || known.seq >= leaf.seq || !self.cx.is_cut_off_full_node(peer) {
+            return;
+        }
+        let is_repeat = self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq);
+        if is_repeat || !self.log_reads.take(self.cx.clock.now(), ()) {
+            return;
+        }
+        let entries = match self.read_wallet_log() {
+            Ok(entries) => entries,
+            Err(error) => return self.cx.note_sync(Err(error)),
+        };
+        self.cx.neighbour(peer).room.given_after = Some(known.seq);
+        if let Some(run) = page_between(self.role.network(), entries, known, id) {
+            self.cx.send(peer, Message::Keep(Keep { id, evidence: Evidence::of_run(run) }));
+        }
+    }
+}
+
+/// The first page of the blocks after `known` that lead to `last`. None if the log lacks any, as it may after a lost disk.
+fn page_between(network: &Network, entries: Vec<LogEntry>, known: BlockId, last: BlockId) -> Option<Run> {
+    let mut logged = BTreeMap::new();
+    for entry in entries {
+        if let LogEntry::Signed { block, signature, .. } = entry
+            && block.seq > known.seq
+        {
+            logged.insert(network.id(&block), (block, signature));
+        }
+    }
+    let (mut chain, mut id) = (Vec::new(), last);
+    while id != known {
+        let (block, signature) = logged.remove(&id)?;
+        id = block.prev_id()?;
+        chain.push((block, signature));
+    }
+    chain.reverse();
+    chain.truncate(Run::PAGE as usize);
+    let proof = Some(Proof::Signed(chain.last()?.1));
+    let Block { account, seq, prev, .. } = chain[0].0;
+    Some(Run { account, seq, prev, bodies: chain.into_iter().map(|(block, _)| block.body).collect(), proof })
+}

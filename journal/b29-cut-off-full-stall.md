@@ -1,0 +1,25 @@
+# B29: a light wallet that had been to town could not pay a cut-off full node
+
+**How it showed.** A tester of the clients found it on real processes. A light wallet had one payment settled in town, walked back, and paid a cut-off stall that was a full node. The send was signed, and with a witness
+in range the payer's page said "Paid". The stall did not hear of it until its road was back.
+
+**Cause.** The wallet holds a leaf in place of its settled blocks. A lattice can do nothing with a leaf, and takes no block without those before it.
+
+**Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge, unless the payee is silent.
+- When a full node with no route to the ledger asks for her chain from below her leaf, she gives it the blocks from her wallet log (`device/src/settled_blocks.rs`). The stall then sees the payment, and judges it by the money that it knows of.
+- Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the sends that those claim. She then lets it fetch
+  her chain, and asks again. If the answer stays no, the order is refused with 503 `payee-behind`.
+- A full node whose stand-in serves now asks a light payer for her proof of funds.
+
+No message is new. A node of an earlier build always says yes, and takes her blocks.
+
+We did not start a stand-in for this. Any payer could then turn the stall into a light wallet until its road was back, and close its open requests. Her newer root would also make the rest of the village's proofs `outdated`.
+
+**Tests.** `device/tests/light/cut_off_stall.rs`.
+
+**Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip, or 1.5 s if the node is silent. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
+for which the order is refused meanwhile. The wallet reads its whole wallet log for each such page: four times at once, and then at most once in 10 s.
+
+## What remains
+Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
+is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.
