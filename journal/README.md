@@ -119,6 +119,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
+| B17 | [After a lost disk a stall was shown a loss that she never had](b17-loss-that-she-never-had.md) |
 | B17 | [A full node that knew that it was behind said "Hand it over" for spent money](b17-full-node-that-is-behind.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |

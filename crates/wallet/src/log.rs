@@ -45,7 +45,7 @@ pub enum LogEntry {
 /// A payment that the owner has claimed, and that is rejected for good.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The cents that were sent.
+    /// The cents that were sent, or the most that she can have counted on if that is less.
     pub cents: u64,
     /// Those that were recovered.
     pub moved: u64,

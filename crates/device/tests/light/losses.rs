@@ -4,7 +4,7 @@ use kestrel_lattice::{BlockId, Verdict};
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const CHEAT: usize = 2;
@@ -57,4 +57,40 @@ fn losses_come_back_to_an_empty_or_an_old_disk() {
             mesh.cut_power(STALL);
         }
     }
+}
+
+/// A payment comes already rejected, and she claims what it has recovered. Returns her losses after a lost disk.
+fn lost_after_claiming_what_was_recovered(kinds: &str, spent_before: u64, cents: u64) -> Option<u64> {
+    let mut mesh = Mesh::new(kinds);
+    mesh.town.pay(STRANGER, CHEAT, spent_before);
+    let send = mesh.town.send(STRANGER, STALL, cents);
+    mesh.town.anchor();
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.wait(60);
+    assert!(mesh.is_claimed(STALL, &send) && mesh.verdict(STALL, &send) == Some(Verdict::Unfunded));
+    assert_eq!(lost(&mut mesh), Some(0));
+    mesh.lose_disk(STALL);
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(60);
+    lost(&mut mesh)
+}
+
+#[test]
+fn a_lost_disk_adds_no_loss_of_money_that_the_payer_never_had() {
+    assert_eq!(lost_after_claiming_what_was_recovered("LGlF", 1, 50 * BALANCE), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "a loss that she never had")]
+fn nor_does_it_add_one_of_money_that_the_payer_had_spent() {
+    let lost = lost_after_claiming_what_was_recovered("LGlF", BALANCE - 1, BALANCE);
+    assert_eq!(lost, Some(0), "a loss that she never had");
+}
+
+#[test]
+#[should_panic(expected = "a loss that she never had")]
+fn nor_does_it_add_any_on_a_light_wallet() {
+    let lost = lost_after_claiming_what_was_recovered("LGll", 1, 50 * BALANCE);
+    assert!(lost <= Some(1), "a loss that she never had");
 }

@@ -18,6 +18,9 @@ pub use lag::Lag;
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Listing, Loss, Payment, Trace, View};
 
+/// A payer's income is added up only if her chain is no longer than this.
+const MOST_SUMMED: u32 = 1024;
+
 /// What a full node keeps beside its lattice in order to find one account's payments.
 pub struct FullAccount {
     account: Acct,
@@ -66,7 +69,11 @@ impl FullAccount {
         let (view, owner) = (self.view(lattice, true), lattice.address(self.account));
         let chain = (0..).map_while(|seq| lattice.winner(self.account, seq));
         let claimed = chain.filter_map(|at| lattice.block(at).source_id());
-        claimed.filter_map(|send| Some((send, Loss::of(&view.payment(&send)?, &owner)?))).collect()
+        let loss_in = |send: BlockId| {
+            let loss = Loss::of(&view.payment(&send)?, &owner)?;
+            Some((send, Loss { cents: view.most_ever_moved(&send).unwrap_or(loss.cents), ..loss }))
+        };
+        claimed.filter_map(loss_in).collect()
     }
 
     /// The listed payment that arrived last.
@@ -177,6 +184,30 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn payment(&self, id: &BlockId) -> Option<Payment> {
         self.payment_at(self.lattice.find(id)?)
+    }
+
+    /// That is all that its payer had claimed before it, as if no payment from or to her had any other effect.
+    fn most_ever_moved(&self, send: &BlockId) -> Option<u64> {
+        let (lattice, at) = (self.lattice, self.lattice.find(send)?);
+        let LocalBody::Send { amount, .. } = lattice.fields(at).body else { return None };
+        if send.seq > MOST_SUMMED {
+            return None;
+        }
+        let mut income: u64 = 0;
+        for earlier in lattice.lineage(at) {
+            let source = match lattice.fields(earlier).body {
+                LocalBody::Receive { .. } => lattice.source(earlier, &lattice.record(earlier))?,
+                LocalBody::Mint { .. } => earlier,
+                LocalBody::Open | LocalBody::Send { .. } => continue,
+            };
+            if let LocalBody::Send { amount, .. } | LocalBody::Mint { amount } = lattice.fields(source).body {
+                income = income.saturating_add(amount.cents());
+            }
+            if income >= amount.cents() {
+                return None;
+            }
+        }
+        Some(income)
     }
 
     fn trace(&self, send: &BlockId) -> Trace {

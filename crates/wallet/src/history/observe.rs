@@ -41,7 +41,13 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
             observation.turn = seq;
             // Nearly every payment is fully relied on after its first review, and its id is then not worked out again.
             if entry.relied_on < entry.cents {
-                observation.relied_on = owner.recovered_when_claimed(&view.id_of(number)).unwrap_or(entry.cents);
+                let send = view.id_of(number);
+                let mut relied_on = owner.recovered_when_claimed(&send);
+                // That record may have been lost with a disk.
+                if relied_on.is_none() && verdict != Verdict::Applied {
+                    relied_on = view.most_ever_moved(&send);
+                }
+                observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {
