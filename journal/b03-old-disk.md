@@ -109,11 +109,15 @@ The device now runs every second while it counts, and whatever it oversleeps is 
 That threshold doubles each time, and every run counts for up to a second, so the wait ends on a machine that is always late. The tests are `nor_does_a_shorter_pause…` and `a_phone_that_is_always_late…`.
 The cost is a wake-up each second during the wait, and a longer wait on a loaded machine. Nothing more is sent, but for the questions after a pause of 4 s or more.
 
+A review found that the threshold never came down again. In a later wait of the same run, a pause of 10 s then left her witness 2 s to link. It now starts from 4 s once she has been ready.
+`the_pauses_of_an_earlier_wait…` failed before. A machine that is always late must go through the doubling in each wait.
+
 ## A ledger that was checking its tip
 The simulation found two forks with one cause, in seeds 8811282 and 8811673 at 79598bb4. Later changes have moved both seeds. Only the ledger held the forgotten block, and it had just started.
 Its gateway lacked its last checkpoint, so it [kept silent on that link](b05-old-folder.md) for 6 s, and claimed no route.
 
 - The gateway's owner was ready, and gave the new link only 3 s. A silent link to the ledger's key now counts as a claimed route, so it gets what is left of her 120 s.
   The test is `a_gateway_on_an_old_disk_waits_for…`. It costs her up to 3 s more beside such a ledger.
-- A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. **This is open**, and `so_does_a_wallet_behind_that_gateway` is expected to fail.
-  The ledger could claim its route on an unchecked link. That was not tried, and would hold up every query for those 6 s.
+- A light wallet behind the gateway heard of no route to the ledger, and her 6 s ended first. The ledger now announces its [distance](b26-floor-under-routes.md) on an unchecked link,
+  which shows no checkpoint. That spreads to every device and counts as a claimed route, but draws no query away from a certified node, as a route would.
+  The tests are `so_does_a_wallet_behind_that_gateway` and the two after it. It costs one message of 4 bytes on each link, and a phone that has just started waits for the end of the check. No message has changed.
