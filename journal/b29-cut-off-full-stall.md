@@ -7,7 +7,7 @@ in range the payer's page said "Paid". The stall did not hear of it until its ro
 
 **Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge, unless the payee is silent.
 - When a full node with no route to the ledger asks for her chain from below her leaf, she gives it the blocks from her wallet log (`device/src/settled_blocks.rs`). The stall then sees the payment, and judges it by the money that it knows of.
-- Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the sends that those claim. She then lets it fetch
+- Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the settled sends that her chain claims. She then lets it fetch
   her chain, and asks again. If the answer stays no, the order is refused with 503 `payee-behind`.
 - A full node whose stand-in serves now asks a light payer for her proof of funds.
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Verdict};
-use kestrel_light::{Destination, Message, Room};
+use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Verdict};
+use kestrel_light::{Destination, LightWallet, Message, Room};
 use kestrel_proof::{BLOCK_BYTES, Builder, Evidence, Prover, Span};
 use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer, Timer};
@@ -18,6 +18,9 @@ use crate::Device;
 
 /// A payer may take a quarter of a payee's free room. While half is free, a proof of this fraction of the room always fits.
 const SURE_FRACTION: usize = 8;
+
+/// A full payee looks at so many of each account's blocks for a receive whose money it lacks.
+const MOST_SEARCHED: usize = 1024;
 
 /// What has been said of room on one link.
 #[derive(Default)]
@@ -69,7 +72,10 @@ impl<D: Disk> Device<D> {
         let is_unsure = payee.room.is_theirs_low || !payee.is_light;
         let sure_bytes = if is_unsure { 0 } else { self.cx.config.light_proved_bytes / SURE_FRACTION };
         let Some(head) = self.role.view().head() else { return Ok(()) };
-        let Some(spans) = self.role.proof_spans(&self.cx.config, head, cents, sure_bytes) else { return Ok(()) };
+        let Some(mut spans) = self.role.proof_spans(&self.cx.config, head, cents, sure_bytes) else { return Ok(()) };
+        if let (Some(wallet), false) = (self.role.wallet(), self.cx.is_light(peer)) {
+            require_settled_sources(wallet, &mut spans);
+        }
 
         let now = self.cx.clock.now();
         self.cx.neighbour(peer).room.questions.insert(cents, (now, None));
@@ -95,6 +101,30 @@ impl<D: Disk> Device<D> {
     }
 }
 
+/// A leaf can prove a settled send that a block of the proof claims. A full node must hold that send itself, so this makes
+/// the span of its account start after it.
+fn require_settled_sources(wallet: &LightWallet, spans: &mut Vec<Span>) {
+    let (held, mut settled) = (wallet.held(), Vec::new());
+    for span in spans.iter() {
+        for (id, body) in held.blocks_of(span.account) {
+            if let Body::Receive { source } = body
+                && (span.first..=span.last).contains(&id.seq)
+                && held.judge_payment(&span.account, source).is_final
+            {
+                settled.push(*source);
+            }
+        }
+    }
+    for source in settled {
+        let first = source.seq.saturating_add(1);
+        match spans.iter_mut().find(|span| span.account == source.account) {
+            Some(span) => (span.first, span.last) = (span.first.max(first), span.last.max(first)),
+            None => spans.push(Span { account: source.account, first, last: first }),
+        }
+    }
+    spans.truncate(Room::MOST_SPANS);
+}
+
 /// Whether a full node could give a verdict to a payer's next send, whose proof has these blocks.
 fn could_judge(lattice: &Lattice<impl BlockStore>, payer: &Address, cents: u64, spans: &[Span]) -> bool {
     let is_funded_here = |span: &Span| {
@@ -104,9 +134,11 @@ fn could_judge(lattice: &Lattice<impl BlockStore>, payer: &Address, cents: u64, 
     // The proof starts at leaves. It must hold the blocks that each stands for, with the money that they have claimed.
     let has_start = |span: &Span| {
         let Some(account) = lattice.account(&span.account) else { return span.first <= 1 };
-        let mut earlier = lattice.unanchored(account).iter().take_while(|at| lattice.fields(**at).seq < span.first);
+        let count = span.first.saturating_sub(lattice.anchored(account)) as usize;
+        let mut earlier = lattice.unanchored(account).iter().take(count).rev().take(MOST_SEARCHED);
         lattice.height(account) >= span.first && earlier.all(|at| lattice.status(*at).verdict != Verdict::Waiting)
     };
+    // A question that names one account many times must not multiply the work.
     let accounts = BTreeMap::from_iter(spans.iter().map(|span| (span.account, span)));
     spans.iter().any(is_funded_here) || accounts.into_values().all(has_start)
 }

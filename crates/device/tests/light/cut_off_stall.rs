@@ -96,7 +96,27 @@ fn after_a_lost_disk_she_is_accepted_or_refused_before_she_signs() {
 }
 
 #[test]
-fn so_is_a_neighbour_who_needs_her_money() {
+fn so_she_is_if_she_has_left_town_before_her_claim_was_settled() {
+    for earlier_sends in [0, 1] {
+        let mut mesh = Mesh::new("LGFll");
+        (0..earlier_sends).for_each(|_| _ = mesh.town.send(5, 6, 1));
+        let source = mesh.town.send(5, PAYER, 300);
+        mesh.town.anchor();
+        mesh.publish_to(LEDGER);
+        mesh.is_settling = false;
+        visit_town(&mut mesh, |_| {});
+        assert!(mesh.is_claimed(PAYER, &source));
+        meet(&mut mesh, PAYER, STALL);
+        let order = mesh.order(STALL, BALANCE + 300);
+        match mesh.submit(PAYER, &order) {
+            Ok(send) => assert_accepted(&mut mesh, 5, &send),
+            Err(refusal) => assert_eq!(refusal, Refusal::PayeeIsBehind),
+        }
+    }
+}
+
+#[test]
+fn a_neighbour_who_needs_her_money_is_refused() {
     let mut mesh = after_town(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
     meet(&mut mesh, PAYER, FRIEND);
     let source = mesh.pay(PAYER, FRIEND, BALANCE + 300);
