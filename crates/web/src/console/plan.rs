@@ -67,10 +67,10 @@ impl Plan {
                 Ok(None) => self.paid.push(grant.amount),
                 Ok(Some(_)) if self.is_doubtful(device, grant)? => self.faults.push((grant.line, Fault::Doubtful)),
                 Ok(Some(order)) => {
-                    if let (Purpose::Compensation(_), Some(payouts)) = (grant.purpose, &mut self.payouts) {
-                        payouts.add(&order.request, order.to, order.amount, false);
+                    if let (Purpose::Compensation(_), Some(payouts)) = (&grant.purpose, &mut self.payouts) {
+                        payouts.add(&order.request, order.to, order.amount, None);
                     }
-                    self.due.push((*grant, order));
+                    self.due.push((grant.clone(), order));
                 }
                 Err(fault) => self.faults.push((grant.line, fault)),
             }
@@ -80,18 +80,17 @@ impl Plan {
 
     /// The payment that the row still needs, going by the wallet log.
     fn unpaid(&mut self, device: &Device<Folder>, grant: &Grant) -> Result<Option<Order>, Fault> {
-        let order = match grant.purpose {
+        let order = match &grant.purpose {
             Purpose::Programme(keys) => {
                 let order = order_for(device, keys, grant.to, grant.amount);
                 match device.already_paid(&order).map_err(|_| Fault::Changed)? {
-                    Some(id) if is_rejected(device, &id) => return Err(Fault::Rejected),
-                    Some(_) => return Ok(None),
+                    Some(id) => return rejection(device, &id).map_or(Ok(None), Err),
                     None => order,
                 }
             }
             Purpose::Compensation(row) => {
                 let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device));
-                let Some((request, amount)) = payouts.due(&row, grant.to, grant.amount, &self.rules.lost)? else {
+                let Some((request, amount)) = payouts.due(row, grant.to, grant.amount, &self.rules.lost)? else {
                     return Ok(None);
                 };
                 Order { request, to: grant.to, amount, minute: minute() }
@@ -124,22 +123,27 @@ fn signed_payouts(device: &Device<Folder>) -> Payouts {
     let mut payouts = Payouts::default();
     for (request, (id, to, amount)) in device.owner().into_iter().flat_map(|owner| owner.recorded_payments()) {
         if Payouts::is_compensation(request, to) {
-            payouts.add(request, *to, *amount, is_rejected(device, id));
+            payouts.add(request, *to, *amount, rejection(device, id));
         }
     }
     payouts
 }
 
 /// The order for a grant or a mint, under the key that an earlier version used if that has signed anything.
-pub(super) fn order_for(device: &Device<Folder>, keys: RequestKeys, to: Address, amount: Amount) -> Order {
-    let former = Order { request: keys.former, to, amount, minute: minute() };
-    if device.already_paid(&former) == Ok(None) { Order { request: keys.current, ..former } } else { former }
+pub(super) fn order_for(device: &Device<Folder>, keys: &RequestKeys, to: Address, amount: Amount) -> Order {
+    let order = |request| Order { request, to, amount, minute: minute() };
+    let mut earlier = keys.earlier.iter().copied().map(order);
+    earlier.find(|order| device.already_paid(order) != Ok(None)).unwrap_or_else(|| order(keys.current))
 }
 
-/// Whether one of the agency's own blocks has lost or is unfunded.
-pub(super) fn is_rejected(device: &Device<Folder>, id: &BlockId) -> bool {
+/// Why one of the agency's own blocks was rejected, if it was.
+pub(super) fn rejection(device: &Device<Folder>, id: &BlockId) -> Option<Fault> {
     let lattice = device.lattice();
-    lattice.find(id).is_some_and(|at| matches!(lattice.status(at).verdict, Verdict::Lost | Verdict::Unfunded))
+    match lattice.status(lattice.find(id)?).verdict {
+        Verdict::Lost => Some(Fault::Rejected),
+        Verdict::Unfunded => Some(Fault::Unfunded),
+        _ => None,
+    }
 }
 
 /// The agency's node must have its whole chain before it can say what has been paid.
