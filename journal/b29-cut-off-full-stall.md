@@ -9,7 +9,6 @@ in range the payer's page said "Paid". The stall did not hear of it until its ro
 - When a full node with no route to the ledger asks for her chain from below her leaf, she gives it the blocks from her wallet log (`device/src/settled_blocks.rs`). The stall then sees the payment, and judges it by the money that it knows of.
 - Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the settled sends that her chain claims. She then lets it fetch
   her chain, and asks again. If the answer stays no, the order is refused with 503 `payee-behind`.
-- A full node whose stand-in serves now asks a light payer for her proof of funds.
 
 No message is new. A node of an earlier build always says yes, and takes her blocks.
 
