@@ -114,6 +114,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |
 | B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
+| B15 | [A full node that knew that it was behind denied an enrolled account](b15-denied-while-behind.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
@@ -122,6 +123,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
+| B17 | [After a lost disk a stall was shown a loss that she never had](b17-loss-that-she-never-had.md) |
+| B17 | [A full node that knew that it was behind said "Hand it over" for spent money](b17-full-node-that-is-behind.md) |
 | B17 | [A light wallet that knew of 65,536 cheats took the next one's money for clean](b17-cheats-beyond-the-limit.md) |
 | B18 | [Exports that were wrong or incomplete](b18-exports.md) |
 | B18 | [Grants were skipped, or called paid](b18-grants-called-paid.md) |
@@ -155,6 +158,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
+| B29 | [A light wallet that had been to town could not pay a cut-off full node](b29-cut-off-full-stall.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |

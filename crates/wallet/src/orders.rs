@@ -58,6 +58,11 @@ pub enum Refusal {
         "the payee's phone has no room to check this payment until earlier ones have reached the ledger; nothing was paid"
     )]
     PayeeHasNoRoom,
+    /// The payee is a full node in range that is cut off, and lacks settled blocks that the money comes from.
+    #[error(
+        "the payee's phone is cut off, and has not yet heard of the payments that this money comes from; nothing was paid"
+    )]
+    PayeeIsBehind,
     /// A receive of it would bring nothing, or might be a second one.
     #[error("that payment cannot be claimed now")]
     NotClaimable,

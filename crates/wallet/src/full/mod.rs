@@ -3,6 +3,7 @@
 mod backlog;
 mod inbox;
 mod index;
+mod lag;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -12,9 +13,13 @@ use index::Index;
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
 use kestrel_proof::{FullProver, Judgement, Prover};
 use kestrel_sync::cap;
+pub use lag::Lag;
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
 use crate::{Balance, Check, Listing, Loss, Payment, Trace, View};
+
+/// A payer's income is added up only if her chain is no longer than this.
+const MOST_SUMMED: u32 = 1024;
 
 /// What a full node keeps beside its lattice in order to find one account's payments.
 pub struct FullAccount {
@@ -28,6 +33,7 @@ pub struct FullView<'a, S: BlockStore> {
     lattice: &'a Lattice<S>,
     account: &'a FullAccount,
     is_caught_up: bool,
+    lag: Lag,
     search: RefCell<Provenance<'a, S>>,
 }
 
@@ -45,7 +51,7 @@ impl FullAccount {
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
         let search = RefCell::new(Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET));
-        FullView { lattice, account: self, is_caught_up, search }
+        FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search }
     }
 
     /// The sends to the account that have become worth claiming since the last call.
@@ -63,7 +69,11 @@ impl FullAccount {
         let (view, owner) = (self.view(lattice, true), lattice.address(self.account));
         let chain = (0..).map_while(|seq| lattice.winner(self.account, seq));
         let claimed = chain.filter_map(|at| lattice.block(at).source_id());
-        claimed.filter_map(|send| Some((send, Loss::of(&view.payment(&send)?, &owner)?))).collect()
+        let loss_in = |send: BlockId| {
+            let loss = Loss::of(&view.payment(&send)?, &owner)?;
+            Some((send, Loss { cents: view.most_ever_moved(&send).unwrap_or(loss.cents), ..loss }))
+        };
+        claimed.filter_map(loss_in).collect()
     }
 
     /// The listed payment that arrived last.
@@ -73,6 +83,11 @@ impl FullAccount {
 }
 
 impl<S: BlockStore> FullView<'_, S> {
+    /// The same on a node that may know that it is behind.
+    pub fn with_lag(self, lag: Lag) -> Self {
+        Self { lag, ..self }
+    }
+
     fn payment_at(&self, at: Ref) -> Option<Payment> {
         let (lattice, fields) = (self.lattice, self.lattice.fields(at));
         let (payee, amount, minute, claim) = match fields.body {
@@ -153,7 +168,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_enrolled(&self, payee: &Address) -> Option<bool> {
-        Some(self.lattice.enrolled(payee).is_some())
+        let is_held = self.lattice.enrolled(payee).is_some();
+        if !is_held && self.lag.is_behind { None } else { Some(is_held) }
     }
 
     fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)> {
@@ -170,6 +186,30 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.payment_at(self.lattice.find(id)?)
     }
 
+    /// That is all that its payer had claimed before it, as if no payment from or to her had any other effect.
+    fn most_ever_moved(&self, send: &BlockId) -> Option<u64> {
+        let (lattice, at) = (self.lattice, self.lattice.find(send)?);
+        let LocalBody::Send { amount, .. } = lattice.fields(at).body else { return None };
+        if send.seq > MOST_SUMMED {
+            return None;
+        }
+        let mut income: u64 = 0;
+        for earlier in lattice.lineage(at) {
+            let source = match lattice.fields(earlier).body {
+                LocalBody::Receive { .. } => lattice.source(earlier, &lattice.record(earlier))?,
+                LocalBody::Mint { .. } => earlier,
+                LocalBody::Open | LocalBody::Send { .. } => continue,
+            };
+            if let LocalBody::Send { amount, .. } | LocalBody::Mint { amount } = lattice.fields(source).body {
+                income = income.saturating_add(amount.cents());
+            }
+            if income >= amount.cents() {
+                return None;
+            }
+        }
+        Some(income)
+    }
+
     fn trace(&self, send: &BlockId) -> Trace {
         let mut funds = match self.lattice.find(send) {
             Some(at) => self.search.borrow_mut().of(at),
@@ -178,7 +218,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
         if funds.origin == Origin::Clean && self.is_payer_far_ahead(send) {
             funds.origin = Origin::Untraced;
         }
-        Trace { funds, check: Check::Passed }
+        let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
+        Trace { funds, check: if is_delayed { Check::Pending } else { Check::Passed } }
     }
 
     fn is_payer_far_ahead(&self, send: &BlockId) -> bool {
@@ -186,12 +227,15 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_all_clean(&self) -> bool {
-        self.lattice.cheats().len() == 0 && self.lattice.refused().next().is_none() && self.lattice.waiting().len() == 0
+        let lattice = self.lattice;
+        let has_doubts =
+            lattice.cheats().len() > 0 || lattice.refused().next().is_some() || lattice.waiting().len() > 0;
+        !has_doubts && self.lag.waits_from.is_none()
     }
 
     fn revision(&self) -> u64 {
         let lattice = self.lattice;
-        lattice.revisions() + lattice.last_checkpoint().0 + u64::from(lattice.len())
+        lattice.revisions() + lattice.last_checkpoint().0 + u64::from(lattice.len()) + self.lag.changes
     }
 
     fn is_forked(&self) -> bool {
