@@ -27,7 +27,7 @@ The answer to a payee query counts for no check and for no route, or a relay cou
 - No format changes. A query's label now says whether it is urgent, by its top bit.
 - Anybody can put under 5 KB/s in the urgent lane of each link on a route.
 - Where the first certified node is cut off and denies a payee, the refusal takes a second round trip.
-- A long run whose owner has gone reaches the ledger up to 90 s later, unless its carrier has a new link. A payment in it [can be Risky meanwhile](#an-honest-payment-is-risky-while-its-run-is-held-back).
+- A long run whose owner has gone reaches the ledger up to 90 s later, unless its carrier has a new link. Its payees [wait for less](#an-honest-payment-is-risky-while-its-run-is-held-back).
 - In a large cut-off village, an errand takes up to a minute to cross a link, where it took 2 s. A new neighbour gets the list at once.
 - A wallet with a heap of unclaimed payments gets leaves of up to about 25 KB, where they were 4.
 
@@ -59,8 +59,12 @@ With 200 phones (seed 4711, one run, at a load of about 50) the p99 to saved is 
 **Seen.** A tester had a payer make 300 saved payments to a light stall in a burst, two links from a gateway, and killed her phone. In four runs of four the last was `failed` and Risky for 91 to 96 s, and then became final.
 With 20 payments it never failed, and on a build from before the fix it did for about 5 s. Nothing is lost, and the advice errs on the safe side.
 
-**Cause.** The fix that leaves a long run to its owner (0fb50c78). `is_being_delivered` holds the run back even if it pays this wallet's owner, and its payer's link has gone. `Checks::of` takes the gateway's lack of it for a failure.
+**Cause.** The fix that leaves a long run to its owner (0fb50c78). `is_being_delivered` held the run back even if it paid this wallet's owner, and its payer had gone. `Checks::of` took the gateway's lack of it for a failure.
 
-**Open.** No fix was tried. The wallet could deliver at once when the payer is no longer a neighbour, or keep the check `pending` while it holds the run back. It must not be `unchecked`, which would be accepted.
+**Fix.** A check has not failed while the wallet itself holds back what the node lacks. It stays `pending`, for at most the 60 s of any check, and is never `unchecked`, which would be accepted.
+A payee also delivers the run herself once its payer has delivered none of it for 15 s, and up to 20 s more on a congested route. That does not depend on whether the payer was a neighbour.
 
-**Test.** `a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run` is expected to fail, with 94 s. Its control has 20 payments.
+**Tests.** `a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run` had 94 s. `a_stall_waits_until_she_has_delivered…` allows no Risky moment, and
+`a_long_run_that_never_reaches_the_gateway…` shows that the wait ends in a failure.
+
+**Cost.** The stall is told to wait until she has delivered the run. A payer who stalls for 15 s has her run sent by each of her payees.

@@ -443,26 +443,34 @@ fn a_link_to_the_ledger_does_not_show_that_its_address_is_enrolled() {
     assert_eq!(mesh.submit(STALL, &order), Err(Refusal::UnknownPayee));
 }
 
-/// For how many seconds the last of a burst of saved payments is risky, if its payer's phone then dies.
-fn seconds_risky_after_payer_dies(payments: usize) -> usize {
-    const PAYER: usize = 3;
-    const RELAY: usize = 4;
-    let mut mesh = Mesh::new("LGlll");
-    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL, PAYER]);
+const BUSY_PAYER: usize = 3;
+const RELAY: usize = 4;
+
+/// A payer makes a burst of saved payments to the stall, which she reaches through the wallets `between`. Her phone then
+/// dies. Returns the last payment.
+fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGllll");
+    mesh.chain(&[&[LEDGER, GATEWAY, RELAY, STALL], between, &[BUSY_PAYER]].concat());
     mesh.delay(STALL, RELAY, Duration::from_millis(500));
     mesh.delay(RELAY, STALL, Duration::from_millis(500));
     mesh.wait(60);
     let mut sends = Vec::new();
     for count in 1..=payments {
-        sends.push(mesh.pay(PAYER, STALL, 1));
+        sends.push(mesh.pay(BUSY_PAYER, STALL, 1));
         // The burst must outrun her own deliveries to the gateway.
         if count % 16 == 0 {
             mesh.step();
         }
     }
     let last = sends[payments - 1];
-    mesh.within(5, |mesh| mesh.is_saved(PAYER, &last) && mesh.is_applied(STALL, &last));
-    mesh.cut_off(PAYER);
+    mesh.within(5, |mesh| mesh.is_saved(BUSY_PAYER, &last) && mesh.is_applied(STALL, &last));
+    mesh.cut_off(BUSY_PAYER);
+    (mesh, last)
+}
+
+/// For how many seconds the last of a burst of saved payments is risky, if its payer's phone then dies.
+fn seconds_risky_after_payer_dies(payments: usize) -> usize {
+    let (mut mesh, last) = pay_in_a_burst_and_die(payments, &[]);
     let mut risky = 0;
     for _ in 0..150 {
         mesh.wait(1);
@@ -473,11 +481,36 @@ fn seconds_risky_after_payer_dies(payments: usize) -> usize {
     risky
 }
 
-/// The stall leaves a long run to its owner, and takes the gateway's lack of it for a failed check.
+/// The stall leaves a long run to its owner, and used to take the gateway's lack of it for a failed check.
 #[test]
-#[should_panic(expected = "an honest payment was risky")]
 fn a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run() {
     assert_eq!(seconds_risky_after_payer_dies(20), 0, "the control");
     let seconds = seconds_risky_after_payer_dies(300);
     assert!(seconds <= 30, "an honest payment was risky for {seconds} s");
+}
+
+#[test]
+fn a_stall_waits_until_she_has_delivered_a_dead_payer_s_long_run_herself() {
+    for (payments, between) in [(100, &[][..]), (300, &[]), (300, &[5])] {
+        let (mut mesh, last) = pay_in_a_burst_and_die(payments, between);
+        mesh.within(60, |mesh| {
+            let advice = advice(mesh, &last);
+            assert_ne!(advice, Some(Advice::Risky), "{payments} payments through {between:?}");
+            advice == Some(Advice::Accept)
+        });
+        assert!(mesh[GATEWAY].payment(&last).is_some());
+    }
+}
+
+#[test]
+fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_check_within_60_s() {
+    let (mut mesh, last) = pay_in_a_burst_and_die(300, &[]);
+    mesh.throughout(10, |mesh| mesh.check(STALL, &last) == Check::Pending);
+    mesh.meddle(|_, to, message| match &message {
+        Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
+        Message::Light(Light::Offer(_) | Light::Supply(..)) if to == GATEWAY => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.throughout(50, |mesh| advice(mesh, &last) != Some(Advice::Accept));
+    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }

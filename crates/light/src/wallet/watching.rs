@@ -221,6 +221,10 @@ impl LightWallet {
 
     /// How long to wait before a block that has just been reported on is due again.
     pub(super) fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
+        // The owner is waiting for this payment, and its payer's phone may have died.
+        if self.open_entry(id).is_some() && self.is_left_to_owner(clock, id, watch) {
+            return Timer::StalledPayer.period() + self.queries.congestion();
+        }
         if self.is_being_delivered(clock, id, watch) {
             return Timer::LongestBatch.period();
         }
@@ -277,16 +281,20 @@ impl LightWallet {
 
     /// Whether somebody else is probably delivering a block that the node lacks, and no answer has shown otherwise.
     ///
-    /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. And a
-    /// long run is left to its owner for two batches, while she makes progress. But if the wallet has come to a new neighbour,
-    /// it may have walked out of the partition itself.
+    /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. But if
+    /// the wallet has come to a new neighbour since, it may have walked out of the partition itself.
     fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
+        let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
+        let is_lacking = watch.standing.is_some_and(|standing| standing.judgement.is_none());
+        has_stayed && is_lacking && watch.repeats == 0 || self.is_left_to_owner(clock, id, watch)
+    }
+
+    /// Whether a block that the node lacks ends a long run of another account's. That is left to its owner for two batches,
+    /// while she makes progress, unless the wallet has come to a new neighbour.
+    pub(super) fn is_left_to_owner(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
         let (Some(standing), Some(linked_at)) = (watch.standing, self.reach.next_hop_since) else { return false };
         if watch.repeats > 0 || standing.judgement.is_some() {
             return false;
-        }
-        if watch.confirmed_at.is_some_and(|at| linked_at <= at) {
-            return true;
         }
         let batch = Timer::LongestBatch.period();
         let is_long = id.seq.saturating_sub(standing.head.map_or(0, |head| head.seq)) > SHORT_RUN;
