@@ -136,6 +136,9 @@ impl<D: Disk> Device<D> {
                 earlier.unproved = wallet.unproved_finals();
             }
         }
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.await_root(if earlier.has_verdicts { 0 } else { earlier.certified_root });
+        }
     }
 
     fn poll_claimed_checkpoints(&mut self) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::BlockId;
-use kestrel_sync::Clock;
+use kestrel_sync::{Clock, Timer};
 
 use super::LightWallet;
 
@@ -28,6 +28,20 @@ impl LightWallet {
     /// The newest state root of any certified node that has reported.
     pub fn certified_root(&self) -> u64 {
         self.own_head.certified_root
+    }
+
+    /// The first verdicts must come from a node with this state root, or a later one. Zero if none are awaited.
+    pub fn await_root(&mut self, number: u64) {
+        self.own_head.awaited_root = number;
+    }
+
+    /// Whether to ask again if the node has that root by now. A newer root alone is no news that it would report.
+    pub(super) fn is_root_query_due(&self, clock: &Clock) -> bool {
+        if self.own_head.certified_root >= self.own_head.awaited_root {
+            return false;
+        }
+        let pause = Timer::ProofRetry.backoff(Timer::IdleQuery, self.own_head.root_queries);
+        self.queries.sent_at().is_none_or(|at| clock.reached(at + pause + self.queries.congestion()))
     }
 
     /// [`Self::has_first_verdicts`], if that node had a state root from this number on, and each of those payments is final here or was not there.
