@@ -47,7 +47,7 @@ impl Batch {
 
     pub fn is_due(&self, clock: &Clock) -> bool {
         let Some(since) = self.news_since else { return false };
-        if clock.expired(Timer::LongestBatch, since) {
+        if clock.expired(Timer::LongestBatch, since) || clock.expired(Timer::QuietBatch, self.held.1) {
             return true;
         }
         let may_be_early = self.early.left(clock.now(), &self.has_checkpoint()) > 0;
