@@ -331,13 +331,24 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
         self.poll_earlier_finality();
-        for _ in 0..CLAIMS_A_FLUSH {
-            let Some(account) = &mut self.account else { return };
-            let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };
-            if self.sign(receive).is_err() {
-                return self.cx.clock.wake_after(Timer::Retry);
-            }
+        let may_have_more = (0..CLAIMS_A_FLUSH).all(|_| self.claim_next());
+        if may_have_more {
+            self.cx.clock.wake_after(Timer::FollowUp);
         }
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.set_claiming(may_have_more);
+        }
+    }
+
+    /// Says whether it has signed a receive.
+    fn claim_next(&mut self) -> bool {
+        let Some(account) = &mut self.account else { return false };
+        let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return false };
+        let is_signed = self.sign(receive).is_ok();
+        if !is_signed {
+            self.cx.clock.wake_after(Timer::Retry);
+        }
+        is_signed
     }
 
     /// Lets the owner propose an entry.

@@ -106,6 +106,11 @@ impl<V: Copy> MerkleMap<V> {
         self.entries().map(|entry| entry.key)
     }
 
+    /// Its keys with their values, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (Hash, V)> {
+        self.entries().map(|entry| (entry.key, entry.value))
+    }
+
     /// The siblings from the root down to a key's place. Nothing may have changed since [`MerkleMap::root`].
     pub fn path(&self, key: &Hash) -> Vec<Hash> {
         let (mut node, mut siblings) = (self, Vec::new());

@@ -16,6 +16,11 @@ use super::source;
 use crate::merkle::{Item, MerkleMap, MerkleProof};
 use crate::{Leaf, Rejected, Unclaimed, Waiting};
 
+/// So many unclaimed sends are looked at for each one that is shown.
+const CANDIDATES_AN_ITEM: usize = 4;
+/// A payee is shown at least so many. A proof of funds shows fewer, and must not depend on what came after its root.
+const SHOWN_TO_PAYEE: usize = 32;
+
 #[derive(Default)]
 pub(super) struct Lists {
     unclaimed: List,
@@ -138,6 +143,7 @@ impl Lists {
         }
     }
 
+    /// Of the `more` other items, a payee is first shown those that she has yet to claim. She has no use for the rest.
     pub fn prove_unclaimed(
         &self,
         lattice: &Lattice<impl BlockStore>,
@@ -145,7 +151,13 @@ impl Lists {
         sends: &[BlockId],
         more: usize,
     ) -> MerkleProof<Unclaimed> {
-        self.unclaimed.prove(account, sends.iter().map(Leaf::key_of_send), more, |at| unclaimed(lattice, at))
+        let Some(list) = self.unclaimed.0.get(&account) else { return MerkleProof::Empty };
+        let mut others = Vec::from_iter(list.iter().take(more.saturating_mul(CANDIDATES_AN_ITEM)));
+        if more >= SHOWN_TO_PAYEE {
+            others.sort_by_cached_key(|(_, send)| lattice.claim(*send).is_some());
+        }
+        let others = others.into_iter().take(more).map(|(key, _)| key);
+        list.prove(sends.iter().map(Leaf::key_of_send).chain(others).collect(), |at| unclaimed(lattice, at))
     }
 
     pub fn prove_waiting(
