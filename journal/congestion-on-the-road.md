@@ -34,7 +34,7 @@ The answer to a payee query counts for no check and for no route, or a relay cou
 ## Runs
 With 200 phones (seed 4711, one run, at a load of about 50) the p99 to saved is 0.91 s, and the median 0.23 s. That build lacked the fixes for long runs and for leaves.
 
-**`road` is better, and is not cured.** These are all the runs, on an otherwise idle machine with 32 cores unless the row says so. All but the last two had counters built in.
+**`road` is better, and is not cured.** These are all the runs of the first attempt, on an otherwise idle machine with 32 cores unless the row says so. All but the last two had counters built in.
 
 | Build | Seed | Roads at once | Settled within 120 s | Saved | Median radio |
 |---|---|---|---|---|---|
@@ -48,12 +48,43 @@ With 200 phones (seed 4711, one run, at a load of about 50) the p99 to saved is 
 | | 12788 | 1 | **in 95 s**, and every promise held | 8,433 | 1.6 MB |
 | | 31007 | 1 | **no**: four full phones lacked 128 blocks | 8,418 | 1.5 MB |
 
+## The second attempt
+A build that logged each claim, query and session showed who signs late. It is the stall that the aid officer pays most. She has up to 1,000 payments to claim, and her round trip takes 15 to 30 s even on an idle road,
+since each relay takes a whole message of 25 KB before it sends any of it on. The full phones were only waiting for her last claims.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Her query left after the first 64 claims of a leaf, and the rest lost a round trip. | It waits until she has signed them all. | `each_round_trip_of_a_far_stall…`: 3 round trips, where it took 8 |
+| Her next leaf mostly showed payments that she had just claimed. | The node first shows those of which it holds no claim. | the same |
+| Her own blocks waited behind the checks of all her payments, 64 a query. | Her head has a place in each query. | `a_stall_s_own_payment_does_not_wait…` |
+| A neighbour supplied the officer's whole chain with each payment, which filled the stall's link. | The request names the last block of that chain that is held. | `a_busy_payer_s_chain_is_not_supplied_again…`: 175 KB, where it was 867 |
+| A trickle of late claims used up a circuit's early sessions, and full phones then caught up in steps of 30 s. | A session also starts once no news has come for 10 s. | `full_nodes_behind_circuits_agree_soon…` |
+| A restarted wallet waited for its gateway to have the ledger's root (cb9be453), and a new root alone causes no report. It withheld its balance for 120 s. A run with 100 phones found that. | It asks again after 1 s, and then after twice as long each time. | `a_restarted_wallet_tells_its_balance_soon…` |
+
+**Cost.** No format changes. One key that pays every 10 s can cause a session on each circuit that often, where it was every 30 s. A restarted wallet sends up to seven more queries while its gateway is behind.
+
+These are all the runs, one at a time on an idle machine with 32 cores, with the logging built in. Time to final is on the payer's phone, and includes the 120 s without gateways.
+
+| Build | Seed | Settled within 120 s | Saved | Median radio | To final, median and p99 |
+|---|---|---|---|---|---|
+| Only the last fix above, and that of the next section | 31007 | in 95 s | 8,405 of 8,447 | 1.8 MB | 72 s, 154 s |
+| | 52361 | **no** | 8,572 of 8,583 | 1.5 MB | 67 s, 142 s |
+| All the fixes | 31007 | in 86 s | 8,417 | 1.6 MB | 82 s, 156 s |
+| | 52361 | **no** | 8,564 | 2.2 MB | 70 s, 145 s |
+| Those, and the two changes that were undone | 52361 | **no** | 8,575 | 1.6 MB | 89 s, 168 s |
+| | 707057 | in 60 s | 8,471 of 8,486 | 1.3 MB | 79 s, 157 s |
+| | 287250 | in 74 s | 8,369 of 8,411 | 1.6 MB | 69 s, 157 s |
+
+Runs of one seed vary widely, so these do not show that the fixes shorten the road. Only the directed tests show what each does.
+
+**Undone.** A stall with over 64 provisional payments of one payer asked for that payer's leaf, which settles them all at once, and sent none of them unasked. In the directed test she then claimed 1,000 in 47 s.
+But seed 52361 still failed, and a stall accepted a payment that the gateway lacked. The likely cause is that the new leaf was beyond the head in the gateway's earlier answer, which `Checks::of` takes for a node with no opinion.
+
 ## What remains
-- Seed 31007 misses its limit. Full phones catch up over circuits in steps of 45 s, so the last block must be signed well before the limit. We did not find who signed the last ones in that run,
-  nor run that seed on a build from before the fixes.
-- That the stall's leaves held up the earlier runs was inferred from their pace, 64 blocks in 15 s. The last fix has not been shown to shorten a run: it may cost more than it saves on a full link.
+- Seed 52361 misses its limit, since the stall is still claiming. `a_far_stall_claims_a_heap_of_a_thousand_payments_within_a_minute` is expected to fail.
+- For two minutes after the gateways return, one of a gateway's links is offered 22 to 30 KB/s of small reports and carries 20. Answers there take 30 s or more. A gateway's budget counts only the bytes of evidence. Pacing its later reports was not tried.
 - A road that is short of processor time collapses: routes to the dead gateways live on, answers take a minute, and floods add to that. The checker then also rejects balances, as it did in earlier runs that did not settle.
-- The p99 to saved on the road is 7 s. Most slow orders are in the first 30 s, just after the gateways die.
+- The p99 to saved on the road is 5 to 8 s. Most slow orders are in the first 30 s, just after the gateways die.
 
 ## An honest payment is Risky while its run is held back
 **Seen.** A tester had a payer make 300 saved payments to a light stall in a burst, two links from a gateway, and killed her phone. In four runs of four the last was `failed` and Risky for 91 to 96 s, and then became final.
@@ -68,3 +99,5 @@ A payee also delivers the run herself once its payer has delivered none of it fo
 `a_long_run_that_never_reaches_the_gateway…` shows that the wait ends in a failure.
 
 **Cost.** The stall is told to wait until she has delivered the run. A payer who stalls for 15 s has her run sent by each of her payees.
+
+**Open.** The stall judges each payment's progress apart, and asks about 64 a round trip. With 1,500 payments that outlasts the 60 s, and `nor_is_the_last_of_a_dead_payer_s_1500…` is expected to fail. Judging it once for each payer was not tried.

@@ -514,3 +514,11 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
     mesh.throughout(50, |mesh| advice(mesh, &last) != Some(Advice::Accept));
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }
+
+/// She asks about 64 payments a round trip, and must ask about each three times to see that its payer has stalled.
+#[test]
+#[should_panic(expected = "an honest payment was risky")]
+fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
+    let seconds = seconds_risky_after_payer_dies(1500);
+    assert!(seconds == 0, "an honest payment was risky for {seconds} s");
+}

@@ -1,12 +1,12 @@
 //! What wallets put on a route, and how they fare on one that is full. Each test is for one way in which `road` got congested.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::{BlockId, Keyring};
-use kestrel_light::Message as Light;
+use kestrel_lattice::{Address, BlockId, Keyring};
+use kestrel_light::{Message as Light, Query};
 use kestrel_wallet::{Order, Refusal};
 
 use crate::rig::{Dice, LEDGER, Mesh};
@@ -265,4 +265,168 @@ fn a_stall_claims_a_heap_of_final_payments_in_a_few_round_trips() {
     mesh.delay(GATEWAY, LEDGER, Duration::from_secs(5));
     mesh.chain(&[LEDGER, GATEWAY, 2, STALL]);
     mesh.within(70, |mesh| mesh[STALL].view().unwrap().head().is_some_and(|head| head.seq > 700));
+}
+
+const FAR_STALL: usize = 3;
+
+/// A stall at the end of nine slow links from a gateway. The last of those is not up yet.
+fn slow_road() -> Mesh {
+    let mut mesh = Mesh::new("LGllllllllll");
+    let road = [GATEWAY, 4, 5, 6, 7, 8, 9, 10, 11, FAR_STALL];
+    mesh.chain(&[LEDGER, GATEWAY]);
+    mesh.chain(&road[..9]);
+    road.windows(2).for_each(|pair| mesh.limit_rate(pair[0], pair[1], 14_000));
+    mesh
+}
+
+/// Shows `note` each query that the far stall sends on its route.
+fn watch_far_stall(mesh: &mut Mesh, mut note: impl FnMut(&Query) + 'static) {
+    mesh.meddle(move |from, _, message| {
+        if let Message::Light(Light::Query { query, .. }) = &message
+            && from == FAR_STALL
+            && !query.question.is_retry
+        {
+            note(query);
+        }
+        vec![message]
+    });
+}
+
+fn blocks_of(query: &Query, account: Address) -> usize {
+    query.evidence.runs.iter().filter(|run| run.account == account).map(|run| run.bodies.len()).sum()
+}
+
+/// Her query must have all the claims of the last leaf, and the next leaf must not show those again.
+#[test]
+fn each_round_trip_of_a_far_stall_claims_a_whole_leaf_of_final_payments() {
+    let mut mesh = slow_road();
+    for _ in 0..768 {
+        mesh.town.send(OFFICER, FAR_STALL, 1);
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    let (claims, stall) = (Rc::new(RefCell::new(Vec::new())), mesh.address(FAR_STALL));
+    let counted = claims.clone();
+    watch_far_stall(&mut mesh, move |query| counted.borrow_mut().push(blocks_of(query, stall)));
+    mesh.join(11, FAR_STALL);
+    mesh.within(200, |_| claims.borrow().iter().sum::<usize>() >= 768);
+    claims.borrow_mut().retain(|count| *count > 0);
+    assert_eq!(claims.borrow().len(), 3, "{claims:?}");
+}
+
+/// The far stall gets so many payments from her neighbour the officer, with their proofs, and cannot check them yet. They are
+/// then anchored, and her answers come again. Returns the last.
+fn heap_of_unchecked_payments(mesh: &mut Mesh, payments: usize) -> BlockId {
+    mesh.chain(&[11, FAR_STALL, OFFICER]);
+    mesh.wait(60);
+    mesh.delay(FAR_STALL, 11, Duration::from_secs(20));
+    let mut last = mesh.pay(OFFICER, FAR_STALL, 1);
+    for _ in 0..payments / 8 {
+        last = pay_many(mesh, FAR_STALL, 8);
+        (0..5).for_each(|_| mesh.step());
+    }
+    mesh.within(5, |mesh| mesh.is_applied(FAR_STALL, &last));
+    mesh.cut_off(OFFICER);
+    mesh.join(GATEWAY, OFFICER);
+    mesh.within(10, |mesh| mesh.is_final(LEDGER, &last));
+    mesh.cut_off(OFFICER);
+    mesh.delay(FAR_STALL, 11, Duration::ZERO);
+    last
+}
+
+/// She claims about 320 a round trip, and each is slow, since every relay takes a whole message before it sends any of it on.
+#[test]
+#[should_panic(expected = "the heap took")]
+fn a_far_stall_claims_a_heap_of_a_thousand_payments_within_a_minute() {
+    let mut mesh = slow_road();
+    heap_of_unchecked_payments(&mut mesh, 1000);
+    let began = mesh.now;
+    mesh.within(400, |mesh| mesh[FAR_STALL].view().unwrap().head().is_some_and(|head| head.seq > 1001));
+    assert!(mesh.now - began < Duration::from_secs(60), "the heap took {:?}", mesh.now - began);
+}
+
+/// The stall's account sorts after the officer's or before it, and the due blocks are in that order.
+#[test]
+fn a_stall_s_own_payment_does_not_wait_for_the_checks_of_a_heap() {
+    for (payer, stall) in [(2, 3), (3, 2)] {
+        let mut mesh = Mesh::new("LGll");
+        mesh.is_settling = false;
+        mesh.join(payer, stall);
+        mesh.wait(10);
+        let last = (0..500).map(|_| mesh.pay(payer, stall, 1)).max().unwrap();
+        mesh.within(30, |mesh| mesh.is_claimed(stall, &last));
+        let own = mesh.pay(stall, payer, 1);
+        mesh.cut_off(payer);
+        let first = Rc::new(Cell::new(None));
+        let noted = first.clone();
+        mesh.meddle(move |_, _, message| {
+            if let Message::Light(Light::Query { query, .. }) = &message
+                && query.question.blocks.len() == 64
+                && !query.question.is_retry
+            {
+                noted.set(noted.get().or(Some(query.question.blocks.contains(&own))));
+            }
+            vec![message]
+        });
+        mesh.join(GATEWAY, stall);
+        mesh.within(10, |_| first.get().is_some());
+        assert_eq!(first.get(), Some(true));
+    }
+}
+
+#[test]
+fn a_busy_payer_s_chain_is_not_supplied_again_with_each_of_her_payments() {
+    const STALL: usize = 3;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[OFFICER, 4, STALL]);
+    mesh.wait(10);
+    let bytes = Rc::new(Cell::new(0));
+    let counted = bytes.clone();
+    mesh.meddle(move |_, to, message| {
+        if let Message::Light(Light::Supply(_, evidence)) = &message
+            && to == STALL
+        {
+            counted.set(counted.get() + evidence.bytes());
+        }
+        vec![message]
+    });
+    for _ in 0..25 {
+        let last = pay_many(&mut mesh, STALL, 8);
+        mesh.within(60, |mesh| mesh.is_applied(STALL, &last));
+    }
+    println!("supplied {}", bytes.get());
+    assert!(bytes.get() < 30 * RUN_BYTES, "{} bytes", bytes.get());
+}
+
+/// A trickle of payments has used up the early sessions. Full nodes used to catch up only in steps of 30 s after that.
+#[test]
+fn full_nodes_behind_circuits_agree_soon_after_the_last_of_a_trickle_of_payments() {
+    const FAR: usize = 5;
+    for payments in [40, 46, 52] {
+        let mut mesh = Mesh::new("LGlFlFl");
+        mesh.chain(&Vec::from_iter(LEDGER..=FAR));
+        mesh.join(GATEWAY, 6);
+        mesh.wait(30);
+        for _ in 0..payments {
+            mesh.pay(6, 7, 1);
+            mesh.wait(2);
+        }
+        let last = mesh.pay(6, 7, 1);
+        mesh.within(23, |mesh| mesh.is_final(FAR, &last));
+    }
+}
+
+/// The ledger answers its head query, and the gateway, which has yet to get the newest root, its other query.
+#[test]
+fn a_restarted_wallet_tells_its_balance_soon_after_its_gateway_has_the_ledger_s_root() {
+    const OWNER: usize = 3;
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, OFFICER]);
+    mesh.wait(10);
+    mesh.delay(LEDGER, GATEWAY, Duration::from_secs(2));
+    let send = mesh.pay(OFFICER, 4, 1);
+    mesh.within(5, |mesh| mesh.is_final(LEDGER, &send));
+    mesh.cut_power(OWNER);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(20, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
 }
