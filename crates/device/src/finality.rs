@@ -149,6 +149,9 @@ impl<D: Disk> Device<D> {
                 earlier.unproved = wallet.unproved_finals();
             }
         }
+        if let Some(wallet) = self.role.wallet_mut() {
+            wallet.await_root(if earlier.has_verdicts { 0 } else { earlier.certified_root });
+        }
         self.poll_awaited_income();
         self.update_old_disk_record();
     }
