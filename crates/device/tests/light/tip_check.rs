@@ -449,7 +449,9 @@ fn even_if_another_gateway_is_level() {
         Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == 1 => Vec::new(),
         _ => vec![message],
     });
-    mesh.chain(&[LEVEL, LEDGER, 1]);
+    mesh.join(LEDGER, LEVEL);
+    mesh.wait(1);
+    mesh.join(LEDGER, 1);
     assert_never_signs_over(&mut mesh, 2, paid);
 }
 
