@@ -445,13 +445,21 @@ fn even_if_another_gateway_is_level() {
     mesh.join(1, 2);
     mesh.wait(1);
     start_listening(&mut mesh, folder);
-    mesh.meddle(|_, to, message| match message {
+    let told = std::rc::Rc::new(std::cell::Cell::new(None));
+    let heard = told.clone();
+    mesh.meddle(move |_, to, message| match message {
         Message::Session(_) | Message::Gossip(_) | Message::Feed(_) if to == 1 => Vec::new(),
+        Message::Light(kestrel_light::Message::Distances(distances)) if to == 2 => {
+            heard.set(distances.ledger);
+            vec![message]
+        }
         _ => vec![message],
     });
     mesh.join(LEDGER, LEVEL);
     mesh.wait(1);
     mesh.join(LEDGER, 1);
+    mesh.wait(2);
+    assert_eq!(told.get(), Some(1), "she has not heard that the ledger is in reach");
     assert_never_signs_over(&mut mesh, 2, paid);
 }
 
