@@ -76,6 +76,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
+| B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |

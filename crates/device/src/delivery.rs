@@ -109,10 +109,11 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn poll_deliveries(&mut self) {
-        if self.full().is_none() {
-            return;
-        }
         let next_hop = self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer));
+        if let Some(wallet) = self.light_wallet() {
+            let waiting = next_hop.map(|peer| wallet.waiting_accounts(&self.cx.clock, self.cx.address_of(peer)));
+            return self.announce_waiting_blocks(next_hop, waiting);
+        }
         let (next_full_node, is_behind_circuit) = match next_hop {
             Some(peer) if self.cx.is_light(peer) => (self.circuit_on_route(), true),
             Some(peer) => (Some(peer), self.cx.neighbours[&peer].delivery.is_behind_circuit),
@@ -128,7 +129,8 @@ impl<D: Disk> Device<D> {
             }
         }
         self.cx.send_all(news);
-        self.announce_waiting_blocks(next_full_node, upstream.map(|_| self.deliveries.queued(self.cx.clock.now())));
+        let queued = upstream.map(|_| self.deliveries.queued(self.cx.clock.now()));
+        self.announce_waiting_blocks(next_full_node.or(next_hop), queued);
         if let Some(upstream) = upstream {
             self.send_deliveries(upstream);
         }

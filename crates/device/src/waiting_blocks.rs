@@ -1,8 +1,9 @@
-//! Blocks that cannot be [sent ahead](crate::delivery) at once are announced to the ledger instead.
+//! Blocks that cannot be [sent ahead](crate::delivery) at once are announced to the ledger instead. So are those that a
+//! light wallet has witnessed and is late in delivering.
 //!
 //! A road carries only so many blocks in a second, but a filter of their accounts has one size for any crowd. It goes along
-//! the route every few seconds while they wait, and each full node on the way remembers it for a little longer than that. A
-//! node that answers a head query says whether the asker is in it. That is hearsay, so it holds her up only for a bounded time.
+//! the route every few seconds while they wait, and each full node on the way remembers it for a little longer than that. A light
+//! wallet only passes it on. A node that answers a head query says whether the asker is in it. That is hearsay, so it holds her up only for a bounded time.
 
 use std::time::Duration;
 
@@ -86,17 +87,18 @@ impl WaitingBlocks {
 }
 
 impl<D: Disk> Device<D> {
-    pub(crate) fn hear_waiting_blocks(&mut self, peer: Peer, body: &[u8]) {
+    pub(crate) fn hear_waiting_blocks(&mut self, body: &[u8]) {
         let Some(accounts) = AccountFilter::from_bytes(body) else { return };
-        if self.full().is_some() && !self.cx.is_light(peer) {
-            let waiting = &mut self.cx.waiting_blocks;
+        let is_full_node = self.full().is_some();
+        let waiting = &mut self.cx.waiting_blocks;
+        waiting.unsent = waiting.unsent.union(&accounts);
+        if is_full_node {
             let heard = waiting.heard.newer_mut(self.cx.clock.now());
             *heard = heard.union(&accounts);
-            waiting.unsent = waiting.unsent.union(&accounts);
         }
     }
 
-    /// `next` is the next full node on the route. `queued` is None unless the route has a circuit, since no block waits here then.
+    /// `next` is the next node on the route. `queued` is None if no block can wait here, as on a route of full nodes alone.
     pub(crate) fn announce_waiting_blocks(&mut self, next: Option<Peer>, queued: Option<AccountFilter>) {
         let (waiting, clock) = (&mut self.cx.waiting_blocks, &self.cx.clock);
         waiting.heard.expire(clock, Timer::WaitingBlocksKept);

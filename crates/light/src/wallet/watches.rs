@@ -46,6 +46,8 @@ pub(super) struct Watch {
     pub is_at_gateway: bool,
     /// When a node first said that it lacks it.
     pub lacked_at: Option<Duration>,
+    /// When the wallet became its witness, or zero.
+    pub witnessed_at: Duration,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_sent_unasked: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
@@ -59,6 +61,11 @@ impl Watch {
     /// The verdict that a full node last gave it, if that held it.
     pub fn theirs(&self) -> Option<Judgement> {
         self.standing?.judgement
+    }
+
+    /// Whether the last node to speak of it said that it lacks it.
+    pub fn is_lacking(&self) -> bool {
+        self.standing.is_some_and(|standing| standing.judgement.is_none())
     }
 }
 
@@ -112,6 +119,7 @@ impl Watches {
             confirmed_at: None,
             is_at_gateway: false,
             lacked_at: None,
+            witnessed_at: Duration::ZERO,
             is_sent_unasked,
             page_end: None,
             repeats: 0,

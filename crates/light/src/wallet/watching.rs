@@ -11,6 +11,7 @@ use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
 use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::{Clock, Timer};
 
+use super::sources::is_funded;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
 use crate::{Destination, Item, Want};
@@ -283,11 +284,22 @@ impl LightWallet {
     /// Whether somebody else is probably delivering a block that the node lacks, and no answer has shown otherwise.
     ///
     /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. But if
-    /// the wallet has come to a new neighbour since, it may have walked out of the partition itself.
-    fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
+    /// the wallet has come to a new neighbour since, it may have walked out of the partition itself. A witnessed block
+    /// that is held back here is [announced](Self::waiting_accounts) meanwhile.
+    pub(super) fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
         let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
-        let is_lacking = watch.standing.is_some_and(|standing| standing.judgement.is_none());
-        has_stayed && is_lacking && watch.repeats == 0 || self.is_left_to_owner(clock, id, watch)
+        let is_left_to_node = has_stayed && watch.is_lacking() && watch.repeats == 0;
+        is_left_to_node && !self.is_cheap_to_deliver_as_witness(id, watch) || self.is_left_to_owner(clock, id, watch)
+    }
+
+    /// Whether a witnessed block ends a short run that needs no money from other blocks which the node may lack.
+    /// Few wallets have witnessed it, and it costs about as much as its announcement.
+    fn is_cheap_to_deliver_as_witness(&self, id: &BlockId, watch: &Watch) -> bool {
+        let head = watch.standing.and_then(|standing| standing.head);
+        let is_short = id.seq.saturating_sub(head.map_or(0, |head| head.seq)) <= SHORT_RUN;
+        let is_known = |block: &BlockId| Some(*block) == head;
+        let may_lack = |source: &BlockId| self.held().covered_since(source).is_none();
+        self.holdings.is_witnessed(id) && is_short && is_funded(self.held(), *id, is_known, may_lack)
     }
 
     /// Whether a block that the node lacks ends a long run of another account's. That is left to its owner for two batches,

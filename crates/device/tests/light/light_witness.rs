@@ -1,0 +1,170 @@
+//! While a light wallet with a route holds back a block that it has witnessed, the ledger's answer does not let its owner sign.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kestrel_device::Message;
+use kestrel_lattice::BlockId;
+use kestrel_light::{Destination, Message as Light};
+use kestrel_store::MemoryDisk;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const OTHER_GATEWAY: usize = 2;
+const PAYER: usize = 3;
+const WITNESS: usize = 4;
+const KIOSK: usize = 5;
+/// The first device of the road from the witness to the gateway.
+const RELAY: usize = 6;
+/// Too many payments for a witness to deliver at once.
+const LONG_RUN: usize = 50;
+
+/// The witness's links are no longer new. Returns the payer's disk too.
+fn village(road: &str) -> (Mesh, MemoryDisk) {
+    let mut mesh = Mesh::new(&format!("LGGllG{road}"));
+    let road = (RELAY..).take(road.len());
+    mesh.chain(&Vec::from_iter([PAYER, WITNESS].into_iter().chain(road).chain([GATEWAY, LEDGER, OTHER_GATEWAY])));
+    mesh.join(KIOSK, LEDGER);
+    mesh.wait(10);
+    pay(&mut mesh, GATEWAY, 1);
+    mesh.wait(60);
+    mesh.cut_off(KIOSK);
+    mesh[PAYER].sync().unwrap();
+    let disk = mesh.backup(PAYER);
+    (mesh, disk)
+}
+
+/// Returns the last payment, once it is saved.
+fn pay(mesh: &mut Mesh, payee: usize, payments: usize) -> BlockId {
+    let last = (0..payments).map(|_| mesh.pay(PAYER, payee, 5)).last().unwrap();
+    mesh.within(2, |mesh| mesh.is_saved(PAYER, &last));
+    last
+}
+
+/// The payer's own queries may still be on her phone when it dies.
+fn drop_payer_s_queries(mesh: &mut Mesh) {
+    mesh.meddle(|from, _, message| match message {
+        Message::Light(Light::Query { .. }) if from == PAYER => Vec::new(),
+        message => vec![message],
+    });
+}
+
+fn come_back(mesh: &mut Mesh, disk: MemoryDisk) {
+    mesh.start_from(PAYER, disk);
+    mesh.stop_meddling();
+    mesh.join(PAYER, OTHER_GATEWAY);
+}
+
+#[track_caller]
+fn assert_next_payment_follows(mesh: &mut Mesh, saved: BlockId) {
+    mesh.within(110, |mesh| mesh[PAYER].may_sign());
+    assert_eq!(mesh.pay(PAYER, GATEWAY, 7).seq, saved.seq + 1, "she has signed over her saved payment");
+    mesh.within(60, |mesh| mesh.is_final(LEDGER, &saved));
+}
+
+/// The road is cut at the gateway. A kiosk confirms the payments, and then the payer's battery goes flat.
+fn pay_beside_kiosk(mesh: &mut Mesh, payments: usize) -> BlockId {
+    mesh.cut_off(GATEWAY);
+    mesh.join(GATEWAY, LEDGER);
+    mesh.join(WITNESS, KIOSK);
+    mesh.wait(25);
+    let saved = pay(mesh, GATEWAY, payments);
+    mesh.wait(8);
+    assert!(mesh[KIOSK].lattice().find(&saved).is_some());
+    mesh.cut_off(PAYER);
+    saved
+}
+
+/// The kiosk goes just then, so the witness is not without a route for long enough to offer the blocks to its neighbours.
+fn heal(mesh: &mut Mesh, last_relay: usize) {
+    mesh.cut_off(KIOSK);
+    mesh.join(last_relay, GATEWAY);
+    mesh.within(30, |mesh| mesh.route(WITNESS).is_some_and(|(to, _)| to == Destination::Ledger));
+}
+
+#[test]
+fn a_payer_does_not_sign_over_what_her_witness_has_left_to_a_kiosk_that_is_gone() {
+    for (road, payments) in [("l", 1), ("l", LONG_RUN), ("llll", LONG_RUN)] {
+        for is_old in [false, true] {
+            println!("{payments} payments behind {road}, old disk: {is_old}");
+            let (mut mesh, old) = village(road);
+            let saved = pay_beside_kiosk(&mut mesh, payments);
+            heal(&mut mesh, RELAY + road.len() - 1);
+            come_back(&mut mesh, if is_old { old } else { MemoryDisk::default() });
+            assert_next_payment_follows(&mut mesh, saved);
+        }
+    }
+}
+
+#[test]
+fn nor_over_a_long_run_that_her_witness_has_left_to_her() {
+    for (road, payee) in [("l", WITNESS), ("l", GATEWAY), ("Fl", GATEWAY), ("lFF", GATEWAY)] {
+        for is_old in [false, true] {
+            println!("payments to {payee} behind {road}, old disk: {is_old}");
+            let (mut mesh, old) = village(road);
+            drop_payer_s_queries(&mut mesh);
+            let saved = pay(&mut mesh, payee, LONG_RUN);
+            come_back(&mut mesh, if is_old { old } else { MemoryDisk::default() });
+            assert_next_payment_follows(&mut mesh, saved);
+        }
+    }
+}
+
+/// On a congested route a witness waits longer before it first asks about a block.
+#[test]
+fn nor_over_a_block_that_her_witness_has_yet_to_ask_about() {
+    let (mut mesh, old) = village("l");
+    mesh.delay(GATEWAY, RELAY, Duration::from_secs(3));
+    for _ in 0..3 {
+        let own = mesh.pay(WITNESS, GATEWAY, 1);
+        mesh.within(30, |mesh| mesh.is_final(WITNESS, &own));
+    }
+    drop_payer_s_queries(&mut mesh);
+    let saved = pay(&mut mesh, GATEWAY, 1);
+    come_back(&mut mesh, old);
+    assert_next_payment_follows(&mut mesh, saved);
+}
+
+/// The payer has finished her start when the road heals, and pays 10 s after that.
+fn heal_after_her_start(payments: usize, seconds_after_start: u64) {
+    let (mut mesh, old) = village("l");
+    let saved = pay_beside_kiosk(&mut mesh, payments);
+    come_back(&mut mesh, old);
+    mesh.wait(seconds_after_start);
+    heal(&mut mesh, RELAY);
+    mesh.wait(10);
+    assert_next_payment_follows(&mut mesh, saved);
+}
+
+#[test]
+fn a_short_run_stops_its_owner_however_long_ago_she_started() {
+    heal_after_her_start(1, 20);
+    heal_after_her_start(20, 150);
+}
+
+#[test]
+fn a_long_run_stops_an_owner_who_has_lately_started() {
+    heal_after_her_start(LONG_RUN, 20);
+}
+
+#[test]
+#[should_panic(expected = "she has signed over her saved payment")]
+fn a_long_run_stops_an_owner_who_started_over_two_minutes_ago() {
+    heal_after_her_start(LONG_RUN, 150);
+}
+
+#[test]
+fn nothing_is_announced_while_payers_deliver_their_own_blocks_promptly() {
+    let ((mut mesh, _), announced) = (village("l"), Rc::new(Cell::new(0)));
+    let counter = announced.clone();
+    mesh.meddle(move |_, _, message| {
+        counter.set(counter.get() + u32::from(matches!(message, Message::Optional { .. })));
+        vec![message]
+    });
+    for payee in [WITNESS, GATEWAY] {
+        pay(&mut mesh, payee, 1);
+        mesh.throughout(30, |_| announced.get() == 0);
+    }
+}
