@@ -155,7 +155,7 @@ impl World {
             _ => None,
         };
         if let Message::Owner(kestrel_wallet::Message::Receipt(receipt)) = message
-            && self.is_routed_full_node(from)
+            && self.has_route_to_ledger(from)
         {
             self.hosts[from].process().observed.contacts.witnessed.insert(receipt.id);
         }
@@ -163,10 +163,9 @@ impl World {
         Knowledge { answer, ledger_news: if self.speaks_for_ledger(from) { Some(self.now) } else { heard } }
     }
 
-    fn is_routed_full_node(&self, host: usize) -> bool {
+    fn has_route_to_ledger(&self, host: usize) -> bool {
         let Some(process) = &self.hosts[host].process else { return false };
-        let has_route = process.device.route().is_some_and(|route| route.destination == Destination::Ledger);
-        has_route && process.device.light_wallet().is_none()
+        process.device.route().is_some_and(|route| route.destination == Destination::Ledger)
     }
 
     /// A ledger does, and so does a gateway whose link to one is up.
@@ -299,7 +298,7 @@ impl World {
 
     /// The blocks of its owner's that a host lacks and could ask for now, each with the links that the question must pass.
     ///
-    /// She can ask her neighbours, the ledger, and whichever certified node her route leads to. A witness that is a full node
+    /// She can ask her neighbours, the ledger, and whichever certified node her route leads to. A witness of either role
     /// must tell the ledger without waiting for a batch, so the links between those two are added.
     fn forgotten_in_reach(&self, host: usize) -> BTreeMap<(BlockId, Reach), u32> {
         let (owner, lacking) = (self.hosts[host].address, self.forgotten_own_blocks(host));
@@ -334,7 +333,7 @@ impl World {
     fn links_from_witness_to_ledger(&self, host: usize, id: &BlockId) -> Option<u32> {
         let witnessed = &self.hosts[host].process.as_ref()?.observed.contacts.witnessed;
         let mut later = witnessed.range(*id..).take_while(|head| head.account == id.account);
-        if !self.is_routed_full_node(host) || !later.any(|head| self.oracle.leads_to(id, head)) {
+        if !self.has_route_to_ledger(host) || !later.any(|head| self.oracle.leads_to(id, head)) {
             return None;
         }
         self.reached_from(host).into_iter().filter(|(other, _)| self.is_ledger(*other)).map(|(_, links)| links).max()
