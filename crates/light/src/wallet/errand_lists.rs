@@ -8,6 +8,9 @@
 //! Made-up entries can still crowd hers out over many links. So an owner who must go by what light wallets know of her lost
 //! chain also floods a signed query, and that counts as an errand on each link that it has come on.
 //!
+//! After a new ledger key, nobody else takes blocks that rest on the old key's leaves, and their owners may have gone. So a
+//! wallet that holds such blocks lists their accounts too, as if it were one more neighbour.
+//!
 //! Whoever holds something for an entry offers it to the neighbour that has listed it. So it goes back the way the errand came.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -52,6 +55,8 @@ pub(super) struct ErrandLists {
     offered: BTreeMap<Peer, BTreeSet<(Item, u32)>>,
     /// See [`Errand::nonce`].
     nonce: u32,
+    /// The wallet's revision when it last listed the accounts that need a leaf of the new ledger key.
+    listed_at_revision: Option<u64>,
 }
 
 /// The lists of one kind.
@@ -84,6 +89,7 @@ impl ErrandLists {
             cut_off_since: None,
             has_news: false,
             offered: BTreeMap::new(),
+            listed_at_revision: None,
         }
     }
 
@@ -293,7 +299,7 @@ impl LightWallet {
     /// The lists that are due.
     pub(super) fn tell_errands(&mut self, clock: &Clock, exchange: &Exchange) -> Vec<(Peer, Message)> {
         if self.reaches_ledger() {
-            self.errand_lists.cut_off_since = None;
+            (self.errand_lists.cut_off_since, self.errand_lists.listed_at_revision) = (None, None);
             self.errand_lists.both().into_iter().for_each(|lists| lists.sent.clear());
             return Vec::new();
         }
@@ -307,6 +313,7 @@ impl LightWallet {
         let own_lost = self.own_lost_chain();
         self.errand_lists.lost_chains.set_own(own_lost);
         self.errand_lists.payments.set_own(Some(Errand::own(self.me)));
+        self.list_accounts_without_new_leaf();
 
         let mut messages = Vec::new();
         for lists in self.errand_lists.both() {
@@ -323,6 +330,24 @@ impl LightWallet {
             }
         }
         messages
+    }
+
+    /// Lists the other accounts whose unsettled blocks rest on a leaf of a replaced ledger key, the witnessed ones first.
+    fn list_accounts_without_new_leaf(&mut self) {
+        let held = &self.holdings.held;
+        if held.network().handover().is_none() || self.errand_lists.listed_at_revision == Some(self.revision) {
+            return;
+        }
+        let has_old_leaf = |account: &Address| {
+            held.leaves(account).next().is_some_and(|proof| held.network().is_before_handover(proof.number))
+        };
+        let mut accounts = Vec::from_iter(held.addresses().filter(has_old_leaf));
+        accounts.retain(|account| *account != self.me && !self.unsettled_tips(*account).is_empty());
+        accounts.extend(self.holdings.unrooted().keys().filter(|id| !held.is_rooted(id)).map(|id| id.account));
+        accounts.sort_by_key(|account| (!self.holdings.is_witness_for(account), *account));
+        accounts.dedup();
+        self.errand_lists.listed_at_revision = Some(self.revision);
+        self.errand_lists.payments.set(self.me, accounts.into_iter().map(Errand::own).collect());
     }
 
     fn own_lost_chain(&self) -> Option<Errand> {
@@ -374,7 +399,10 @@ impl LightWallet {
     fn newer_leaf(&self, errand: &Errand, kind: ErrandKind) -> Option<Item> {
         let proof = self.held().leaves(&errand.account).next()?;
         let is_fresher = self.held().root(proof.number)?.minute.saturating_sub(errand.minute) > STALE_MINUTES;
-        let is_of_use = kind == ErrandKind::LostChain || is_fresher || proof.leaf.unclaimed.items().next().is_some();
+        let is_old = |root| self.held().network().is_before_handover(root);
+        let is_first_of_key = is_old(errand.root) && !is_old(proof.number);
+        let has_payment = proof.leaf.unclaimed.items().next().is_some();
+        let is_of_use = kind == ErrandKind::LostChain || is_fresher || is_first_of_key || has_payment;
         if is_of_use && proof.number > errand.root { Some(Item::NewerLeaf(errand.account, proof.number)) } else { None }
     }
 }
