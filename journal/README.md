@@ -146,6 +146,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
+| B29 | [After a new ledger key, a saved payment never got out with a walker](b29-walker-after-a-new-key.md) |
+| B29 | [A walker whose route was slow never ran an errand](b29-errands-on-a-slow-route.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |

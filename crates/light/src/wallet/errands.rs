@@ -97,9 +97,9 @@ impl LightWallet {
         }
     }
 
-    /// What the next query asks for. Errands can wait, so they stay off a congested route.
+    /// What the next query asks for. Errands can wait, so they go less often on a congested route.
     pub(super) fn errand_wants(&self) -> Vec<Want> {
-        if !self.reaches_ledger() || !self.queries.congestion().is_zero() {
+        if !self.reaches_ledger() {
             return Vec::new();
         }
         let want = |id: BlockId| Want { item: Item::Leaf(id), known: if id.seq == 0 { None } else { Some(id) } };

@@ -12,10 +12,9 @@ use crate::query::MOST_WANTS;
 use crate::{Item, Want};
 
 impl LightWallet {
-    /// What the next query asks for. These can wait, so they stay off a congested route.
+    /// What the next query asks for. These can wait, so they go less often on a congested route.
     pub(super) fn old_payment_wants(&self) -> Vec<Want> {
-        let is_route_free = self.reach.proved.is_some() && self.queries.congestion().is_zero();
-        if !is_route_free || self.payments.memory.lacking().is_some() {
+        if self.reach.proved.is_none() || self.payments.memory.lacking().is_some() {
             return Vec::new();
         }
         // The rejected ones go first, since they count against her limit. Only those are final before their sends have come.
