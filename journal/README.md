@@ -76,6 +76,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
+| B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
@@ -158,6 +159,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
+| B29 | [After a new ledger key, a saved payment never got out with a walker](b29-walker-after-a-new-key.md) |
+| B29 | [A walker whose route was slow never ran an errand](b29-errands-on-a-slow-route.md) |
 | B29 | [A light wallet that had been to town could not pay a cut-off full node](b29-cut-off-full-stall.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
