@@ -1,10 +1,12 @@
 //! What the owner of a light wallet has lost comes back into her history after a lost disk, and counts against her limit.
 
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Block, BlockId, Body, Keyring, StoredProof, Verdict};
+use kestrel_proof::Judgement;
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
 
-use crate::rig::{LEDGER, Mesh};
+use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const CHEAT: usize = 2;
@@ -57,4 +59,77 @@ fn losses_come_back_to_an_empty_or_an_old_disk() {
             mesh.cut_power(STALL);
         }
     }
+}
+
+/// The ledger has anchored one block of the cheat's. She has claimed every `spacing`th block of his rival branch, of which
+/// the ledger has a signature or none. Returns those payments.
+fn lose_beyond_anchored_head(mesh: &mut Mesh, blocks: usize, spacing: usize, is_signed: bool) -> Vec<BlockId> {
+    let (mut last, mut branch, mut losers) = (mesh.town.heads[CHEAT], Vec::new(), Vec::new());
+    mesh.town.send(CHEAT, STRANGER, 1);
+    mesh.town.anchor();
+    for place in 1..=blocks {
+        let is_hers = place % spacing == 0;
+        let block = Block::after(&last, send(mesh.address(if is_hers { STALL } else { STRANGER }), 50));
+        last = mesh.town.lattice.network().id(&block);
+        let signature = StoredProof::Signed(mesh.town.keys[CHEAT].sign_block(&last));
+        branch.push((last, block, Some(signature).filter(|_| is_signed)));
+        if is_hers {
+            mesh.town.sign(STALL, Body::Receive { source: last });
+            losers.push(last);
+        }
+    }
+    mesh.town.anchor();
+    for node in [LEDGER, GATEWAY] {
+        mesh.publish_to(node);
+        mesh[node].admit(|lattice| {
+            branch.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+        });
+    }
+    losers
+}
+
+/// A branch that only a void checkpoint had anchored has no signature, and a long one does not fit in a proof.
+#[test]
+fn payments_beyond_a_cheats_anchored_head_are_lost_though_their_branch_cannot_be_proved() {
+    for (blocks, spacing, is_signed) in [(20, 2, true), (20, 2, false), (1500, 100, false), (6000, 1000, true)] {
+        println!("{blocks} blocks, signed: {is_signed}");
+        let mut mesh = Mesh::new("LGll");
+        let losers = lose_beyond_anchored_head(&mut mesh, blocks, spacing, is_signed);
+        mesh.lose_disk(STALL);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        let all_are_dead = |mesh: &mut Mesh| losers.iter().all(|it| mesh[STALL].payment(it) == Some(Judgement::DEAD));
+        mesh.within(90, all_are_dead);
+        mesh.within(10, |mesh| lost(mesh) == Some(50 * losers.len() as u64));
+
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+        assert!(all_are_dead(&mut mesh));
+        mesh.join(GATEWAY, STALL);
+        mesh.within(30, |mesh| mesh[STALL].may_sign());
+        let paid = mesh.pay(STALL, GATEWAY, BALANCE);
+        mesh.within(10, |mesh| mesh.is_final(STALL, &paid));
+        assert!(all_are_dead(&mut mesh));
+    }
+}
+
+/// The node is silent about a block that it cannot prove, whether that has lost or not.
+#[test]
+fn a_cheats_payment_that_follows_his_anchored_head_is_not_called_lost() {
+    let mut mesh = Mesh::new("LGll");
+    let losers = lose_beyond_anchored_head(&mut mesh, 4, 2, false);
+    let between = Block::after(&mesh.town.heads[CHEAT], send(mesh.address(STRANGER), 1));
+    let network = mesh.town.lattice.network().clone();
+    let block = Block::after(&network.id(&between), send(mesh.address(STALL), 7));
+    let alive = network.id(&block);
+    mesh.town.sign(STALL, Body::Receive { source: alive });
+    mesh.town.anchor();
+    mesh.is_settling = false;
+    for node in [LEDGER, GATEWAY] {
+        mesh.publish_to(node);
+        mesh[node].admit(|lattice| [&between, &block].map(|block| lattice.insert(&network.id(block), block, None)));
+    }
+    mesh.lose_disk(STALL);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.throughout(200, |mesh| mesh.verdict(STALL, &alive) != Some(Verdict::Lost));
+    assert!(losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
 }

@@ -278,6 +278,15 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
+    /// An open payment to the owner is on a branch that has lost for good, and that is not held.
+    pub fn decide_dead(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
+        let old = *self.get(&send).filter(|old| old.closed_at.is_none() && !old.judgement.is_final)?;
+        let entry = Entry { terms: Some(terms), judgement: Judgement::DEAD, ..old };
+        self.store(send, entry);
+        self.invalidate(send);
+        Some(Record::Entry(send, entry))
+    }
+
     /// Has the next review look at a send.
     pub fn invalidate(&mut self, send: BlockId) {
         self.stale.insert(send);
