@@ -1,7 +1,7 @@
 //! What the owner of a light wallet has lost comes back into her history after a lost disk, and counts against her limit.
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, BlockId, Body, Keyring, StoredProof, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
@@ -132,4 +132,57 @@ fn a_cheats_payment_that_follows_his_anchored_head_is_not_called_lost() {
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
     mesh.throughout(200, |mesh| mesh.verdict(STALL, &alive) != Some(Verdict::Lost));
     assert!(losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
+}
+
+/// A leaf by itself shows 256 of her rejected receives, and 256 of those whose sends are beyond their payer's anchored head.
+#[test]
+fn more_losses_come_back_than_a_leaf_shows_by_itself() {
+    const LOSSES: usize = 1200;
+    for (winners, is_signed) in [(LOSSES, true), (0, true), (LOSSES / 2, false)] {
+        println!("{winners} later winners, signed: {is_signed}");
+        let mut mesh = Mesh::new("LGll");
+        let losers = lose_beyond_anchored_head(&mut mesh, LOSSES, 1, is_signed);
+        (0..winners).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
+        (0..300).for_each(|_| _ = mesh.town.pay(STRANGER, STALL, 1));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.lose_disk(STALL);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        mesh.wait(200);
+        assert_eq!(lost(&mut mesh), Some(50 * LOSSES as u64));
+        assert!(losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
+    }
+}
+
+/// She gets her chain back from a walker, and later reaches a gateway. Returns how many losses she then counts.
+fn losses_counted_after_a_walkers_pages(losses: usize) -> u64 {
+    const WALKER: usize = 5;
+    let mut mesh = Mesh::new("LGllll");
+    lose_beyond_anchored_head(&mut mesh, losses, 1, true);
+    (0..losses).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
+    (0..300).for_each(|_| _ = mesh.town.pay(STRANGER, STALL, 1));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.lose_disk(STALL);
+    for stop in [STALL, GATEWAY].repeat(8) {
+        mesh.join(WALKER, stop);
+        mesh.wait(20);
+        _ = mesh[STALL].overrule_wait();
+        mesh.wait(40);
+        mesh.cut_off(WALKER);
+        mesh.wait(60);
+    }
+    assert!(mesh[STALL].may_sign(), "the walker has not brought her chain");
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(200);
+    lost(&mut mesh).unwrap() / 50
+}
+
+/// B16 in the README's known issues.
+#[test]
+#[should_panic(expected = "some losses no longer count")]
+fn all_losses_come_back_with_pages_that_a_walker_has_brought() {
+    assert_eq!(losses_counted_after_a_walkers_pages(10), 10, "the control");
+    assert_eq!(losses_counted_after_a_walkers_pages(400), 400, "some losses no longer count");
 }

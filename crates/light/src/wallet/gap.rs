@@ -35,14 +35,32 @@ impl Gap {
 impl LightWallet {
     /// Takes the next pages of the gap out of some evidence, and reads them.
     pub(super) fn read_gap(&mut self, clock: &Clock, evidence: &mut Evidence) {
-        let before = self.payments.memory.gap;
-        if before.is_none() || !evidence.fits_message() {
-            return;
+        let pages = self.take_gap_pages(evidence);
+        self.read_gap_pages(clock, &pages);
+    }
+
+    /// Takes them out, from the top down. Each comes with its last block.
+    pub(super) fn take_gap_pages(&self, evidence: &mut Evidence) -> Vec<(BlockId, Run)> {
+        let (mut pages, mut left) = (Vec::new(), self.payments.memory.gap);
+        if left.is_none() || !evidence.fits_message() {
+            return pages;
         }
-        while let Some(gap) = self.payments.memory.gap
+        while let Some(gap) = left
             && let Some(page) = take_run(self.held().network(), evidence, &gap.last)
         {
-            self.read_page(clock, gap, &page);
+            left = page.prev_id().and_then(|prev| Gap::between(gap.after, prev));
+            pages.push((gap.last, page));
+        }
+        pages
+    }
+
+    /// Reads such pages. The leaf that came with them must be held first, since it shows which of their receives have failed.
+    pub(super) fn read_gap_pages(&mut self, clock: &Clock, pages: &[(BlockId, Run)]) {
+        let before = self.payments.memory.gap;
+        for (last, page) in pages {
+            if let Some(gap) = self.payments.memory.gap.filter(|gap| gap.last == *last) {
+                self.read_page(clock, gap, page);
+            }
         }
         if self.payments.memory.gap != before {
             self.review(clock, false);

@@ -217,10 +217,19 @@ impl Payments {
     }
 
     /// Gives a settled payment from another account an entry with only her anchored receive of it, if the history has room.
-    /// It always has for a rejected one, which counts against her limit.
+    /// It always has for a rejected one, which counts against her limit. One for which a leaf of hers still waits may be
+    /// rejected too, so it gets an open entry.
     fn note_unseen(&mut self, held: &PartialLattice, config: &Config, claim: BlockId, send: BlockId) -> Option<Record> {
         let has_room = self.forgettable.len() < config.light_history - config.light_history / 8;
-        let settled = held.judge_by_anchored_claim(&claim, &send, Amount::MIN)?;
+        let Some(settled) = held.judge_by_anchored_claim(&claim, &send, Amount::MIN) else {
+            let key = Leaf::key_of_send(&send);
+            if !held.leaves(&self.owner).any(|proof| matches!(proof.leaf.waiting.get(&key), Lookup::Present(_))) {
+                return None;
+            }
+            let entry = Entry { claim: Some(claim), ..self.new_entry(claim.seq) };
+            self.store(send, entry);
+            return Some(Record::Entry(send, entry));
+        };
         let is_rejected = settled.verdict != Verdict::Applied;
         if !has_room && !is_rejected || send.account == self.owner {
             return None;
