@@ -142,6 +142,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
+| B27 | [A walker never brought the refused source of a payment](b27-refused-source-in-a-carried-bundle.md) |
 | B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
 | B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |

@@ -46,7 +46,7 @@ The gateway now takes 131,072 of those claims, and the phone peaks at 46 MB. Off
 - Valid payments that the ledger anchors have no bound: `two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors`. A ledger cannot tell two keys that pay each other from two busy merchants, so any rate that it imposed
   would also hold up an honest backlog, and would only slow the growth. The cure is to revoke the enrolment.
 - The caps are for each account, so more keys take more. Reserves start afresh with the process, so each restart lets a mule add 66,560 blocks.
-- A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve, or between full nodes that only light wallets join. What she spends of it then waits until the agency forces it (`nor_can_he_with_a_source_on_a_branch…`). The second case is `a_walker_brings_the_refused_source…`.
+- A claimed send does not pass the caps if its owner claimed it by hand on a branch longer than her reserve. What she spends of it then waits until the agency forces it (`nor_can_he_with_a_source_on_a_branch…`). Between full nodes that only light wallets join, [it now does](b27-refused-source-in-a-carried-bundle.md), unless its payer floods the village too.
 - Digests that differ fall short of promises 2 and 3: `phones_with_different_dead_branches_end_with_one_digest`.
 
 ## What has no cure

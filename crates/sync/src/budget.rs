@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref, StoredProof};
 
-use crate::cap::{Capped, is_agency};
+use crate::cap::{Capped, Reserves, is_agency};
 use crate::{Meter, Timer};
 
 /// A plain block costs one token. The burst covers a merchant's whole history.
@@ -31,6 +31,8 @@ pub struct Budgets {
     pub(crate) repairs: Meter,
     /// The accounts that were left out of a bundle lately.
     pub(crate) capped: Capped,
+    /// For the claimed sends in carried bundles. Over a link the gossip fetches those, and has reserves of its own.
+    pub(crate) reserves: Reserves,
 }
 
 /// What a bundle brings of one account, before any of it is checked.
@@ -47,6 +49,7 @@ impl Default for Budgets {
             bundles: Meter::new(4, Timer::BundleRefill.period()),
             repairs: Meter::new(8, Timer::RepairRefill.period()),
             capped: Capped::default(),
+            reserves: Reserves::default(),
         }
     }
 }

@@ -219,6 +219,15 @@ impl Reserves {
         blocks <= left
     }
 
+    /// How many more of a payer's blocks a claimant may bring.
+    pub(crate) fn left(&self, now: Duration, claimant: Address, payer: Address) -> u64 {
+        self.0.left(now, &(claimant, payer))
+    }
+
+    pub(crate) fn spend(&mut self, now: Duration, claimant: Address, payer: Address, blocks: u64) {
+        self.0.spend(now, (claimant, payer), blocks);
+    }
+
     /// Whether the sends that a claimant waits for are worth asking for.
     pub(crate) fn has_room(&self, now: Duration, claimant: Address, payer: Address) -> bool {
         self.0.left(now, &(claimant, payer)) >= Run::PAGE.into()

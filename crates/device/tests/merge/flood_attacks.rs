@@ -4,7 +4,7 @@ use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, FAR_SEQ, Hash, Ref, Run, StoredProof, Verdict};
 use kestrel_store::Log;
-use kestrel_sync::cap::{MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNHELD_CLAIMS};
+use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNHELD_CLAIMS};
 use kestrel_sync::gossip;
 
 use crate::floods::{CHEAT, MULE, VICTIM, account, anchor, cents, give, holds, invented, wait};
@@ -62,9 +62,7 @@ fn a_walker_brings_refused_blocks_again_once_they_are_anchored() {
     }
 }
 
-/// B27 in the README's known issues.
 #[test]
-#[should_panic(expected = "with 262144 losers")]
 fn a_walker_brings_the_refused_source_of_a_payment() {
     for losers in [10, MOST_LOSERS] {
         let (mut mesh, _) = carried::mesh(&[&SHARED, &SHARED], 1);
@@ -76,6 +74,97 @@ fn a_walker_brings_the_refused_source_of_a_payment() {
         give_losers(&mut mesh, 1, CHEAT, losers);
         walk(&mut mesh, 8);
         assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded), "with {losers} losers");
+    }
+}
+
+/// The victim on phone 0 claims 100 cents and spends them. Returns her send, which is unfunded wherever the source has lost.
+fn claim_and_spend(mesh: &mut Mesh, source: BlockId) -> BlockId {
+    let spending = [Body::Receive { source }].into_iter().chain(cents(1, 20, (1 << 52) + 100));
+    give(mesh, 0, VICTIM, SHARED.heads[&VICTIM], spending)[1]
+}
+
+/// The cheat has filled his caps on phone 1, and pays the victim on phone 0 after so many other blocks.
+fn pay_behind_caps(earlier_blocks: u32) -> (Mesh, BlockId) {
+    let (mut mesh, _) = carried::mesh(&[&SHARED, &SHARED], 1);
+    let fork = SHARED.heads[&CHEAT];
+    (0..2).for_each(|phone| anchor(&mut mesh, phone, fork));
+    let branch = give(&mut mesh, 0, CHEAT, fork, cents(earlier_blocks, MULE, 1).chain(cents(1, VICTIM, 100)));
+    give_losers(&mut mesh, 1, CHEAT, MOST_LOSERS);
+    (mesh, *branch.last().unwrap())
+}
+
+/// The village trades throughout, since a reader asks for everything again anyway once the packer's log seems to stand still.
+#[test]
+fn a_walker_brings_a_refused_send_again_once_it_is_claimed() {
+    for claimed_on in [0, 1] {
+        let (mut mesh, _) = carried::mesh(&[&SHARED, &SHARED], 1);
+        let fork = SHARED.heads[&CHEAT];
+        (0..2).for_each(|phone| anchor(&mut mesh, phone, fork));
+        let prev = give(&mut mesh, 0, CHEAT, fork, cents(1, MULE, 1))[0];
+        give(&mut mesh, 1, CHEAT, fork, cents(1, MULE, 1).chain(invented(MOST_UNHELD_CLAIMS, 1)));
+        let source = give(&mut mesh, 0, CHEAT, prev, invented(1, 2).chain(cents(1, VICTIM, 100)))[1];
+        let honest = give(&mut mesh, 0, 20, SHARED.heads[&20], cents(1, 21, 1))[0];
+        let mut latest = honest;
+        let mut trade_and_walk = |mesh: &mut Mesh, trips| {
+            for phone in [0, 1].repeat(trips) {
+                mesh.join(phone, 2, FAST);
+                for _ in 0..5 {
+                    latest = give(mesh, 0, 20, latest, cents(1, 21, 1))[0];
+                    wait(mesh, 10);
+                }
+                mesh.cut_off(2);
+                wait(mesh, 10);
+            }
+        };
+        trade_and_walk(&mut mesh, 4);
+        assert!(holds(&mesh, 1, &honest));
+        assert!(!holds(&mesh, 1, &source));
+
+        let claim = give(&mut mesh, claimed_on, VICTIM, SHARED.heads[&VICTIM], [Body::Receive { source }])[0];
+        while !holds(&mesh, 1, &claim) {
+            trade_and_walk(&mut mesh, 1);
+        }
+        trade_and_walk(&mut mesh, 3);
+        assert!(holds(&mesh, 1, &source), "it was claimed on phone {claimed_on}");
+    }
+}
+
+#[test]
+fn a_cheat_cannot_bury_a_claimed_send_under_a_long_branch() {
+    let (mut mesh, source) = pay_behind_caps(1);
+    let spent = claim_and_spend(&mut mesh, source);
+    let head = *give(&mut mesh, 0, CHEAT, source, cents(2 * LONGEST_CLAIMED_BRANCH, MULE, 1)).last().unwrap();
+    walk(&mut mesh, 8);
+    assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded));
+    assert!(!holds(&mesh, 1, &head));
+}
+
+#[test]
+fn a_claim_brings_no_more_than_its_reserve_in_a_carried_bundle() {
+    let (mut mesh, source) = pay_behind_caps(LONGEST_CLAIMED_BRANCH + 2 * Run::PAGE);
+    let spent = claim_and_spend(&mut mesh, source);
+    walk(&mut mesh, 4);
+    assert!(holds(&mesh, 1, &spent));
+    assert_eq!(mesh.phones[1].lattice().losers_of(account(&mesh, 1, CHEAT)), MOST_LOSERS);
+}
+
+/// B27 in the README's known issues. The claims do not compress, so three branches are more than one carried bundle may hold.
+#[test]
+#[should_panic(expected = "with 3 branches")]
+fn a_walker_brings_the_source_of_a_payment_whose_payer_floods_the_village() {
+    for branches in [0, 3] {
+        let (mut mesh, source) = pay_behind_caps(1);
+        let spent = claim_and_spend(&mut mesh, source);
+        for (branch, who) in (0..branches).zip([CHEAT, CHEAT, MULE]) {
+            let noise = |number: u32, part: u32| blake3::hash(&[branch, number, part].map(u32::to_le_bytes).concat());
+            let source =
+                |it| BlockId { account: Address(noise(it, 0).into()), seq: it, hash: Hash(noise(it, 1).into()) };
+            let claims = (0..MOST_UNHELD_CLAIMS).map(|it| Body::Receive { source: source(it) });
+            give(&mut mesh, 0, who, SHARED.heads[&who], claims);
+        }
+        walk(&mut mesh, 8);
+        assert!(holds(&mesh, 1, &spent));
+        assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded), "with {branches} branches");
     }
 }
 

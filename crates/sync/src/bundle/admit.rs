@@ -1,6 +1,7 @@
 //! From a verified bundle into the lattice.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kestrel_coder::Entry;
 use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
@@ -9,6 +10,7 @@ use super::contents::NONE;
 use super::graph::{Hashed, Target};
 use super::verify::check_checkpoints;
 use super::{Decoded, Error, Verified};
+use crate::cap::Reserves;
 
 /// What a bundle added: what it held, less what had arrived by then.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -53,11 +55,23 @@ impl Verified {
     }
 
     /// [`Verified::admit`], in slices.
-    pub fn begin(mut self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admission, Error> {
+    pub fn begin(self, lattice: &mut Lattice<impl BlockStore>) -> Result<Admission, Error> {
+        self.begin_with_reserves(lattice, None)
+    }
+
+    /// The same, but claimed sends go past their payers' caps, as far as these reserves allow at this time.
+    pub(crate) fn begin_with_reserves(
+        mut self,
+        lattice: &mut Lattice<impl BlockStore>,
+        reserves: Option<(&mut Reserves, Duration)>,
+    ) -> Result<Admission, Error> {
         check_against_handover(lattice, &self.hashed, &self.starts)?;
         let anchored_ends = self.hashed.anchored_ends();
         let capped = self.hashed.accounts_past_caps(lattice, &anchored_ends);
-        let left_out = self.refuse(lattice, &capped);
+        let mut left_out = self.refuse(lattice, &capped);
+        if let Some((reserves, now)) = reserves {
+            self.hashed.let_in_claimed(lattice, &capped, &mut left_out, reserves, now);
+        }
         let proofs = self.keep_proofs(lattice, &left_out);
         Ok(Admission { capped, ..Admission::new(self.hashed, self.starts, proofs, anchored_ends, lattice.resets()) })
     }

@@ -2,17 +2,19 @@
 //!
 //! A proof covers a whole segment, and one segment may follow another. So such an account keeps only what the bundle's
 //! checkpoints name, with all that leads to that. The other accounts are not touched.
+//! From a carried bundle it also keeps the sends that others have claimed, since no link could fetch them later.
 //!
 //! What is left out may hide a fork. So either one far block of that account is passed on as refused, or enough goes in to show the fork.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_coder::Entry;
 use kestrel_lattice::{Acct, Address, BlockStore, FAR_SEQ, Lattice, Proof, Run, StoredProof};
 
 use super::Verified;
 use super::graph::{Cursor, Hashed, Target};
-use crate::cap::{Tally, could_exceed, is_agency};
+use crate::cap::{Reserves, Tally, could_exceed, is_agency};
 
 impl Verified {
     /// Notes the refusal of some accounts, and returns the segments that are left out.
@@ -82,6 +84,91 @@ impl Hashed {
             height = self.id(Target::Entry(end - 1)).seq + 1;
         }
         segments.len()
+    }
+
+    /// Takes the segments that lead to claimed sends out of `left_out`, and charges their claimants' reserves.
+    pub(super) fn let_in_claimed(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        capped: &BTreeSet<Address>,
+        left_out: &mut BTreeSet<usize>,
+        reserves: &mut Reserves,
+        now: Duration,
+    ) {
+        if left_out.is_empty() {
+            return;
+        }
+        // A branch that is too long is looked at only once for each claimant.
+        let mut exhausted = BTreeSet::new();
+        for (_, entry, claimant) in self.claims_of(lattice, capped, left_out) {
+            let payer = self.owner(self.segment_with(entry));
+            if claimant == payer || exhausted.contains(&(claimant, payer)) {
+                continue;
+            }
+            match self.branch_within(lattice, left_out, entry, reserves.left(now, claimant, payer)) {
+                Some((segments, blocks)) => {
+                    reserves.spend(now, claimant, payer, blocks);
+                    segments.iter().for_each(|segment| _ = left_out.remove(segment));
+                }
+                None => _ = exhausted.insert((claimant, payer)),
+            }
+        }
+    }
+
+    /// The entries of these segments that a held receive names, or one that the bundle brings. Each comes between its
+    /// sequence number and the claimant.
+    fn claims_of(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        capped: &BTreeSet<Address>,
+        left_out: &BTreeSet<usize>,
+    ) -> BTreeSet<(u32, u32, Address)> {
+        let mut claims = BTreeSet::new();
+        for (segment, Cursor { start, end, .. }) in self.segments.iter().enumerate() {
+            let owner = self.owner(segment);
+            if !capped.contains(&owner) {
+                for body in &self.graph.bodies.entries[*start as usize..*end as usize] {
+                    if let Entry::Receive { source } = *body
+                        && left_out.contains(&self.segment_with(source))
+                    {
+                        claims.insert((self.id(Target::Entry(source)).seq, source, owner));
+                    }
+                }
+            } else if left_out.contains(&segment) && lattice.is_awaited(owner) {
+                for entry in *start..*end {
+                    let id = self.id(Target::Entry(entry));
+                    claims.extend(lattice.awaiting(id).map(|claimant| (id.seq, entry, lattice.address(claimant))));
+                }
+            }
+        }
+        claims
+    }
+
+    /// The segments of `left_out` that must go in for an entry to be held, and how many new blocks they have, unless
+    /// that is over `most`. A segment goes in whole, since its proof is at its end.
+    fn branch_within(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        left_out: &BTreeSet<usize>,
+        entry: u32,
+        most: u64,
+    ) -> Option<(Vec<usize>, u64)> {
+        let is_new = |entry: &u32| lattice.find(&self.id(Target::Entry(*entry))).is_none();
+        let (mut segments, mut blocks, mut needed) = (Vec::new(), 0, Target::Entry(entry));
+        while let Target::Entry(entry) = needed
+            && left_out.contains(&self.segment_with(entry))
+            && is_new(&entry)
+        {
+            let segment = self.segment_with(entry);
+            let Cursor { start, end, .. } = self.segments[segment];
+            blocks += (start..end).rev().take_while(is_new).take(most as usize + 1).count() as u64;
+            if blocks > most {
+                return None;
+            }
+            segments.push(segment);
+            needed = self.graph.bases[segment];
+        }
+        Some((segments, blocks))
     }
 
     /// For each segment, the end of the entries that the bundle's checkpoints need.

@@ -10,6 +10,7 @@ use super::LONGEST_SEGMENT;
 use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Pointer, first_entries, spans};
 use super::names::{AccountName, Mentioned, Names};
 use crate::MissingSet;
+use crate::cap::LONGEST_CLAIMED_BRANCH;
 
 /// A segment takes about as long to look up as this many blocks, which are read in order.
 const BLOCKS_A_SEGMENT: usize = 16;
@@ -201,20 +202,27 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         if heirs[index] != NONE {
             segment_of[heirs[index] as usize] = segment_of[index];
         }
-        if segment.len == LONGEST_SEGMENT + 1 {
-            self.split_segment(self.copied.entries[index] as usize);
+        let (lattice, len, number) = (self.lattice, segment.len, self.copied.entries[index] as usize);
+        if len == LONGEST_SEGMENT + 1 {
+            self.split_segment(number, |_| true);
+        } else if len == LONGEST_CLAIMED_BRANCH + 1 {
+            // A reader who has capped this account takes a claimed send only if its segment fits in the claimant's reserve.
+            let is_claimed_send =
+                |at| matches!(lattice.fields(at).body, LocalBody::Send { .. }) && lattice.claim(at).is_some();
+            self.split_segment(number, |at| !lattice.is_anchored(at) && is_claimed_send(at));
         }
     }
 
-    /// Ends a segment that has grown too long at its last block with a proof, and moves the rest to a new one.
-    fn split_segment(&mut self, number: usize) {
+    /// Ends a segment that has grown too long at its last block with a proof where it `may_end`, and moves the rest to a new one.
+    fn split_segment(&mut self, number: usize, may_end: impl Fn(Ref) -> bool) {
         let Copied { named, heirs, entries: segment_of, segments, has_many_heads, .. } = self.copied;
         let (Stretch { first, last, len }, blocks) = (segments[number], &self.missing.blocks);
         let heir = |index: &usize| Some(heirs[*index] as usize).filter(|heir| *heir != NONE as usize);
         let chain: Vec<usize> = std::iter::successors(Some(first), heir).take(len as usize + 1).collect();
         let named: BTreeSet<Ref> = named.iter().map(|(_, at)| *at).collect();
         let has_proof = |at: Ref| named.contains(&at) || self.lattice.stored_proof(at).is_some();
-        let Some(end) = chain[..len as usize - 1].iter().rposition(|index| has_proof(blocks[*index])) else { return };
+        let is_end = |index: &usize| may_end(blocks[*index]) && has_proof(blocks[*index]);
+        let Some(end) = chain[..len as usize - 1].iter().rposition(is_end) else { return };
         chain[end + 1..].iter().for_each(|index| segment_of[*index] = segments.len() as u32);
         segments[number] = Stretch { first, last: chain[end], len: end as u32 + 1 };
         segments.push(Stretch { first: chain[end + 1], last, len: len - 1 - end as u32 });

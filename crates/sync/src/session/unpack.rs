@@ -19,6 +19,8 @@ pub(super) struct Incoming {
     /// How many blocks it has, once it is decoded, and how many the lattice had before it began to go in.
     pub blocks: usize,
     pub held_before: u32,
+    /// The accounts that had no room for it under their caps.
+    pub capped: Vec<Address>,
 }
 
 pub(super) enum Origin {
@@ -49,7 +51,7 @@ pub(super) enum Next {
 }
 
 pub(super) fn start<S: BlockStore>(cx: &mut Context<S>, origin: Origin, key: Address, bytes: Vec<u8>) {
-    let incoming = Incoming { origin, key, blocks: 0, held_before: 0 };
+    let incoming = Incoming { origin, key, blocks: 0, held_before: 0, capped: Vec::new() };
     let threads = 1 + bytes.len() / 8192;
     cx.out.push(Output::Run(Job::new(threads, move || {
         Outcome::Unpack(Step::Decoded(incoming, Decoded::decode(&bytes)))
@@ -75,6 +77,7 @@ pub(super) fn admit<S: BlockStore>(
     cx: &mut Context<S>,
     mut incoming: Incoming,
     verified: Verified,
+    is_carried: bool,
     keep: impl FnOnce(&mut S, BundleId, &Admission) -> bool,
 ) -> Next {
     // Asked again, since another bundle of this key may have been admitted while this one was checked.
@@ -82,13 +85,15 @@ pub(super) fn admit<S: BlockStore>(
         return Next::Done(incoming, Err(Error::OverBudget));
     }
     incoming.held_before = cx.lattice.len();
-    let mut admission = match verified.begin(cx.lattice) {
+    let reserves = if is_carried { Some((&mut cx.budgets.reserves, cx.clock.now())) } else { None };
+    let mut admission = match verified.begin_with_reserves(cx.lattice, reserves) {
         Ok(admission) => admission,
         Err(error) => return Next::Done(incoming, Err(error)),
     };
     for account in admission.capped() {
         tracing::warn!(%account, "left out an account's blocks, since it has no room under its caps");
         cx.budgets.capped.add(cx.clock.now(), account);
+        incoming.capped.push(account);
     }
     if admission.capped().next().is_some() {
         // The bundle's token is not given back, or its packer could make a phone unpack floods without a pause.
