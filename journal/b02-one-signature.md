@@ -13,3 +13,7 @@ and holds them. She does that only below a signature of hers that the wallet has
 A payee or a witness still cannot take such a chain from that node, and waits for the payer's own copy or for the ledger.
 A developer met that with 1,400 to 1,900 blocks. The cause is the same: a run has at most 1,024 blocks and ends at a signature, and only the payer can sign another. The limit is on one account's blocks between two signatures:
 proofs of 1,400 to 3,200 blocks in several shorter chains all arrived. `a_light_payee_gets_the_proof_of_a_long_chain…` in `device/tests/weeks/journeys.rs` is expected to fail.
+
+**Two cures for the payee were weighed, and neither was built.** She could fetch the chain from its signature down, as its owner does. But she cannot sign the end of each page, so she would hold blocks that no run can hand on,
+which breaks [the first invariant](../docs/light-wallets.md#five-invariants) unless the protocol gets longer runs. Or a packer could end a segment at each 1,024 blocks, which the format allows.
+But a reader charges a key 256 blocks for each further segment of its own account, so nodes already released would refuse some honest merchants' bundles that they take now. Nor would it help with chains that have already arrived.
