@@ -76,6 +76,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
+| B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
@@ -117,6 +118,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A full node that knew that it was behind denied an enrolled account](b15-denied-while-behind.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
+| B16 | [A light payee's lost payments stayed `waiting` beyond the cheat's anchored head](b16-dead-branch-beyond-the-head.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
@@ -154,10 +156,13 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B26 | [Lies about routes kept finality away, and switched off checks](b26-floor-under-routes.md) |
 | B26 | [Replayed floods crowded out a check](b26-replayed-floods.md) |
 | B27 | [Two keys filled every phone's memory and disk](b27-two-keys.md) |
+| B27 | [A walker never brought the refused source of a payment](b27-refused-source-in-a-carried-bundle.md) |
 | B27 | [A fork hid behind a relay that had refused the cheat's blocks](b27-fork-behind-a-refusal.md) |
 | B28 | [A full node that was new, far behind or out of room did not serve its owner](b28-far-behind.md) |
 | B29 | [A first grant never arrived by walker](b29-first-grant-by-walker.md) |
 | B29 | [Trade in a hamlet that nobody visits seized up](b29-trade-seizes-up.md) |
+| B29 | [After a new ledger key, a saved payment never got out with a walker](b29-walker-after-a-new-key.md) |
+| B29 | [A walker whose route was slow never ran an errand](b29-errands-on-a-slow-route.md) |
 | B29 | [A light wallet that had been to town could not pay a cut-off full node](b29-cut-off-full-stall.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |

@@ -1,6 +1,8 @@
 //! What the owner of a light wallet has lost comes back into her history after a lost disk, and counts against her limit.
 
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
+use kestrel_proof::Judgement;
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
 
@@ -93,4 +95,130 @@ fn nor_does_it_add_one_of_money_that_the_payer_had_spent() {
 fn nor_does_it_add_any_on_a_light_wallet() {
     let lost = lost_after_claiming_what_was_recovered("LGll", 1, 50 * BALANCE);
     assert!(lost <= Some(1), "a loss that she never had");
+}
+
+/// The ledger has anchored one block of the cheat's. She has claimed every `spacing`th block of his rival branch, of which
+/// the ledger has a signature or none. Returns those payments.
+fn lose_beyond_anchored_head(mesh: &mut Mesh, blocks: usize, spacing: usize, is_signed: bool) -> Vec<BlockId> {
+    let (mut last, mut branch, mut losers) = (mesh.town.heads[CHEAT], Vec::new(), Vec::new());
+    mesh.town.send(CHEAT, STRANGER, 1);
+    mesh.town.anchor();
+    for place in 1..=blocks {
+        let is_hers = place % spacing == 0;
+        let block = Block::after(&last, send(mesh.address(if is_hers { STALL } else { STRANGER }), 50));
+        last = mesh.town.lattice.network().id(&block);
+        let signature = StoredProof::Signed(mesh.town.keys[CHEAT].sign_block(&last));
+        branch.push((last, block, Some(signature).filter(|_| is_signed)));
+        if is_hers {
+            mesh.town.sign(STALL, Body::Receive { source: last });
+            losers.push(last);
+        }
+    }
+    mesh.town.anchor();
+    for node in [LEDGER, GATEWAY] {
+        mesh.publish_to(node);
+        mesh[node].admit(|lattice| {
+            branch.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+        });
+    }
+    losers
+}
+
+/// A branch that only a void checkpoint had anchored has no signature, and a long one does not fit in a proof.
+#[test]
+fn payments_beyond_a_cheats_anchored_head_are_lost_though_their_branch_cannot_be_proved() {
+    for (blocks, spacing, is_signed) in [(20, 2, true), (20, 2, false), (1500, 100, false), (6000, 1000, true)] {
+        println!("{blocks} blocks, signed: {is_signed}");
+        let mut mesh = Mesh::new("LGll");
+        let losers = lose_beyond_anchored_head(&mut mesh, blocks, spacing, is_signed);
+        mesh.lose_disk(STALL);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        let all_are_dead = |mesh: &mut Mesh| losers.iter().all(|it| mesh[STALL].payment(it) == Some(Judgement::DEAD));
+        mesh.within(90, all_are_dead);
+        mesh.within(10, |mesh| lost(mesh) == Some(50 * losers.len() as u64));
+
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+        assert!(all_are_dead(&mut mesh));
+        mesh.join(GATEWAY, STALL);
+        mesh.within(30, |mesh| mesh[STALL].may_sign());
+        let paid = mesh.pay(STALL, GATEWAY, BALANCE);
+        mesh.within(10, |mesh| mesh.is_final(STALL, &paid));
+        assert!(all_are_dead(&mut mesh));
+    }
+}
+
+/// The node is silent about a block that it cannot prove, whether that has lost or not.
+#[test]
+fn a_cheats_payment_that_follows_his_anchored_head_is_not_called_lost() {
+    let mut mesh = Mesh::new("LGll");
+    let losers = lose_beyond_anchored_head(&mut mesh, 4, 2, false);
+    let between = Block::after(&mesh.town.heads[CHEAT], send(mesh.address(STRANGER), 1));
+    let network = mesh.town.lattice.network().clone();
+    let block = Block::after(&network.id(&between), send(mesh.address(STALL), 7));
+    let alive = network.id(&block);
+    mesh.town.sign(STALL, Body::Receive { source: alive });
+    mesh.town.anchor();
+    mesh.is_settling = false;
+    for node in [LEDGER, GATEWAY] {
+        mesh.publish_to(node);
+        mesh[node].admit(|lattice| [&between, &block].map(|block| lattice.insert(&network.id(block), block, None)));
+    }
+    mesh.lose_disk(STALL);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.throughout(200, |mesh| mesh.verdict(STALL, &alive) != Some(Verdict::Lost));
+    assert!(losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
+}
+
+/// A leaf by itself shows 256 of her rejected receives, and 256 of those whose sends are beyond their payer's anchored head.
+#[test]
+fn more_losses_come_back_than_a_leaf_shows_by_itself() {
+    const LOSSES: usize = 1200;
+    for (winners, is_signed) in [(LOSSES, true), (0, true), (LOSSES / 2, false)] {
+        println!("{winners} later winners, signed: {is_signed}");
+        let mut mesh = Mesh::new("LGll");
+        let losers = lose_beyond_anchored_head(&mut mesh, LOSSES, 1, is_signed);
+        (0..winners).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
+        (0..300).for_each(|_| _ = mesh.town.pay(STRANGER, STALL, 1));
+        mesh.town.anchor();
+        mesh.publish();
+        mesh.lose_disk(STALL);
+        mesh.chain(&[LEDGER, GATEWAY, STALL]);
+        mesh.wait(200);
+        assert_eq!(lost(&mut mesh), Some(50 * LOSSES as u64));
+        assert!(losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
+    }
+}
+
+/// She gets her chain back from a walker, and later reaches a gateway. Returns how many losses she then counts.
+fn losses_counted_after_a_walkers_pages(losses: usize) -> u64 {
+    const WALKER: usize = 5;
+    let mut mesh = Mesh::new("LGllll");
+    lose_beyond_anchored_head(&mut mesh, losses, 1, true);
+    (0..losses).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
+    (0..300).for_each(|_| _ = mesh.town.pay(STRANGER, STALL, 1));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.lose_disk(STALL);
+    for stop in [STALL, GATEWAY].repeat(8) {
+        mesh.join(WALKER, stop);
+        mesh.wait(20);
+        _ = mesh[STALL].overrule_wait();
+        mesh.wait(40);
+        mesh.cut_off(WALKER);
+        mesh.wait(60);
+    }
+    assert!(mesh[STALL].may_sign(), "the walker has not brought her chain");
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(200);
+    lost(&mut mesh).unwrap() / 50
+}
+
+/// B16 in the README's known issues.
+#[test]
+#[should_panic(expected = "some losses no longer count")]
+fn all_losses_come_back_with_pages_that_a_walker_has_brought() {
+    assert_eq!(losses_counted_after_a_walkers_pages(10), 10, "the control");
+    assert_eq!(losses_counted_after_a_walkers_pages(400), 400, "some losses no longer count");
 }
