@@ -444,7 +444,9 @@ fn even_if_another_gateway_is_level() {
     old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
     mesh.join(1, 2);
     mesh.wait(1);
-    start_listening(&mut mesh, folder);
+    mesh.is_settling = false;
+    mesh.start_as(LEDGER, 'S', folder);
+    mesh[LEDGER].set_settlement(SettlementState::Listening);
     let told = std::rc::Rc::new(std::cell::Cell::new(None));
     let heard = told.clone();
     mesh.meddle(move |_, to, message| match message {
