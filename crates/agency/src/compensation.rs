@@ -27,16 +27,17 @@ pub struct Loss {
     pub victim: Address,
     /// How much.
     pub lost: u64,
+    /// The part of that which she has not sent on, so that no late claim and no late money can take it from her.
+    pub kept: u64,
     /// The most that is payable to all of this cheat's victims together.
     pub cap: u64,
-    /// Her share of that. It leaves out what she has sent on, for as long as that loss may still move.
+    /// Her share of that, but no more than she has kept.
     pub payable: u64,
 }
 
 /// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
-/// losses would let one accomplice take nearly all.
+/// losses would let one accomplice take nearly all. What a victim has sent on keeps its share, for whoever ends up with it.
 pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -> Vec<Loss> {
-    // All that each victim lost, and the part that no late claim can take from her.
     let mut sums: BTreeMap<(Address, Address), (u64, u64)> = BTreeMap::new();
     for spend in spends {
         for flow in spend.flows.iter().filter(|flow| flow.is_payable) {
@@ -47,14 +48,15 @@ pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -
     }
     let mut losses = Vec::new();
     for ((cheat, victim), (lost, kept)) in sums {
-        losses.push(Loss { cheat, victim, lost, cap: caps.get(&cheat).copied().unwrap_or(0), payable: kept });
+        losses.push(Loss { cheat, victim, lost, kept, cap: caps.get(&cheat).copied().unwrap_or(0), payable: lost });
     }
     losses.sort_by_key(|loss| (loss.cheat, loss.payable));
     for victims in losses.chunk_by_mut(|one, other| one.cheat == other.cheat) {
         let (mut left, count) = (victims[0].cap, victims.len() as u64);
         for (loss, unpaid) in victims.iter_mut().zip((1..=count).rev()) {
-            loss.payable = loss.payable.min(left / unpaid);
-            left -= loss.payable;
+            let share = loss.payable.min(left / unpaid);
+            left -= share;
+            loss.payable = share.min(loss.kept);
         }
     }
     losses
@@ -63,7 +65,7 @@ pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -
 /// The file of losses.
 pub fn losses_csv(losses: &[Loss]) -> String {
     let mut file = format!("{LOSSES_HEADER}\n");
-    for Loss { cheat, victim, lost, cap, payable } in losses {
+    for Loss { cheat, victim, lost, cap, payable, .. } in losses {
         _ = writeln!(file, "{victim},{payable},{cheat},{cap},{lost}");
     }
     file

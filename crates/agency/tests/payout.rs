@@ -401,3 +401,25 @@ fn a_cheats_forced_send_is_not_charged_to_his_earlier_loss_if_its_source_is_real
     town.anchor();
     assert_eq!(agency.pay_forfeits(&town), [(4, Ok(70))], "the payee was paid under an unrelated cheat");
 }
+
+#[test]
+fn what_is_set_aside_keeps_its_share_of_the_cap() {
+    for is_forced in [true, false] {
+        let (mut town, mut agency) = (Town::new(&[100, 100, 0, 0, 0]), Agency::default());
+        let before = town.heads[1];
+        cheat(&mut town, 1, 3, 100);
+        town.heads[1] = before;
+        town.pay(1, 5, 100);
+        town.anchor();
+        let late = is_forced.then(|| claim_early(&mut town, 3, 2, 100));
+        let source = town.send(3, 4, 100);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(5, Ok(50))]);
+        town.sign(4, Body::Receive { source });
+        if let Some(late) = late {
+            town.sign(2, late);
+        }
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(if is_forced { 3 } else { 4 }, Ok(50))]);
+    }
+}
