@@ -7,7 +7,7 @@
 //! A phone spends bad money only until it learns of the loss, and the blocks do not say when that was. So a payment that
 //! falls short is charged to its payer's latest loss first, and last to one that the agency has made good.
 //!
-//! A send that was forced while its payer still awaited money is charged to nobody until that money is final.
+//! A send that waits for money, or was forced while its payer still awaited some, is charged to nobody until that money is final.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -60,8 +60,8 @@ pub struct Flow {
     pub fate: Fate,
     /// How much of `exposed` she took and did not spend on.
     pub lost: u64,
-    /// How much of `lost` she has sent on in payments that are not claimed, or may have sent on in payments that were
-    /// forced. That part can still move to their payees.
+    /// How much of `lost` she has sent on in payments that are not claimed, or may have sent on in payments that wait or
+    /// were forced. That part can still move to their payees.
     pub sent_on: u64,
     /// Whether all that this figure rests on is final.
     pub is_final: bool,
@@ -131,7 +131,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
         match step {
             Step::Claim { source, is_final } => _ = claimed.entry((account, *source)).or_insert(*is_final),
             Step::Unfunded(send) | Step::Forced(send) => _ = unreplayed.insert((send.to, send.id)),
-            Step::FromAgency { .. } => {}
+            Step::Waiting(_) | Step::FromAgency { .. } => {}
         }
     }
 
@@ -153,6 +153,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
                     unreplayed.remove(&(send.to, send.id));
                     due.push(send.to);
                 }
+                Step::Waiting(send) => _ = replay.draw(&send, None),
                 Step::Forced(send) => {
                     replay.leave_unexplained(send);
                     unreplayed.remove(&(send.to, send.id));

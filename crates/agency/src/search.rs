@@ -32,7 +32,7 @@ pub(crate) struct Found {
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
     /// The sends that forfeited money. That much of each is `exposed`.
     pub forfeits: BTreeMap<BlockId, Flow>,
-    /// Each account's rejected winners, and its receives of the agency's money, in order.
+    /// Each account's rejected winners, its waiting sends, and its receives of the agency's money, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
@@ -45,6 +45,8 @@ pub(crate) enum Step {
     /// The same, if it was anchored after a receive whose money may still come. The lien would forfeit that money, so
     /// nobody can tell yet what the rest of its shortfall is due to.
     Forced(Flow),
+    /// A send that waits for such money. Nothing of it has moved, so all of it may turn out to be bad money.
+    Waiting(Flow),
     /// A receive of a rejected send.
     Claim { source: BlockId, is_final: bool },
     /// A receive of the agency's money, which may be compensation.
@@ -172,7 +174,7 @@ impl LossSearch {
         let step = match status.verdict {
             Verdict::Lost => return self.read_loser(lattice, at, &record),
             Verdict::Waiting if lattice.winner(record.account, record.seq) != Some(at) => return,
-            Verdict::Waiting => None,
+            Verdict::Waiting => self.payment(lattice, at).map(Step::Waiting),
             Verdict::Applied => match lattice.source(at, &record) {
                 Some(send) if lattice.address(lattice.fields(send).account) == self.found.agency => {
                     Some(Step::FromAgency { cents: lattice.moved(at) })

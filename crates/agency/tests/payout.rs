@@ -423,3 +423,20 @@ fn what_is_set_aside_keeps_its_share_of_the_cap() {
         assert_eq!(agency.pay_losses(&town), [(if is_forced { 3 } else { 4 }, Ok(50))]);
     }
 }
+
+#[test]
+fn a_waiting_send_sets_aside_what_it_may_have_spent() {
+    for (cents, late, expected) in [(120, 20, vec![(4, Ok(100))]), (70, 70, vec![(3, Ok(70))])] {
+        let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0]), Agency::default());
+        cheat(&mut town, 1, 3, 100);
+        town.anchor();
+        let old = losses_csv(&LossSearch::whole(&town.lattice).claims);
+        let late = claim_early(&mut town, 3, 2, late);
+        town.pay(3, 4, cents);
+        assert_eq!(agency.pay(&town, &old), [(3, Err(Fault::Moved))]);
+        assert_eq!(agency.pay_losses(&town), if cents < 100 { vec![(3, Ok(100 - cents))] } else { vec![] });
+        town.sign(2, late);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), expected);
+    }
+}
