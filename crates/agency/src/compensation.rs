@@ -35,6 +35,18 @@ pub struct Loss {
     pub payable: u64,
 }
 
+impl Loss {
+    /// What only the cap keeps from her.
+    pub fn above_cap(&self) -> u64 {
+        self.kept - self.payable
+    }
+
+    /// What may still turn out to be her payees' loss.
+    pub fn set_aside(&self) -> u64 {
+        self.lost - self.kept
+    }
+}
+
 /// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
 /// losses would let one accomplice take nearly all. What a victim has sent on keeps its share, for whoever ends up with it.
 pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -> Vec<Loss> {

@@ -1,7 +1,8 @@
 //! A file of grants: CSV with the columns `address` and `cents`, and perhaps `reference`. Others are ignored.
 //!
 //! A grant is named by its programme, its payee and its reference, and not by its line or its amount. So the file can
-//! be sorted, added to or corrected between runs, and still nobody is paid twice.
+//! be sorted, added to or corrected between runs, and still nobody is paid twice. A grant whose reference is a send
+//! makes that send good, and is the same grant in every programme.
 //!
 //! An export's files of losses, decisions and forfeits are read here too. Their rows make losses good: see [`crate::payout`].
 
@@ -9,11 +10,11 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use csv::ByteRecord;
-use kestrel_lattice::{Address, Amount, Hash, Network};
+use kestrel_lattice::{Address, Amount, BlockId, Hash, Network};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::compensation::{DECISIONS_HEADER, Decision};
-use crate::payout::{Cause, Compensation};
+use crate::payout::{self, Cause, Compensation};
 
 /// One sound row.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -82,8 +83,10 @@ pub enum Fault {
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
-    /// The loss was paid when an earlier file gave it another victim or another cause.
-    #[error("this loss has been paid already, to somebody who held it earlier or under another cheat or forfeit")]
+    /// The loss was paid when an earlier file gave it another victim or another cause, or by a grant for its send.
+    #[error(
+        "this loss has been paid already, to somebody who held it earlier or under another cheat, forfeit or grant"
+    )]
     OverLoss,
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
@@ -209,7 +212,12 @@ impl Row<'_> {
         let purpose = if self.has("double_spender") {
             Purpose::Compensation(self.compensation(network)?)
         } else {
-            Purpose::Programme(RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii()))
+            let mut keys = RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii());
+            if let Ok(send) = self.text("reference").parse::<BlockId>() {
+                keys.earlier.push(keys.current);
+                keys.current = payout::grant_for_send(&send, &to);
+            }
+            Purpose::Programme(keys)
         };
         Ok(Grant { line: self.line, to, amount, purpose })
     }

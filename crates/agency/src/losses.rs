@@ -26,6 +26,8 @@ pub struct Losses {
     pub claims: Vec<Loss>,
     /// By payer and sequence number. What these explain is in neither of the other lists.
     pub forfeits: Vec<Forfeit>,
+    /// For each of those, the flow of its send and those of the payments that fell short with it.
+    pub(crate) forfeit_flows: Vec<Vec<Flow>>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -165,12 +167,13 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
 
     let mut double_spends = replay.spends;
     double_spends.truncate(explained_count);
-    let forfeits = double_spends.split_off(fork_count).iter().map(|spend| Forfeit::of(&spend.flows)).collect();
+    let forfeit_flows = Vec::from_iter(double_spends.split_off(fork_count).into_iter().map(|spend| spend.flows));
+    let forfeits = forfeit_flows.iter().map(|flows| Forfeit::of(flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits }
+    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits, forfeit_flows }
 }
 
 impl Replay {

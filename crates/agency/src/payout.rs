@@ -7,6 +7,7 @@
 //! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
 //! 3. Nobody is paid for a loss that the paying node knows her to have passed on, however old the file is.
 //! 4. Without a decision, the caps and the losses are those that the paying node finds itself, whatever the file says.
+//! 5. An ordinary grant whose reference is a send counts as paid for whatever made that send fall short.
 //!
 //! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
 //! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
@@ -59,6 +60,11 @@ impl Compensation {
     }
 }
 
+/// The idempotency key of an ordinary grant that makes this send good. It has no programme, so that it can be found again.
+pub(crate) fn grant_for_send(send: &BlockId, to: &Address) -> Hash {
+    Hash(blake3::derive_key("kestrel 2027 grant for a send", &[send.hash.0, to.0].concat()))
+}
+
 /// Cents, added up by victim and by cause.
 #[derive(Debug, Default)]
 pub struct Totals {
@@ -70,6 +76,8 @@ pub struct Totals {
     payable: Sums<(Cause, Address)>,
     /// The caps that it would give.
     caps: BTreeMap<Cause, u64>,
+    /// How much each cause took from each send, by the key of a grant that would make that send good.
+    shortfalls: BTreeMap<Hash, Vec<(Cause, u64)>>,
 }
 
 impl Totals {
@@ -97,9 +105,21 @@ impl Totals {
             }
             known.caps.insert(cause, forfeit.cents);
         }
+        let cheats = losses.double_spends.iter().map(|spend| (Cause::cheat(&spend.account), &spend.flows));
+        let forfeits = losses.forfeit_flows.iter().map(|flows| (Cause::forfeit(&flows[0].id), flows));
+        for (cause, flows) in forfeits.chain(cheats) {
+            for flow in flows {
+                known.shortfalls.entry(grant_for_send(&flow.id, &flow.to)).or_default().push((cause, flow.exposed));
+            }
+        }
         known.by_victim.raise_to(decided);
         known.moved = moved_rows(rows, losses);
         known
+    }
+
+    /// Whether a grant with this idempotency key was for a send that is now known to have fallen short.
+    pub fn is_made_good_by(&self, request: &Hash) -> bool {
+        self.shortfalls.contains_key(request)
     }
 
     fn add(&mut self, victim: Address, cause: Cause, cents: u64) {
@@ -174,6 +194,16 @@ impl Payouts {
         if let Some(fault) = rejection {
             self.rejections.insert((cause, to), fault);
             self.rejected.add((cause, to), cents);
+        }
+    }
+
+    /// Counts an ordinary grant, as far as a cheat or a forfeit explains the send that it was for.
+    pub fn add_grant(&mut self, request: &Hash, to: Address, amount: Amount, lost: &Totals) {
+        let mut left = amount.cents();
+        for &(cause, shortfall) in lost.shortfalls.get(request).into_iter().flatten() {
+            let cents = left.min(shortfall);
+            self.all.add(to, cause, cents);
+            left -= cents;
         }
     }
 

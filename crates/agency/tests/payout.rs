@@ -440,3 +440,23 @@ fn a_waiting_send_sets_aside_what_it_may_have_spent() {
         assert_eq!(agency.pay_losses(&town), expected);
     }
 }
+
+#[test]
+fn a_grant_for_a_forced_send_is_not_paid_again_when_its_money_comes() {
+    for (granted, from_cap, from_forfeit) in
+        [(70, Err(Fault::OverLoss), Err(Fault::OverLoss)), (20, Ok(50), Err(Fault::OverLoss))]
+    {
+        let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+        let (send, stall) = (town.heads[3], town.heads[4].account);
+        let file = format!("address,cents,reference\n{stall},{granted},{send}\n");
+        let grant = GrantFile::read(&town.fixture.network, "any name", file.as_bytes()).unwrap().grants.remove(0);
+        let Purpose::Programme(keys) = grant.purpose else { panic!("it was read as compensation") };
+        town.sign(2, late);
+        town.anchor();
+        let lost = Totals::lost(&[], &LossSearch::whole(&town.lattice));
+        assert!(lost.is_made_good_by(&keys.current));
+        agency.payouts.add_grant(&keys.current, stall, grant.amount, &lost);
+        assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (4, from_cap)]);
+        assert_eq!(agency.pay_forfeits(&town), [(4, from_forfeit)]);
+    }
+}

@@ -220,6 +220,30 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
 }
 
 #[test]
+fn what_is_set_aside_is_not_called_above_the_cap_or_approved_by_default() {
+    let mut machine = Machine::new();
+    // Account 3 sends 6.00 of the bad money on, and nobody claims it.
+    let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,0\n";
+    machine.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
+    machine.run("kestrel forge trace.csv net --keys 0,1,2,3 --certify 0,2,3");
+    machine.start(LEDGER);
+    for (key, side) in [(2, "west"), (3, "east")] {
+        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/{side}"));
+        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        PATIENCE.until(|| machine.get(&format!("net/{side}"), "status")["provisional"] == 0);
+    }
+    PATIENCE.until(|| machine.get("net/ledger", "double-spends")["payable"] == 300);
+    assert_eq!(machine.get("net/ledger", "double-spends")["above_cap"], 0);
+    let said = machine.run("kestrel export out --network net/network.json --data net/ledger");
+    assert!(said.contains("6.00 is set aside") && !said.contains("above the caps"), "{said}");
+    machine.run("cp -r out copy");
+    let approve = "--victim $(kestrel key address --key net/keys/3.key) --by Amal --reason Receipt --double-spender \
+                   $(kestrel key address --key net/keys/1.key) --network net/network.json --key net/keys/0.key";
+    assert!(machine.run(&format!("kestrel approve-loss out {approve}")).contains("is to have 3.00"));
+    assert!(machine.run(&format!("kestrel approve-loss copy {approve} --cents 900")).contains("may have spent 6.00"));
+}
+
+#[test]
 fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
     let mut machine = Machine::new();
     // Account 1 pays its 9.00 to 2, to 3 and to 4. The ledger hears of each in turn.

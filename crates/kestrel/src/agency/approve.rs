@@ -22,7 +22,7 @@ pub struct Args {
     /// The `double_spender` of that row
     #[arg(long, value_name = "ADDRESS")]
     double_spender: Address,
-    /// What she is to have in all for this cheat, her share of the cap included. Without it, all that she lost
+    /// What she is to have in all for this cheat, her share of the cap included. Without it, all that she lost and has not sent on
     #[arg(long, value_parser = client::cents)]
     cents: Option<Amount>,
     /// Your name
@@ -50,7 +50,8 @@ pub fn run(Args { dir, victim, double_spender, cents, by, reason, network, agenc
 
     let loss = audit.losses.claims.iter().find(|loss| (loss.victim, loss.cheat) == about);
     let loss = loss.context("this export shows no final loss of that person to that cheat")?;
-    let cents = cents.map_or(loss.lost, Amount::cents);
+    let cents = cents.map_or(loss.kept, Amount::cents);
+    ensure!(cents > 0, "all of that loss is set aside, since she may have spent it. Export again later");
     ensure!(cents <= loss.lost, "she has lost only {} to that cheat", money(loss.lost));
     let time = jiff::Timestamp::now().strftime("%FT%TZ").to_string();
     let decision = Decision { victim: *victim, cents, cheat: loss.cheat, by: by.clone(), reason: reason.clone(), time };
@@ -59,6 +60,10 @@ pub fn run(Args { dir, victim, double_spender, cents, by, reason, network, agenc
     let before = if path.exists() { fs::read(&path)? } else { format!("{DECISIONS_HEADER}\n").into_bytes() };
     files::replace(&path, 0o644, &[before, decision.signed_row(network, &agency)].concat())?;
     println!("Recorded: {victim} is to have {}, where the cap gave {}.", money(cents), money(loss.payable));
+    if cents > loss.kept {
+        let doubtful = money(cents - loss.kept);
+        println!("Warning: she may have spent {doubtful} of that. If so, her payee will need a decision too.");
+    }
     println!("To pay that: kestrel grants {} --programme losses --pay", path.display());
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kestrel_agency::audit::{self, Summary};
-use kestrel_agency::compensation::{Decision, losses_csv};
+use kestrel_agency::compensation::{Decision, Loss, losses_csv};
 use kestrel_agency::{Postings, forfeits_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::files;
@@ -117,7 +117,8 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
 fn print_caps(audit: &audit::Audit) {
     let claims = || audit.losses.claims.iter();
     let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
-    let above = claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add);
+    let above = claims().map(Loss::above_cap).fold(0, u64::saturating_add);
+    let set_aside = claims().map(Loss::set_aside).fold(0, u64::saturating_add);
     println!("{} of losses is payable.", money(payable));
     let missing = audit.missing_sends_csv().lines().count() - 1;
     if missing > 0 {
@@ -125,6 +126,12 @@ fn print_caps(audit: &audit::Audit) {
     }
     if above > 0 {
         println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
+    }
+    if set_aside > 0 {
+        println!(
+            "{} is set aside, since its victims may have spent it. A later export will show whose loss it is.",
+            money(set_aside)
+        );
     }
 }
 

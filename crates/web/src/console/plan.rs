@@ -89,7 +89,7 @@ impl Plan {
                 }
             }
             Purpose::Compensation(row) => {
-                let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device));
+                let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device, &self.rules.lost));
                 let Some((request, amount)) = payouts.due(row, grant.to, grant.amount, &self.rules.lost)? else {
                     return Ok(None);
                 };
@@ -119,11 +119,13 @@ impl Plan {
     }
 }
 
-fn signed_payouts(device: &Device<Folder>) -> Payouts {
+fn signed_payouts(device: &Device<Folder>, lost: &Totals) -> Payouts {
     let mut payouts = Payouts::default();
     for (request, (id, to, amount)) in device.owner().into_iter().flat_map(|owner| owner.recorded_payments()) {
         if Payouts::is_compensation(request, to) {
             payouts.add(request, *to, *amount, rejection(device, id));
+        } else if lost.is_made_good_by(request) && rejection(device, id).is_none() {
+            payouts.add_grant(request, *to, *amount, lost);
         }
     }
     payouts

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use kestrel_agency::compensation::Loss;
 use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_agency::{DoubleSpend, Fate, LossSearch, Losses};
 use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
@@ -157,7 +158,7 @@ pub(super) async fn list(
         count: spends.len(),
         lost: spends.iter().map(DoubleSpend::lost).fold(0, u64::saturating_add),
         payable: claims.iter().map(|loss| loss.payable).fold(0, u64::saturating_add),
-        above_cap: claims.iter().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
+        above_cap: claims.iter().map(Loss::above_cap).fold(0, u64::saturating_add),
         spends: spends.iter().skip(skip).take(PAGE).map(Spend::of).collect(),
     }))
 }
@@ -188,7 +189,7 @@ pub(super) async fn one(
     Ok(Json(Case {
         spend: Spend::of(spend),
         cap: claims().next().map(|loss| loss.cap),
-        above_cap: claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
+        above_cap: claims().map(Loss::above_cap).fold(0, u64::saturating_add),
         key: enrolment.as_ref().map(|enrolment| EnrolmentText::Key(enrolment.key).to_string()),
         registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),
         branches,

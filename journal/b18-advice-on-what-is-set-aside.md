@@ -1,0 +1,18 @@
+# B18: the advice on a loss that is set aside led to a wrong payment
+
+**How it showed.** Found by a tester, in two ways.
+
+1. The export and the audit called a loss that was [set aside](b18-forced-send-and-an-old-loss.md) "above the caps", and `approve-loss` approved all of it by default.
+   The shopper was paid 100.00 that she had spent, and the stall was then refused.
+2. The guide said to pay the stall with an ordinary grant if the late money never came. When it did come, the stall was paid again: 240.00 for a sale of 120.00.
+
+**Cause.** Everything between `lost` and `cents` was taken to be above the cap. And the sums of what had been paid left out all ordinary grants.
+
+**Fix.** The commands and the console count only what a victim has kept as above the cap. The commands print the rest as set aside. `approve-loss` approves
+what she has kept, and warns if `--cents` is more. A grant whose `reference` is a send has an idempotency key of that send and the payee alone. The paying node
+finds it in the wallet log, and counts it as paid for whatever made that send fall short.
+
+**Tests.** `what_is_set_aside_is_not_called_above_the_cap…` in `crates/kestrel/tests/agency.rs`, and `a_grant_for_a_forced_send_is_not_paid_again…` in `crates/agency/tests/payout.rs`.
+
+**Cost.** Two programmes can no longer each pay one payee for one send. An earlier build does not know the new key. A row that such a grant has covered is reported as paid already,
+so its file needs `--skip-faults`. A grant without that reference, or one that an earlier build signed, is not counted, since the wallet log does not say what it was for.
