@@ -322,7 +322,9 @@ impl Name {
         let turkish = composed.replace('I', "ı").replace('İ', "i");
         let german = composed.to_lowercase().replace("ss", "ß");
         let mut earlier = BTreeSet::new();
-        for spelling in [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german] {
+        let cases = [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german];
+        let spaces = [typed.replace(is_invisible, ""), typed.replace(' ', "\u{200b}"), typed.replace(' ', "\u{200c}")];
+        for spelling in cases.into_iter().chain(spaces) {
             for encoded in [spelling.nfc().collect(), spelling.nfd().collect(), spelling] {
                 let joined = join_words(&encoded);
                 earlier.insert((FIRST_FORM, joined.replace(' ', "").to_lowercase()));
@@ -349,7 +351,7 @@ fn join_words(name: &str) -> String {
 /// One spelling for all the ways in which a name is typed in capitals or encoded. It is in lower case and NFKC, as most
 /// names that earlier versions paid were, so those keep their keys.
 fn fold_case(name: &str) -> String {
-    let lower = name.nfkd().flat_map(char::to_lowercase);
+    let lower = name.chars().filter(|next| !is_invisible(*next)).nfkd().flat_map(char::to_lowercase);
     let (mut folded, mut letter) = (String::new(), ' ');
     for next in lower.flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfkd() {
         match (letter, next) {
@@ -361,6 +363,16 @@ fn fold_case(name: &str) -> String {
         folded.push(next);
     }
     folded.nfc().collect()
+}
+
+/// Unicode's default ignorable code points: zero-width spaces and joiners, marks of direction, variation selectors.
+fn is_invisible(character: char) -> bool {
+    matches!(
+        u32::from(character),
+        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f | 0x202a..=0x202e
+            | 0x2060..=0x206f | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
+    )
 }
 
 /// Line numbers as an editor shows them. The reader's own are off after a blank line or a CRLF.
@@ -488,6 +500,31 @@ mod tests {
         let paid = Hash(blake3::derive_key(SECOND_FORM, &parts));
         let keys = RequestKeys::of_mint("ΡΥΖΙ", &to);
         assert!(keys.current == paid || keys.earlier.contains(&paid), "it pays again");
+    }
+
+    #[test]
+    fn invisible_characters_do_not_count() {
+        let to = Address([1; 32]);
+        let keys = |name| RequestKeys::of_mint(name, &to);
+        for (plain, other) in [
+            ("کمک های", "کمک\u{200c}های"),
+            ("ជំនួយ អង្ករ", "ជំនួយ\u{200b}អង្ករ"),
+            ("غذاء أيار", "\u{200f}غذاء أيار"),
+            ("Food 1 11", "\u{feff}Fo\u{ad}od 1\u{200e} 11"),
+        ] {
+            assert_eq!(keys(plain).current, keys(other).current, "{other:?}");
+        }
+        let paid = postcard::to_stdvec(&("mint", "کمک\u{200c}های", to, &b""[..])).unwrap();
+        for name in ["کمک های", "کمک\u{200c}های"] {
+            assert!(keys(name).earlier.contains(&Hash(blake3::derive_key(SECOND_FORM, &paid))), "{name:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it pays again")]
+    fn french_capitals_without_their_accents_are_the_same_name() {
+        let key = |name| RequestKeys::of_mint(name, &Address([1; 32])).current;
+        assert_eq!(key("Aide février"), key("AIDE FEVRIER"), "it pays again");
     }
 
     #[test]
