@@ -15,7 +15,7 @@ and in the second the shopper would be paid for 50.00 that she has spent.
 **Tests.** `a_forced_send_is_not_charged_to_an_earlier_loss…` and the four after it, in `crates/agency/tests/payout.rs`.
 
 **Cost.** That part of a loss is paid only once the missing money is final. If it never comes, a person must decide, as for any missing send.
-An earlier build's export with such a send fails its audit.
+An earlier build's export with such a send is [audited by that build's method](b18-earlier-exports.md).
 
 **What remains.** A proven cheat's forced send is still charged to the bad money that he held, or an invented source would keep his payees from being compensated.
 If his source was real, and comes, the payee has been paid under the other cheat's cap, and is not paid again from the forfeit.

@@ -179,6 +179,24 @@ impl Audit {
         }
     }
 
+    /// Whether these two files are exactly what an earlier build made of this evidence, and not what this one makes of
+    /// it. If so, that build's losses are the ones that every later check uses.
+    pub fn adopt_earlier_losses(&mut self, losses: &str, forfeits: &str) -> bool {
+        let gives = |found: &Losses| {
+            first_difference(&losses_csv(&found.claims), losses).is_none()
+                && first_difference(&forfeits_csv(&found.forfeits), forfeits).is_none()
+        };
+        if gives(&self.losses) {
+            return false;
+        }
+        let earlier = LossSearch::whole_as_earlier(&self.lattice);
+        if !gives(&earlier) {
+            return false;
+        }
+        self.losses = earlier;
+        true
+    }
+
     /// Requires exactly the losses, the caps and the shares that the blocks give.
     pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
         match first_difference(&losses_csv(&self.losses.claims), file) {

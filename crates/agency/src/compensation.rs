@@ -12,6 +12,7 @@ use std::fmt::Write;
 use kestrel_lattice::{Address, Domain, Hash, Network, SecretKey, Signature};
 
 use crate::DoubleSpend;
+use crate::losses::Method;
 
 /// The first line of the file of losses.
 pub const LOSSES_HEADER: &str = "address,cents,double_spender,cap,lost";
@@ -49,7 +50,7 @@ impl Loss {
 
 /// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
 /// losses would let one accomplice take nearly all. What a victim has sent on keeps its share, for whoever ends up with it.
-pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -> Vec<Loss> {
+pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>, method: Method) -> Vec<Loss> {
     let mut sums: BTreeMap<(Address, Address), (u64, u64)> = BTreeMap::new();
     for spend in spends {
         for flow in spend.flows.iter().filter(|flow| flow.is_payable) {
@@ -60,7 +61,8 @@ pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -
     }
     let mut losses = Vec::new();
     for ((cheat, victim), (lost, kept)) in sums {
-        losses.push(Loss { cheat, victim, lost, kept, cap: caps.get(&cheat).copied().unwrap_or(0), payable: lost });
+        let payable = if method == Method::Earlier { kept } else { lost };
+        losses.push(Loss { cheat, victim, lost, kept, cap: caps.get(&cheat).copied().unwrap_or(0), payable });
     }
     losses.sort_by_key(|loss| (loss.cheat, loss.payable));
     for victims in losses.chunk_by_mut(|one, other| one.cheat == other.cheat) {

@@ -116,7 +116,26 @@ struct Replay {
     made_good: BTreeSet<(Address, Address)>,
 }
 
-pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) -> Losses {
+/// How losses are worked out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Method {
+    Current,
+    /// Only to audit an earlier build's export. It set nothing aside for a waiting or a forced send, and shared a cap
+    /// by what each victim had kept.
+    Earlier,
+}
+
+pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, method: Method) -> Losses {
+    if method == Method::Earlier {
+        for steps in steps.values_mut() {
+            steps.retain(|step| !matches!(step, Step::Waiting(_)));
+            for step in steps {
+                if let Step::Forced(send) = *step {
+                    *step = Step::Unfunded(send);
+                }
+            }
+        }
+    }
     let fork_count = forks.len();
     let mut spends: Vec<DoubleSpend> = forks.into_values().collect();
     // A forfeit's shortfall moves on just as a double spend's does, so the replay treats it as one.
@@ -173,7 +192,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits, forfeit_flows }
+    Losses { claims: compensation::share_out(&double_spends, &caps, method), double_spends, forfeits, forfeit_flows }
 }
 
 impl Replay {

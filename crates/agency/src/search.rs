@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
 use kestrel_wallet::provenance::{Horizon, Learnt, Provenance};
 
+use crate::losses::Method;
 use crate::{DoubleSpend, Fate, Flow, Losses, losses};
 
 /// A search under way.
@@ -138,7 +139,7 @@ impl LossSearch {
     /// Works out who lost what. It needs no lattice, so it can run on any thread.
     pub fn finish(self) -> Losses {
         assert!(self.queue.is_empty(), "half a search would name the wrong losers");
-        losses::follow(self.found)
+        losses::follow(self.found, Method::Current)
     }
 
     /// The whole search at one go.
@@ -146,6 +147,13 @@ impl LossSearch {
         let mut search = Self::start(lattice);
         search.step(lattice, usize::MAX);
         search.finish()
+    }
+
+    /// What an earlier build's search gave.
+    pub(crate) fn whole_as_earlier(lattice: &Lattice<impl BlockStore>) -> Losses {
+        let mut search = Self::start(lattice);
+        search.step(lattice, usize::MAX);
+        losses::follow(search.found, Method::Earlier)
     }
 
     /// Works on a cap for at most `most` steps, and returns how many it took.

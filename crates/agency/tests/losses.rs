@@ -438,3 +438,31 @@ fn nor_to_one_that_she_had_learnt_of_and_was_not_paid_for() {
     town.anchor();
     assert_eq!(causes(&town), [(3, 1, 50), (3, 2, 50), (4, 1, 50)], "the stall had the first cheat's money");
 }
+
+#[test]
+fn an_earlier_builds_export_passes_as_such_and_not_if_it_is_doctored() {
+    for is_forced in [true, false] {
+        let mut town = town();
+        town.pay(CHEAT, 4, 100);
+        town.anchor();
+        let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+        town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
+        town.pay(4, 5, 30);
+        if is_forced {
+            town.anchor();
+        }
+        let [cheat, shopper, stall] = [CHEAT, 4, 5].map(|account| town.heads[account].account);
+        let rows = match is_forced {
+            true => format!("{stall},30,{cheat},100,30\n{shopper},70,{cheat},100,70\n"),
+            false => format!("{shopper},100,{cheat},100,100\n"),
+        };
+        let (earlier, forfeits) = (losses_csv(&[]) + &rows, forfeits_csv(&[]));
+        let mut audit = Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap();
+        for file in [losses_csv(&audit.losses.claims), earlier.replace(",100,", ",101,")] {
+            assert!(!audit.adopt_earlier_losses(&file, &forfeits));
+        }
+        assert!(audit.check_losses(&earlier).is_err());
+        assert!(audit.adopt_earlier_losses(&earlier, &forfeits));
+        assert_eq!(audit.check_losses(&earlier), Ok(()));
+    }
+}

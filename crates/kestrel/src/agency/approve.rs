@@ -40,7 +40,8 @@ pub struct Args {
 
 pub fn run(Args { dir, victim, double_spender, cents, by, reason, network, agency }: &Args) -> Result<()> {
     ensure!(!by.trim().is_empty() && !reason.trim().is_empty(), "a decision needs a name and a reason");
-    let (agency, audit) = (agency.open()?.key, export::examine(dir, network)?);
+    let (agency, mut audit) = (agency.open()?.key, export::examine(dir, network)?);
+    ensure!(!export::adopt_earlier_losses(&mut audit, dir)?, export::EARLIER_EXPORT);
     let (network, about) = (audit.lattice.network(), (*victim, *double_spender));
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     // The file of decisions may not exist yet, so the evidence stands in for it.

@@ -22,6 +22,8 @@ const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";
 const MISSING_SENDS: &str = "missing-sends.csv";
 pub(super) const DECISIONS: &str = "decisions.csv";
+pub(super) const EARLIER_EXPORT: &str =
+    "these losses are as an earlier build worked them out, and this one finds others. Export again before you pay";
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -74,7 +76,8 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
 }
 
 pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
-    let audit = examine(dir, network)?;
+    let mut audit = examine(dir, network)?;
+    let is_earlier = adopt_earlier_losses(&mut audit, dir)?;
     let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
     audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
@@ -99,6 +102,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     print_caps(&audit);
     for Decision { victim, cents, cheat, by, reason, time } in decisions {
         println!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents));
+    }
+    if is_earlier {
+        println!("Warning: {EARLIER_EXPORT}.");
     }
     if uncounted > 0 {
         println!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need.");
@@ -133,6 +139,12 @@ fn print_caps(audit: &audit::Audit) {
             money(set_aside)
         );
     }
+}
+
+/// See [`audit::Audit::adopt_earlier_losses`].
+pub(super) fn adopt_earlier_losses(audit: &mut audit::Audit, dir: &Path) -> Result<bool> {
+    let losses = std::io::read_to_string(open(dir, LOSSES)?)?;
+    Ok(audit.adopt_earlier_losses(&losses, &std::io::read_to_string(open(dir, FORFEITS)?)?))
 }
 
 /// Those that have been recorded in an export, checked.
