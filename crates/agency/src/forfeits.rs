@@ -23,6 +23,7 @@ pub struct Forfeit {
     /// What it has forfeited so far, of money that is final.
     pub cents: u64,
     /// Who bore that shortfall last, and how much of it. Nobody did if the payee never claimed the send.
+    /// If all of it is set aside, those who last held it bear nothing yet.
     pub bearers: BTreeMap<Address, u64>,
     /// Whether all the payments that took the shortfall to its bearers are final. Until then it is not exported.
     pub is_final: bool,
@@ -40,9 +41,11 @@ impl Forfeit {
                 *bearers.entry(flow.to).or_default() += cents;
             }
         }
-        // With no bearer the payee would be paid, who may have passed all of it on in a forced send.
-        let is_set_aside = bearers.is_empty() && flows[0].fate == Fate::Taken;
-        let is_final = !is_set_aside && flows.iter().all(|flow| flow.is_final);
+        // With no bearer the payee would be paid, who may have passed all of it on in a waiting or a forced send.
+        if bearers.is_empty() && flows[0].fate == Fate::Taken {
+            bearers.extend(flows.iter().filter(|flow| flow.sent_on > 0).map(|flow| (flow.to, 0)));
+        }
+        let is_final = flows.iter().all(|flow| flow.is_final);
         Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers, is_final }
     }
 

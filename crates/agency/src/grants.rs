@@ -201,10 +201,11 @@ struct Row<'a> {
 }
 
 impl Row<'_> {
-    /// A blank line, or a victim with no share of the cap.
+    /// A blank line, a victim with no share of the cap, or a forfeit that is all set aside.
     fn pays_nothing(&self) -> bool {
         let is_blank = self.fields.iter().all(|field| field.trim_ascii().is_empty());
-        is_blank || (self.has("double_spender") && self.text("cents") == "0")
+        let is_set_aside = !self.has("address") && !self.text("bearer").is_empty() && self.text("lost") == "0";
+        is_blank || is_set_aside || (self.has("double_spender") && self.text("cents") == "0")
     }
 
     fn grant(&self, network: &Network, programme: &Name) -> Result<Grant, Fault> {

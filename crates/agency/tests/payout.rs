@@ -460,3 +460,18 @@ fn a_grant_for_a_forced_send_is_not_paid_again_when_its_money_comes() {
         assert_eq!(agency.pay_forfeits(&town), [(4, from_forfeit)]);
     }
 }
+
+#[test]
+fn a_forfeit_that_is_all_set_aside_is_listed_and_pays_nothing() {
+    let (mut town, mut agency) = (Town::new(&[50, 50, 0, 0, 0]), Agency::default());
+    let first = claim_early(&mut town, 3, 1, 50);
+    let send = town.pay(3, 4, 50);
+    claim_early(&mut town, 4, 2, 50);
+    town.pay(4, 5, 50);
+    town.anchor();
+    town.sign(1, first);
+    town.anchor();
+    let (file, payee) = (forfeits_csv(&LossSearch::whole(&town.lattice).forfeits), town.heads[4].account);
+    assert!(file.ends_with(&format!("\n{send},{payee},50,{payee},0\n")), "{file}");
+    assert_eq!(agency.pay_forfeits(&town), []);
+}
