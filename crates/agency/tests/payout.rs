@@ -386,6 +386,21 @@ fn an_edited_row_pays_no_more_than_the_node_finds() {
     assert_eq!(agency.pay_forfeits(&town), [(5, Ok(50))]);
 }
 
+#[test]
+fn a_loss_that_was_paid_from_a_cap_is_not_paid_again_from_a_forfeit() {
+    let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    let late = claim_early(&mut town, 3, 2, 70);
+    // A second claim of one send makes account 3 a cheat, so its forced send is charged to the bad money.
+    claim_early(&mut town, 3, 2, 70);
+    town.pay(3, 4, 70);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(70))]);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Err(Fault::OverLoss))]);
+}
+
 /// Until its source comes, a real claim of a cheat's looks like an invented one.
 #[test]
 #[should_panic(expected = "paid under an unrelated cheat")]

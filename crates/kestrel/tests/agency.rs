@@ -306,6 +306,11 @@ fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
     machine.start(LEDGER);
     machine.start(AGENCY);
     machine.run("kestrel mint 5000 --name losses --data net/all");
+    // The agency's node pays only the losses that it finds to be final itself.
+    let has_caught_up = |machine: &Machine, lost: u64| {
+        let spends = machine.get("net/all", "double-spends");
+        spends["payable"] == lost.min(900) && spends["above_cap"] == lost.saturating_sub(900)
+    };
     // The first export gives all of the cheat's cap to one victim, and the second gives half of it to another.
     for key in [2, 3, 4] {
         let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
@@ -313,6 +318,7 @@ fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
         PATIENCE.until(|| machine.get(&format!("net/s{key}"), "status")["provisional"] == 0);
         PATIENCE.until(|| machine.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
         machine.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"));
+        PATIENCE.until(|| has_caught_up(&machine, 900 * (key - 2)));
         if key == 3 {
             machine.run("kestrel grants out3/losses.csv --programme losses --data net/all --pay");
         }
@@ -325,6 +331,7 @@ fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
     machine.kill("net/all");
     machine.run("rm -r net/all");
     machine.start(AGENCY);
+    PATIENCE.until(|| has_caught_up(&machine, 1800));
     machine.refuses(june, "no record");
     machine.refuses("kestrel mint 5500 --name losses --data net/all", "no record");
     assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
