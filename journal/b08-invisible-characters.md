@@ -5,6 +5,7 @@
 **Cause.** [Folding a name](b08-names-in-capitals.md) kept Unicode's default ignorable code points, which are neither white space nor removed by NFKC.
 
 **Fix.** They are dropped first. For what an earlier build paid, the name is also looked up without them, and with U+200B or U+200C for every space.
+The same run showed that "izmir" paid again after an earlier build's "İzmir", so İ is tried for every i, and for each that starts a word.
 
 **Test.** `invisible_characters_do_not_count` in `crates/agency/src/grants.rs`.
 

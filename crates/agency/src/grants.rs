@@ -325,7 +325,8 @@ impl Name {
         let mut earlier = BTreeSet::new();
         let cases = [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german];
         let spaces = [typed.replace(is_invisible, ""), typed.replace(' ', "\u{200b}"), typed.replace(' ', "\u{200c}")];
-        for spelling in cases.into_iter().chain(spaces) {
+        let dotted = [composed.replace('i', "İ"), format!(" {composed}").replace(" i", " İ")];
+        for spelling in cases.into_iter().chain(spaces).chain(dotted) {
             for encoded in [spelling.nfc().collect(), spelling.nfd().collect(), spelling] {
                 let joined = join_words(&encoded);
                 earlier.insert((FIRST_FORM, joined.replace(' ', "").to_lowercase()));
@@ -481,6 +482,8 @@ mod tests {
         }
         for (retyped, lower) in [
             ("MAYIS GIDA", "mayısgıda"),
+            ("izmir", "i\u{307}zmir"),
+            ("izmir", "i\u{307}zmi\u{307}r"),
             ("GROSSE FLUT", "großeflut"),
             ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοςρύζι"),
             ("Μάιος ρύζι", "μάιοσρύζι"),
