@@ -95,6 +95,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
+| B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |
 | B8 | [The paying node took the cap and the loss from the file](b08-cap-from-the-file.md) |
 | B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
 | B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |
@@ -133,6 +134,11 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [The ledger's commands told the operator wrong](b18-ledger-operator.md) |
 | B18 | [A loss was charged to the wrong cheat](b18-loss-charged-to-the-wrong-cheat.md) |
 | B18 | [A forced send was charged to an unrelated loss](b18-forced-send-and-an-old-loss.md) |
+| B18 | [What was set aside for a forced send was paid to another victim](b18-share-of-what-is-set-aside.md) |
+| B18 | [A victim was paid for bad money that she had spent in a waiting send](b18-waiting-send-and-an-old-loss.md) |
+| B18 | [The advice on a loss that is set aside led to a wrong payment](b18-advice-on-what-is-set-aside.md) |
+| B18 | [An earlier build's true export failed the audit](b18-earlier-exports.md) |
+| B18 | [A forfeit that was all set aside was in no file](b18-forfeit-set-aside.md) |
 | B18 | [Grants were paid from a cheat's provisional money](b18-grants-from-provisional-money.md) |
 | B18 | [An export failed its own check while the node changed ledger keys](b18-export-during-a-change-of-key.md) |
 | B18 | [`replace-ledger` dropped the agency's orders to force a send](b18-forced-orders-and-a-new-key.md) |

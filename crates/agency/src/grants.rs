@@ -1,7 +1,8 @@
 //! A file of grants: CSV with the columns `address` and `cents`, and perhaps `reference`. Others are ignored.
 //!
 //! A grant is named by its programme, its payee and its reference, and not by its line or its amount. So the file can
-//! be sorted, added to or corrected between runs, and still nobody is paid twice.
+//! be sorted, added to or corrected between runs, and still nobody is paid twice. A grant whose reference is a send
+//! makes that send good, and is the same grant in every programme.
 //!
 //! An export's files of losses, decisions and forfeits are read here too. Their rows make losses good: see [`crate::payout`].
 
@@ -9,11 +10,11 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use csv::ByteRecord;
-use kestrel_lattice::{Address, Amount, Hash, Network};
+use kestrel_lattice::{Address, Amount, BlockId, Hash, Network};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::compensation::{DECISIONS_HEADER, Decision};
-use crate::payout::{Cause, Compensation};
+use crate::payout::{self, Cause, Compensation};
 
 /// One sound row.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -82,8 +83,10 @@ pub enum Fault {
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
-    /// The loss was paid when an earlier file gave it another victim or another cause.
-    #[error("this loss has been paid already, to somebody who held it earlier or under another cheat or forfeit")]
+    /// The loss was paid when an earlier file gave it another victim or another cause, or by a grant for its send.
+    #[error(
+        "this loss has been paid already, to somebody who held it earlier or under another cheat, forfeit or grant"
+    )]
     OverLoss,
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
@@ -198,10 +201,11 @@ struct Row<'a> {
 }
 
 impl Row<'_> {
-    /// A blank line, or a victim with no share of the cap.
+    /// A blank line, a victim with no share of the cap, or a forfeit that is all set aside.
     fn pays_nothing(&self) -> bool {
         let is_blank = self.fields.iter().all(|field| field.trim_ascii().is_empty());
-        is_blank || (self.has("double_spender") && self.text("cents") == "0")
+        let is_set_aside = !self.has("address") && !self.text("bearer").is_empty() && self.text("lost") == "0";
+        is_blank || is_set_aside || (self.has("double_spender") && self.text("cents") == "0")
     }
 
     fn grant(&self, network: &Network, programme: &Name) -> Result<Grant, Fault> {
@@ -209,7 +213,12 @@ impl Row<'_> {
         let purpose = if self.has("double_spender") {
             Purpose::Compensation(self.compensation(network)?)
         } else {
-            Purpose::Programme(RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii()))
+            let mut keys = RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii());
+            if let Ok(send) = self.text("reference").parse::<BlockId>() {
+                keys.earlier.push(keys.current);
+                keys.current = payout::grant_for_send(&send, &to);
+            }
+            Purpose::Programme(keys)
         };
         Ok(Grant { line: self.line, to, amount, purpose })
     }
@@ -314,7 +323,10 @@ impl Name {
         let turkish = composed.replace('I', "ı").replace('İ', "i");
         let german = composed.to_lowercase().replace("ss", "ß");
         let mut earlier = BTreeSet::new();
-        for spelling in [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german] {
+        let cases = [typed.to_owned(), composed.to_lowercase(), composed.to_uppercase(), turkish, german];
+        let spaces = [typed.replace(is_invisible, ""), typed.replace(' ', "\u{200b}"), typed.replace(' ', "\u{200c}")];
+        let dotted = [composed.replace('i', "İ"), format!(" {composed}").replace(" i", " İ")];
+        for spelling in cases.into_iter().chain(spaces).chain(dotted) {
             for encoded in [spelling.nfc().collect(), spelling.nfd().collect(), spelling] {
                 let joined = join_words(&encoded);
                 earlier.insert((FIRST_FORM, joined.replace(' ', "").to_lowercase()));
@@ -341,7 +353,7 @@ fn join_words(name: &str) -> String {
 /// One spelling for all the ways in which a name is typed in capitals or encoded. It is in lower case and NFKC, as most
 /// names that earlier versions paid were, so those keep their keys.
 fn fold_case(name: &str) -> String {
-    let lower = name.nfkd().flat_map(char::to_lowercase);
+    let lower = name.chars().filter(|next| !is_invisible(*next)).nfkd().flat_map(char::to_lowercase);
     let (mut folded, mut letter) = (String::new(), ' ');
     for next in lower.flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfkd() {
         match (letter, next) {
@@ -353,6 +365,16 @@ fn fold_case(name: &str) -> String {
         folded.push(next);
     }
     folded.nfc().collect()
+}
+
+/// Unicode's default ignorable code points: zero-width spaces and joiners, marks of direction, variation selectors.
+fn is_invisible(character: char) -> bool {
+    matches!(
+        u32::from(character),
+        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f | 0x202a..=0x202e
+            | 0x2060..=0x206f | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
+    )
 }
 
 /// Line numbers as an editor shows them. The reader's own are off after a blank line or a CRLF.
@@ -460,6 +482,8 @@ mod tests {
         }
         for (retyped, lower) in [
             ("MAYIS GIDA", "mayısgıda"),
+            ("izmir", "i\u{307}zmir"),
+            ("izmir", "i\u{307}zmi\u{307}r"),
             ("GROSSE FLUT", "großeflut"),
             ("ΜΆΙΟΣ ΡΎΖΙ", "μάιοςρύζι"),
             ("Μάιος ρύζι", "μάιοσρύζι"),
@@ -480,6 +504,31 @@ mod tests {
         let paid = Hash(blake3::derive_key(SECOND_FORM, &parts));
         let keys = RequestKeys::of_mint("ΡΥΖΙ", &to);
         assert!(keys.current == paid || keys.earlier.contains(&paid), "it pays again");
+    }
+
+    #[test]
+    fn invisible_characters_do_not_count() {
+        let to = Address([1; 32]);
+        let keys = |name| RequestKeys::of_mint(name, &to);
+        for (plain, other) in [
+            ("کمک های", "کمک\u{200c}های"),
+            ("ជំនួយ អង្ករ", "ជំនួយ\u{200b}អង្ករ"),
+            ("غذاء أيار", "\u{200f}غذاء أيار"),
+            ("Food 1 11", "\u{feff}Fo\u{ad}od 1\u{200e} 11"),
+        ] {
+            assert_eq!(keys(plain).current, keys(other).current, "{other:?}");
+        }
+        let paid = postcard::to_stdvec(&("mint", "کمک\u{200c}های", to, &b""[..])).unwrap();
+        for name in ["کمک های", "کمک\u{200c}های"] {
+            assert!(keys(name).earlier.contains(&Hash(blake3::derive_key(SECOND_FORM, &paid))), "{name:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it pays again")]
+    fn french_capitals_without_their_accents_are_the_same_name() {
+        let key = |name| RequestKeys::of_mint(name, &Address([1; 32])).current;
+        assert_eq!(key("Aide février"), key("AIDE FEVRIER"), "it pays again");
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! A phone spends bad money only until it learns of the loss, and the blocks do not say when that was. So a payment that
 //! falls short is charged to its payer's latest loss first, and last to one that the agency has made good.
 //!
-//! A send that was forced while its payer still awaited money is charged to nobody until that money is final.
+//! A send that waits for money, or was forced while its payer still awaited some, is charged to nobody until that money is final.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -26,6 +26,8 @@ pub struct Losses {
     pub claims: Vec<Loss>,
     /// By payer and sequence number. What these explain is in neither of the other lists.
     pub forfeits: Vec<Forfeit>,
+    /// For each of those, the flow of its send and those of the payments that fell short with it.
+    pub(crate) forfeit_flows: Vec<Vec<Flow>>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -60,8 +62,8 @@ pub struct Flow {
     pub fate: Fate,
     /// How much of `exposed` she took and did not spend on.
     pub lost: u64,
-    /// How much of `lost` she has sent on in payments that are not claimed, or may have sent on in payments that were
-    /// forced. That part can still move to their payees.
+    /// How much of `lost` she has sent on in payments that are not claimed, or may have sent on in payments that wait or
+    /// were forced. That part can still move to their payees.
     pub sent_on: u64,
     /// Whether all that this figure rests on is final.
     pub is_final: bool,
@@ -114,7 +116,26 @@ struct Replay {
     made_good: BTreeSet<(Address, Address)>,
 }
 
-pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) -> Losses {
+/// How losses are worked out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Method {
+    Current,
+    /// Only to audit an earlier build's export. It set nothing aside for a waiting or a forced send, and shared a cap
+    /// by what each victim had kept.
+    Earlier,
+}
+
+pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, method: Method) -> Losses {
+    if method == Method::Earlier {
+        for steps in steps.values_mut() {
+            steps.retain(|step| !matches!(step, Step::Waiting(_)));
+            for step in steps {
+                if let Step::Forced(send) = *step {
+                    *step = Step::Unfunded(send);
+                }
+            }
+        }
+    }
     let fork_count = forks.len();
     let mut spends: Vec<DoubleSpend> = forks.into_values().collect();
     // A forfeit's shortfall moves on just as a double spend's does, so the replay treats it as one.
@@ -131,7 +152,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
         match step {
             Step::Claim { source, is_final } => _ = claimed.entry((account, *source)).or_insert(*is_final),
             Step::Unfunded(send) | Step::Forced(send) => _ = unreplayed.insert((send.to, send.id)),
-            Step::FromAgency { .. } => {}
+            Step::Waiting(_) | Step::FromAgency { .. } => {}
         }
     }
 
@@ -153,6 +174,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
                     unreplayed.remove(&(send.to, send.id));
                     due.push(send.to);
                 }
+                Step::Waiting(send) => _ = replay.draw(&send, None),
                 Step::Forced(send) => {
                     replay.leave_unexplained(send);
                     unreplayed.remove(&(send.to, send.id));
@@ -164,12 +186,13 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) 
 
     let mut double_spends = replay.spends;
     double_spends.truncate(explained_count);
-    let forfeits = double_spends.split_off(fork_count).iter().map(|spend| Forfeit::of(&spend.flows)).collect();
+    let forfeit_flows = Vec::from_iter(double_spends.split_off(fork_count).into_iter().map(|spend| spend.flows));
+    let forfeits = forfeit_flows.iter().map(|flows| Forfeit::of(flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits }
+    Losses { claims: compensation::share_out(&double_spends, &caps, method), double_spends, forfeits, forfeit_flows }
 }
 
 impl Replay {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
 use kestrel_wallet::provenance::{Horizon, Learnt, Provenance};
 
+use crate::losses::Method;
 use crate::{DoubleSpend, Fate, Flow, Losses, losses};
 
 /// A search under way.
@@ -32,7 +33,7 @@ pub(crate) struct Found {
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
     /// The sends that forfeited money. That much of each is `exposed`.
     pub forfeits: BTreeMap<BlockId, Flow>,
-    /// Each account's rejected winners, and its receives of the agency's money, in order.
+    /// Each account's rejected winners, its waiting sends, and its receives of the agency's money, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
@@ -45,6 +46,8 @@ pub(crate) enum Step {
     /// The same, if it was anchored after a receive whose money may still come. The lien would forfeit that money, so
     /// nobody can tell yet what the rest of its shortfall is due to.
     Forced(Flow),
+    /// A send that waits for such money. Nothing of it has moved, so all of it may turn out to be bad money.
+    Waiting(Flow),
     /// A receive of a rejected send.
     Claim { source: BlockId, is_final: bool },
     /// A receive of the agency's money, which may be compensation.
@@ -136,7 +139,7 @@ impl LossSearch {
     /// Works out who lost what. It needs no lattice, so it can run on any thread.
     pub fn finish(self) -> Losses {
         assert!(self.queue.is_empty(), "half a search would name the wrong losers");
-        losses::follow(self.found)
+        losses::follow(self.found, Method::Current)
     }
 
     /// The whole search at one go.
@@ -144,6 +147,13 @@ impl LossSearch {
         let mut search = Self::start(lattice);
         search.step(lattice, usize::MAX);
         search.finish()
+    }
+
+    /// What an earlier build's search gave.
+    pub(crate) fn whole_as_earlier(lattice: &Lattice<impl BlockStore>) -> Losses {
+        let mut search = Self::start(lattice);
+        search.step(lattice, usize::MAX);
+        losses::follow(search.found, Method::Earlier)
     }
 
     /// Works on a cap for at most `most` steps, and returns how many it took.
@@ -172,7 +182,7 @@ impl LossSearch {
         let step = match status.verdict {
             Verdict::Lost => return self.read_loser(lattice, at, &record),
             Verdict::Waiting if lattice.winner(record.account, record.seq) != Some(at) => return,
-            Verdict::Waiting => None,
+            Verdict::Waiting => self.payment(lattice, at).map(Step::Waiting),
             Verdict::Applied => match lattice.source(at, &record) {
                 Some(send) if lattice.address(lattice.fields(send).account) == self.found.agency => {
                     Some(Step::FromAgency { cents: lattice.moved(at) })

@@ -386,6 +386,21 @@ fn an_edited_row_pays_no_more_than_the_node_finds() {
     assert_eq!(agency.pay_forfeits(&town), [(5, Ok(50))]);
 }
 
+#[test]
+fn a_loss_that_was_paid_from_a_cap_is_not_paid_again_from_a_forfeit() {
+    let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    let late = claim_early(&mut town, 3, 2, 70);
+    // A second claim of one send makes account 3 a cheat, so its forced send is charged to the bad money.
+    claim_early(&mut town, 3, 2, 70);
+    town.pay(3, 4, 70);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(70))]);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Err(Fault::OverLoss))]);
+}
+
 /// Until its source comes, a real claim of a cheat's looks like an invented one.
 #[test]
 #[should_panic(expected = "paid under an unrelated cheat")]
@@ -400,4 +415,78 @@ fn a_cheats_forced_send_is_not_charged_to_his_earlier_loss_if_its_source_is_real
     town.sign(2, late);
     town.anchor();
     assert_eq!(agency.pay_forfeits(&town), [(4, Ok(70))], "the payee was paid under an unrelated cheat");
+}
+
+#[test]
+fn what_is_set_aside_keeps_its_share_of_the_cap() {
+    for is_forced in [true, false] {
+        let (mut town, mut agency) = (Town::new(&[100, 100, 0, 0, 0]), Agency::default());
+        let before = town.heads[1];
+        cheat(&mut town, 1, 3, 100);
+        town.heads[1] = before;
+        town.pay(1, 5, 100);
+        town.anchor();
+        let late = is_forced.then(|| claim_early(&mut town, 3, 2, 100));
+        let source = town.send(3, 4, 100);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(5, Ok(50))]);
+        town.sign(4, Body::Receive { source });
+        if let Some(late) = late {
+            town.sign(2, late);
+        }
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(if is_forced { 3 } else { 4 }, Ok(50))]);
+    }
+}
+
+#[test]
+fn a_waiting_send_sets_aside_what_it_may_have_spent() {
+    for (cents, late, expected) in [(120, 20, vec![(4, Ok(100))]), (70, 70, vec![(3, Ok(70))])] {
+        let (mut town, mut agency) = (Town::new(&[100, 70, 0, 0]), Agency::default());
+        cheat(&mut town, 1, 3, 100);
+        town.anchor();
+        let old = losses_csv(&LossSearch::whole(&town.lattice).claims);
+        let late = claim_early(&mut town, 3, 2, late);
+        town.pay(3, 4, cents);
+        assert_eq!(agency.pay(&town, &old), [(3, Err(Fault::Moved))]);
+        assert_eq!(agency.pay_losses(&town), if cents < 100 { vec![(3, Ok(100 - cents))] } else { vec![] });
+        town.sign(2, late);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), expected);
+    }
+}
+
+#[test]
+fn a_grant_for_a_forced_send_is_not_paid_again_when_its_money_comes() {
+    for (granted, from_cap, from_forfeit) in
+        [(70, Err(Fault::OverLoss), Err(Fault::OverLoss)), (20, Ok(50), Err(Fault::OverLoss))]
+    {
+        let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+        let (send, stall) = (town.heads[3], town.heads[4].account);
+        let file = format!("address,cents,reference\n{stall},{granted},{send}\n");
+        let grant = GrantFile::read(&town.fixture.network, "any name", file.as_bytes()).unwrap().grants.remove(0);
+        let Purpose::Programme(keys) = grant.purpose else { panic!("it was read as compensation") };
+        town.sign(2, late);
+        town.anchor();
+        let lost = Totals::lost(&[], &LossSearch::whole(&town.lattice));
+        assert!(lost.is_made_good_by(&keys.current));
+        agency.payouts.add_grant(&keys.current, stall, grant.amount, &lost);
+        assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (4, from_cap)]);
+        assert_eq!(agency.pay_forfeits(&town), [(4, from_forfeit)]);
+    }
+}
+
+#[test]
+fn a_forfeit_that_is_all_set_aside_is_listed_and_pays_nothing() {
+    let (mut town, mut agency) = (Town::new(&[50, 50, 0, 0, 0]), Agency::default());
+    let first = claim_early(&mut town, 3, 1, 50);
+    let send = town.pay(3, 4, 50);
+    claim_early(&mut town, 4, 2, 50);
+    town.pay(4, 5, 50);
+    town.anchor();
+    town.sign(1, first);
+    town.anchor();
+    let (file, payee) = (forfeits_csv(&LossSearch::whole(&town.lattice).forfeits), town.heads[4].account);
+    assert!(file.ends_with(&format!("\n{send},{payee},50,{payee},0\n")), "{file}");
+    assert_eq!(agency.pay_forfeits(&town), []);
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kestrel_agency::audit::{self, Summary};
-use kestrel_agency::compensation::{Decision, losses_csv};
+use kestrel_agency::compensation::{Decision, Loss, losses_csv};
 use kestrel_agency::{Postings, forfeits_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::files;
@@ -22,6 +22,8 @@ const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";
 const MISSING_SENDS: &str = "missing-sends.csv";
 pub(super) const DECISIONS: &str = "decisions.csv";
+pub(super) const EARLIER_EXPORT: &str =
+    "these losses are as an earlier build worked them out, and this one finds others. Export again before you pay";
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -74,7 +76,8 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
 }
 
 pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
-    let audit = examine(dir, network)?;
+    let mut audit = examine(dir, network)?;
+    let is_earlier = adopt_earlier_losses(&mut audit, dir)?;
     let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
     audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
@@ -100,6 +103,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     for Decision { victim, cents, cheat, by, reason, time } in decisions {
         println!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents));
     }
+    if is_earlier {
+        println!("Warning: {EARLIER_EXPORT}.");
+    }
     if uncounted > 0 {
         println!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need.");
     }
@@ -117,7 +123,8 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
 fn print_caps(audit: &audit::Audit) {
     let claims = || audit.losses.claims.iter();
     let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
-    let above = claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add);
+    let above = claims().map(Loss::above_cap).fold(0, u64::saturating_add);
+    let set_aside = claims().map(Loss::set_aside).fold(0, u64::saturating_add);
     println!("{} of losses is payable.", money(payable));
     let missing = audit.missing_sends_csv().lines().count() - 1;
     if missing > 0 {
@@ -126,6 +133,18 @@ fn print_caps(audit: &audit::Audit) {
     if above > 0 {
         println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
     }
+    if set_aside > 0 {
+        println!(
+            "{} is set aside, since its victims may have spent it. A later export will show whose loss it is.",
+            money(set_aside)
+        );
+    }
+}
+
+/// See [`audit::Audit::adopt_earlier_losses`].
+pub(super) fn adopt_earlier_losses(audit: &mut audit::Audit, dir: &Path) -> Result<bool> {
+    let losses = std::io::read_to_string(open(dir, LOSSES)?)?;
+    Ok(audit.adopt_earlier_losses(&losses, &std::io::read_to_string(open(dir, FORFEITS)?)?))
 }
 
 /// Those that have been recorded in an export, checked.
