@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
-use kestrel_light::LightWallet;
-use kestrel_proof::{Builder, Sources, Verified};
+use kestrel_light::{LightWallet, cheat_evidence};
+use kestrel_proof::{Builder, Evidence, FullProver, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
-use kestrel_wallet::full::FullAccount;
+use kestrel_wallet::full::{FullAccount, Warnings};
 use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
 use crate::role::AnyRole;
-use crate::{Device, ROOTS_FILE, light, stand_in_log};
+use crate::{Device, ROOTS_FILE, light, stand_in_log, warnings};
 
 /// What the other role's log shows that the device may have said.
 #[derive(Default)]
@@ -27,6 +27,10 @@ pub(crate) struct OtherRole {
     proofs: Option<Verified>,
     /// What the owner has claimed and lost for good. That counts against her limit in either role.
     losses: BTreeMap<BlockId, Loss>,
+    /// A light wallet's warnings, until the full node has taken them.
+    pub warnings: Warnings,
+    /// A lattice's proofs of its cheats, until the light wallet has taken them.
+    pub cheats: Vec<(Address, Evidence)>,
 }
 
 impl OtherRole {
@@ -126,6 +130,8 @@ pub(crate) fn check_light_log(
     Ok(OtherRole {
         proofs: provisional_proofs(&wallet, lattice, &identity.address()),
         losses: losses(&wallet, &identity.address()),
+        warnings: warnings::of_wallet(&wallet),
+        cheats: Vec::new(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
@@ -188,16 +194,19 @@ pub(crate) fn check_block_log(
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
             other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
+            other.cheats = cheat_proofs(&lattice);
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
         Err(error) => return Err(error),
     };
+    let mut known = Warnings { cheats: other.cheats.iter().map(|(cheat, _)| *cheat).collect(), ..Warnings::default() };
     // A payment to her may be in a stand-in's log alone, and that may have shown more as final than the block log has.
     if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
         unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
         other.losses.extend(losses(&stand_in, &owner));
+        known.cheats.extend(stand_in.cheats());
         if stand_in.held().last_root() > other.number {
             other.number = stand_in.held().last_root();
             other.successors = stand_in.held().network().successors().to_vec();
@@ -206,10 +215,18 @@ pub(crate) fn check_block_log(
     if !unsettled.is_empty() {
         return Err(Error::UnsettledInBlockLog(unsettled.len()));
     }
-    if other.number == 0 {
+    // A full disk must not stop the start. The block log is then read again at the next.
+    if warnings::save(disk, &owner, &known)? && other.number == 0 {
         disk.remove(ROOTS_FILE);
     }
+    other.cheats.extend(known.cheats.into_iter().map(|cheat| (cheat, Evidence::default())));
     Ok(other)
+}
+
+fn cheat_proofs(lattice: &Lattice<impl BlockStore>) -> Vec<(Address, Evidence)> {
+    let prover = FullProver::new(lattice, None);
+    let proof = |cheat| prover.cheating(&cheat).map(|blocks| cheat_evidence(&prover, &blocks)).unwrap_or_default();
+    lattice.cheats().map(|cheat| lattice.address(cheat)).map(|cheat| (cheat, proof(cheat))).collect()
 }
 
 fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> BTreeSet<BlockId> {

@@ -17,7 +17,6 @@ use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_eviden
 use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
-use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
@@ -25,7 +24,7 @@ use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
-use crate::{Context, Device, Offence};
+use crate::{Context, Device, Offence, warnings};
 
 pub(crate) struct StandIn<D: Disk> {
     pub light: Light<D>,
@@ -555,6 +554,9 @@ impl<D: Disk> Device<D> {
             }
         };
         stand_in.light.wallet.set_config(cx.config);
+        for cheat in full.account.iter().flat_map(|account| &account.warnings.cheats) {
+            stand_in.light.wallet.note_known_cheat(*cheat);
+        }
         for entry in entries {
             if let LogEntry::Signed { block, signature, .. } = entry {
                 stand_in.pending.insert(full.lattice.network().id(&block), Run::of_block(block, signature));
@@ -589,10 +591,19 @@ impl<D: Disk> Device<D> {
             return Ok(());
         }
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        let (Some(stand_in), Some(account), lattice) = (&full.stand_in, &mut full.account, &full.lattice) else {
+            return Ok(());
+        };
+        let mut known = warnings::of_wallet(&stand_in.light.wallet);
+        known.cheats.retain(|cheat| !lattice.account(cheat).is_some_and(|cheat| lattice.is_cheat(cheat)));
+        if !warnings::save(&mut self.cx.disk, &self.cx.identity.address(), &known)? {
+            return Ok(());
+        }
+        account.warnings.extend(known);
+        account.reset();
         tracing::info!("this node serves its owner from its own blocks again");
         (full.stand_in, full.stand_ins.behind) = (None, None);
         full.stand_ins.changes += 1;
-        full.account = full.account.as_ref().map(|account| FullAccount::new(account.account()));
         remove_files(&mut self.cx.disk, &self.cx.identity.address());
         self.change_store()
     }

@@ -119,7 +119,8 @@ impl LightWallet {
         }
     }
 
-    pub(super) fn add_cheat(&mut self, account: Address, proof: Evidence) {
+    /// Takes a proof that has been checked, or that the device has made itself.
+    pub fn add_cheat(&mut self, account: Address, proof: Evidence) {
         if let Some(record) = self.cheats.add(account, proof) {
             self.records.push(record);
             self.spreading.note_cheat(account);

@@ -5,7 +5,7 @@ mod inbox;
 mod index;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inbox::Inbox;
 use index::Index;
@@ -21,6 +21,43 @@ pub struct FullAccount {
     account: Acct,
     inbox: Inbox,
     index: Index,
+    /// They count beside what the lattice shows.
+    pub warnings: Warnings,
+}
+
+/// What another store of the same device has known against payments, and a lattice may hold no proof of.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Warnings {
+    /// The accounts whose owners have cheated.
+    pub cheats: BTreeSet<Address>,
+    /// The payments whose check has failed. That stands until they are final.
+    pub failed: BTreeSet<BlockId>,
+    /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
+    pub outdated: BTreeMap<BlockId, u64>,
+}
+
+impl Warnings {
+    /// Adds another store's.
+    pub fn extend(&mut self, other: Self) {
+        self.cheats.extend(other.cheats);
+        self.failed.extend(other.failed);
+        self.outdated.extend(other.outdated);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.cheats.is_empty() && self.failed.is_empty() && self.outdated.is_empty()
+    }
+
+    fn check(&self, lattice: &Lattice<impl BlockStore>, send: &BlockId) -> Check {
+        let check = if self.failed.contains(send) {
+            Check::Failed
+        } else if self.outdated.get(send).is_some_and(|number| lattice.last_checkpoint().0 < *number) {
+            Check::Outdated
+        } else {
+            return Check::Passed;
+        };
+        if lattice.find(send).is_some_and(|at| lattice.status(at).is_final) { Check::Passed } else { check }
+    }
 }
 
 /// One account of a lattice.
@@ -34,7 +71,12 @@ pub struct FullView<'a, S: BlockStore> {
 impl FullAccount {
     /// The account must be open in the lattice.
     pub fn new(account: Acct) -> Self {
-        Self { account, inbox: Inbox::default(), index: Index::default() }
+        Self { account, inbox: Inbox::default(), index: Index::default(), warnings: Warnings::default() }
+    }
+
+    /// Starts the search for its payments afresh.
+    pub fn reset(&mut self) {
+        (self.inbox, self.index) = Default::default();
     }
 
     /// The account's number in the lattice.
@@ -44,7 +86,8 @@ impl FullAccount {
 
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
-        let search = RefCell::new(Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET));
+        let search =
+            RefCell::new(Provenance::with_cheats(lattice, &self.warnings.cheats, Horizon::Checkpoint, TRACE_BUDGET));
         FullView { lattice, account: self, is_caught_up, search }
     }
 
@@ -84,14 +127,15 @@ impl<S: BlockStore> FullView<'_, S> {
         let claim =
             if claim.is_none() && payee == self.account.account { lattice.claim_while_dead(at, payee) } else { claim };
         let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
+        let payer = lattice.address(fields.account);
         Some(Payment {
-            payer: lattice.address(fields.account),
+            payer,
             payee: lattice.address(payee),
             amount,
             minute,
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
-            payer_cheated: lattice.is_cheat(fields.account),
+            payer_cheated: lattice.is_cheat(fields.account) || self.account.warnings.cheats.contains(&payer),
         })
     }
 }
@@ -178,7 +222,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
         if funds.origin == Origin::Clean && self.is_payer_far_ahead(send) {
             funds.origin = Origin::Untraced;
         }
-        Trace { funds, check: Check::Passed }
+        Trace { funds, check: self.account.warnings.check(self.lattice, send) }
     }
 
     fn is_payer_far_ahead(&self, send: &BlockId) -> bool {
@@ -186,7 +230,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn is_all_clean(&self) -> bool {
-        self.lattice.cheats().len() == 0 && self.lattice.refused().next().is_none() && self.lattice.waiting().len() == 0
+        self.lattice.cheats().len() == 0
+            && self.lattice.refused().next().is_none()
+            && self.lattice.waiting().len() == 0
+            && self.account.warnings.is_empty()
     }
 
     fn revision(&self) -> u64 {

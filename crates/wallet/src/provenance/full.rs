@@ -1,8 +1,9 @@
 //! The search in a full node's lattice.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
 use super::{Chains, Funds, Lookup, Opening, Origin, Search, Step};
 
@@ -21,6 +22,8 @@ pub type Provenance<'a, S> = Search<FullChains<'a, S>>;
 /// A lattice, as a search reads it.
 pub struct FullChains<'a, S> {
     lattice: &'a Lattice<S>,
+    /// Those that are known beside the lattice's own.
+    cheats: &'a BTreeSet<Address>,
     horizon: Horizon,
     agency: Option<Acct>,
     all_is_clean: OnceCell<bool>,
@@ -29,8 +32,14 @@ pub struct FullChains<'a, S> {
 impl<'a, S: BlockStore> Provenance<'a, S> {
     /// A search that may take `budget` steps, each of which reads one block.
     pub fn new(lattice: &'a Lattice<S>, horizon: Horizon, budget: u32) -> Self {
+        static NONE: BTreeSet<Address> = BTreeSet::new();
+        Self::with_cheats(lattice, &NONE, horizon, budget)
+    }
+
+    /// The same, given cheats of whom the lattice may hold no proof.
+    pub fn with_cheats(lattice: &'a Lattice<S>, cheats: &'a BTreeSet<Address>, horizon: Horizon, budget: u32) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
-        Self::through(FullChains { lattice, horizon, agency, all_is_clean: OnceCell::new() }, budget)
+        Self::through(FullChains { lattice, cheats, horizon, agency, all_is_clean: OnceCell::new() }, budget)
     }
 }
 
@@ -44,7 +53,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         // Should the agency ever fork by accident, its final grants are still where all money starts.
         if moved == 0 || is_final && (self.horizon == Horizon::Checkpoint || Some(payer) == self.agency) {
             Lookup::Known(Funds::settled(moved))
-        } else if lattice.is_cheat(payer) {
+        } else if lattice.is_cheat(payer) || !self.cheats.is_empty() && self.cheats.contains(&lattice.address(payer)) {
             Lookup::Known(Funds::none(Origin::Cheat))
         } else if !is_final && (lattice.is_refused(payer) || !can_pass_on(lattice, payer)) {
             Lookup::Known(Funds::none(Origin::Untraced))
@@ -97,6 +106,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
             let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
             lattice.waiting().len() == 0
                 && !lattice.cheats().chain(lattice.refused()).any(|cheat| is_busy(&cheat))
+                && !self.cheats.iter().filter_map(|cheat| lattice.account(cheat)).any(|cheat| is_busy(&cheat))
                 && busy.all(|account| can_pass_on(lattice, account))
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)

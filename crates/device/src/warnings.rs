@@ -1,0 +1,72 @@
+//! A change of role or of store never makes the advice on a payment less wary. The store that the owner leaves may know of
+//! cheats and of failed checks, and the other may be unable to hold the proof of those. So it takes its own device's word.
+//!
+//! A light wallet's log stays in the folder, and is read at each start. What a store knew that is deleted, or is not read
+//! again, is kept in a file of its own.
+
+use std::io;
+
+use kestrel_lattice::{Address, BlockId};
+use kestrel_light::LightWallet;
+use kestrel_store::{Disk, RecordLog, ReplaceError};
+use kestrel_wallet::full::Warnings;
+use kestrel_wallet::{Check, View};
+use serde::{Deserialize, Serialize};
+
+/// See the fields of [`Warnings`].
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Cheat(Address),
+    Failed(BlockId),
+    Outdated(BlockId, u64),
+}
+
+fn file_name(owner: &Address) -> String {
+    format!("warnings-{owner}.log")
+}
+
+/// What a light wallet or a stand-in knows against payments.
+pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
+    let mut warnings = Warnings { cheats: wallet.cheats().copied().collect(), ..Warnings::default() };
+    for (send, _) in wallet.open_entries() {
+        // A view for each, since the traces through one share a budget.
+        match wallet.view().trace(send).check {
+            Check::Failed => _ = warnings.failed.insert(*send),
+            Check::Outdated => _ = warnings.outdated.insert(*send, wallet.root().map_or(0, |root| root.number)),
+            Check::Passed | Check::Pending | Check::Unchecked | Check::MaybeClaimed => {}
+        }
+    }
+    warnings
+}
+
+/// One that cannot be read must not stop the start.
+pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
+    let mut warnings = Warnings::default();
+    for record in RecordLog::read(disk, &file_name(owner)).map(|records| records.sound).unwrap_or_default() {
+        match record {
+            Record::Cheat(account) => _ = warnings.cheats.insert(account),
+            Record::Failed(send) => _ = warnings.failed.insert(send),
+            Record::Outdated(send, number) => _ = warnings.outdated.insert(send, number),
+        }
+    }
+    warnings
+}
+
+/// Durably adds these to the file. False if the disk has no room.
+pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -> io::Result<bool> {
+    let saved = read(disk, owner);
+    let mut all = saved.clone();
+    all.extend(warnings.clone());
+    if all == saved {
+        return Ok(true);
+    }
+    let mut records = Vec::from_iter(all.cheats.into_iter().map(Record::Cheat));
+    records.extend(all.failed.into_iter().map(Record::Failed));
+    records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
+    let Ok((mut log, _)) = RecordLog::open::<Record>(disk, file_name(owner)) else { return Ok(false) };
+    match log.replace(disk, &records) {
+        Ok(()) => Ok(true),
+        Err(ReplaceError::Harmless(_)) => Ok(false),
+        Err(ReplaceError::Fatal(error)) => Err(error),
+    }
+}
