@@ -4,11 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
 use kestrel_light::{LightWallet, cheat_evidence};
 use kestrel_proof::{Builder, Evidence, FullProver, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
+use kestrel_sync::Timer;
 use kestrel_wallet::full::{FullAccount, Warnings};
 use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
@@ -25,6 +27,8 @@ pub(crate) struct OtherRole {
     finals: BTreeSet<BlockId>,
     /// Its proofs of the provisional payments that it has counted, until the lattice has them. No other device may.
     proofs: Option<Verified>,
+    /// The lattice's length when it last could not take them all, and when that was.
+    tried: Option<(u32, Duration)>,
     /// What the owner has claimed and lost for good. That counts against her limit in either role.
     losses: BTreeMap<BlockId, Loss>,
     /// A light wallet's warnings, until the full node has taken them.
@@ -47,7 +51,10 @@ impl<D: Disk> Device<D> {
         let awaited = self.role.other_role().awaited(self.role.network());
         match &self.role {
             _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited || full.other_role.proofs.is_some(),
+            AnyRole::Full(full) => {
+                let has_untried_proofs = full.other_role.proofs.is_some() && full.other_role.tried.is_none();
+                full.lattice.last_checkpoint().0 < awaited || has_untried_proofs
+            }
             AnyRole::Light(_) => awaited > 0,
         }
     }
@@ -57,15 +64,26 @@ impl<D: Disk> Device<D> {
     /// The light wallet has checked them and bounded their size, so no cap applies.
     pub(crate) fn import_light_proofs(&mut self) {
         let AnyRole::Full(full) = &mut self.role else { return };
-        if full.other_role.proofs.is_none() || self.cx.storage_full {
+        let (lattice, other, clock) = (&mut full.lattice, &mut full.other_role, &self.cx.clock);
+        let Some(proofs) = &other.proofs else { return };
+        if self.cx.storage_full || lattice.last_checkpoint().0 < other.awaited(lattice.network()) {
             return;
         }
-        if full.lattice.last_checkpoint().0 >= full.other_role.awaited(full.lattice.network())
-            && let Some(proofs) = full.other_role.proofs.take()
-        {
-            let heads = proofs.insert_into(&mut full.lattice, |_, _| true);
-            full.lattice.update();
-            heads.into_iter().for_each(|head| full.gossip.announce(head, None));
+        if other.tried.is_some_and(|(len, at)| len == lattice.len() || !clock.expired(Timer::Retry, at)) {
+            return;
+        }
+        let heads = proofs.insert_into(lattice, |_, _| true);
+        lattice.update();
+        heads.into_iter().for_each(|head| full.gossip.announce(head, None));
+        if proofs.runs().iter().all(|run| lattice.find(&run.last()).is_some()) {
+            other.proofs = None;
+            return;
+        }
+        // A new ledger key has voided the leaf that a proof starts from, and the blocks behind that may never come.
+        let is_first_try = other.tried.is_none();
+        other.tried = Some((lattice.len(), clock.now()));
+        if is_first_try {
+            self.await_income();
         }
     }
 
@@ -129,6 +147,7 @@ pub(crate) fn check_light_log(
     }
     Ok(OtherRole {
         proofs: provisional_proofs(&wallet, lattice, &identity.address()),
+        tried: None,
         losses: losses(&wallet, &identity.address()),
         warnings: warnings::of_wallet(&wallet),
         cheats: Vec::new(),

@@ -35,6 +35,13 @@ impl<D: Disk> Device<D> {
         if self.update_old_disk_record() { Ok(()) } else { Err(std::io::ErrorKind::StorageFull.into()) }
     }
 
+    /// Begins that wait for another reason: the lattice cannot hold a payment that the light log has counted.
+    pub(crate) fn await_income(&mut self) {
+        if let Some(account) = &mut self.account {
+            account.earlier_finality.awaits_income.get_or_insert_default();
+        }
+    }
+
     pub(super) fn awaits_income(&self) -> bool {
         self.account.as_ref().is_some_and(|account| account.earlier_finality.awaits_income.is_some())
     }

@@ -180,3 +180,46 @@ fn a_loss_still_counts_after_a_change_of_role_or_on_a_full_nodes_empty_disk() {
     }
     assert_eq!(counted, [50; 6]);
 }
+
+/// The payment's proof starts from a leaf that a new ledger key voids, and the blocks behind that leaf have not come back.
+#[test]
+fn a_proof_that_the_lattice_cannot_hold_yet_is_not_dropped() {
+    let (relay, payer) = (3, 4);
+    for comes_back in [true, false] {
+        let mut mesh = Mesh::new("LGFFl");
+        change_role(&mut mesh);
+        mesh.chain(&[LEDGER, relay, payer]);
+        mesh.join(relay, OWNER);
+        mesh.join(LEDGER, OWNER);
+        mesh.join(LEDGER, payer);
+        for _ in 0..3 {
+            let settled = mesh.pay(payer, relay, 1);
+            mesh.within(30, |mesh| mesh.is_final(payer, &settled));
+            mesh.wait(70);
+        }
+        mesh.cut_off(LEDGER);
+        mesh.wait(30);
+        let paid = mesh.pay(payer, OWNER, 2000);
+        mesh.within(100, |mesh| mesh.is_claimed(OWNER, &paid));
+        let settled = mesh[relay].lattice();
+        let before = (1..paid.seq).map(|seq| settled.winner(settled.account(&paid.account).unwrap(), seq).unwrap());
+        let before = Vec::from_iter(before.map(|at| (settled.id(at), settled.block(at), settled.stored_proof(at))));
+
+        change_role(&mut mesh);
+        crate::ledger_key::replace_ledger(&mut mesh);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+        let is_honest = |mesh: &mut Mesh| !mesh[OWNER].has_compared() || mesh.balance(OWNER) == BALANCE + 2000;
+        mesh.throughout(300, is_honest); // The block log had her chain, so the disk does not pass for an old one.
+        if comes_back {
+            mesh[OWNER].admit(|lattice| {
+                before.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+            });
+            mesh.within(60, |mesh| mesh[OWNER].has_compared());
+            assert_eq!(mesh.balance(OWNER), BALANCE + 2000);
+        } else {
+            assert!(mesh[OWNER].can_give_up_income() && mesh[OWNER].overrule_wait().unwrap());
+            mesh.within(10, |mesh| mesh[OWNER].has_compared());
+            assert_eq!(mesh[OWNER].look_up_payment(&paid), Lookup::Pending);
+        }
+    }
+}
