@@ -74,6 +74,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
+| B2 | [An overrule could end a wait of which the owner had not been warned](b02-overrule-of-another-wait.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |

@@ -217,11 +217,15 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
     if status["can_overrule"] != true {
         return Ok(json!({ "overruled": null }));
     }
+    // The wallet may have begun another wait by the time that this is sent.
+    let end = |wait: &Value| {
+        api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true, "wait": wait })))
+    };
     if status["may_sign"] == true {
         eprintln!(
             "This wallet lacks a payment that you have received. Your balance will leave that out until it comes."
         );
-        return api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true })));
+        return end(&json!("income"));
     }
     match &api.get("wallet/overrule")?["last_known_payment"] {
         Value::Null => eprintln!("This wallet knows of no payment of yours."),
@@ -235,7 +239,7 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
         ensure!(std::io::stdin().is_terminal(), "nothing was overruled: add --yes if you are sure");
         ensure!(agrees("Stop waiting?")?, "nothing was overruled");
     }
-    api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true })))
+    end(&status["waits_for"])
 }
 
 fn agrees(question: &str) -> Result<bool> {

@@ -40,7 +40,9 @@ pub(super) fn overruled(answer: &Value) -> String {
         }
         Some("income") => "no longer waiting for that payment; the balance leaves it out until it comes".into(),
         Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
-        None => "the wallet is not waiting for anything that can be overruled".into(),
+        None => {
+            "nothing was overruled: the wallet has no such wait now; `kestrel status` shows what it waits for".into()
+        }
     }
 }
 

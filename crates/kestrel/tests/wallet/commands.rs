@@ -180,3 +180,24 @@ fn settings_are_checked_and_the_shipped_ones_are_sound() {
     assert!(town.run("node --help").contains("[default: 127.0.0.1:"));
     assert!(town.run("completions bash").contains("--idempotency-key"));
 }
+
+/// The wallet may begin another wait between the status that she is shown and her answer.
+#[test]
+fn an_overrule_that_names_another_wait_ends_none() {
+    let mut town = Town::new();
+    let at = town.start("stall", "key = 'net/keys/2.key'\ndata = 'stall'");
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let waits_for = || town.json("status --data stall")["waits_for"].take();
+    PATIENCE.until(|| waits_for() == "ledger");
+    let overrule = |wait: &str| {
+        let request = http.post(format!("http://{at}/v1/wallet/overrule"));
+        let request = request.bearer_auth(town.read("stall/api-token").trim());
+        let answer = request.json(&serde_json::json!({ "confirm": true, "wait": wait })).send().unwrap();
+        answer.error_for_status().unwrap().json::<serde_json::Value>().unwrap()["overruled"].take()
+    };
+    for shown in ["income", "neighbours", "own_blocks"] {
+        assert!(overrule(shown).is_null(), "she was shown the wait for {shown}");
+        assert_eq!(waits_for(), "ledger");
+    }
+    assert_eq!(overrule("ledger"), "ledger");
+}

@@ -12,18 +12,21 @@ export function overrule(_, { watch, left }) {
   const onclick = () => {
     // A second tap would end a second wait, of which she has not been told.
     button.disabled = true;
-    call("wallet/overrule", { body: { confirm: true } }).then(
+    call("wallet/overrule", { body: { confirm: true, wait } }).then(
       () => (location.hash = to("")),
       (error) => show(complaint, note("bad", "warning", explain(error))),
     );
   };
   // An owner who may pay already waits only for her balance, and risks nothing.
   const isForBalance = state.wallet?.may_sign === true;
+  // The wallet may begin another wait before her tap arrives, so the request names the one that she has read about.
+  let wait;
   const button = h("button", { hidden: true, onclick }, t(isForBalance ? "income-confirm" : "overrule-confirm"));
   // More of her history may arrive while she reads.
   watch(oneAtATime(async () => {
     show(last, describe((await call("wallet/overrule")).last_known_payment));
     button.hidden = !state.wallet.can_overrule || state.wallet.may_sign !== isForBalance;
+    if (!button.hidden) wait = isForBalance ? "income" : state.wallet.waits_for;
   }, left));
   return [
     heading(t(isForBalance ? "income-title" : "overrule-title")),

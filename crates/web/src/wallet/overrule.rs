@@ -18,11 +18,15 @@ use super::Wallet;
 struct Request {
     /// Must be true: the owner has seen her last known payment, and has made none since.
     confirm: bool,
+    /// The wait that she was shown: `income`, or the status's `waits_for`. If the wallet now waits for something else, no
+    /// wait is ended. Without it, the present wait is ended, whichever that is.
+    wait: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct Overruled {
-    /// The wait that has ended, `ledger`, `neighbours`, `own_blocks` or `income`. Null if there was none to overrule.
+    /// The wait that has ended, `ledger`, `neighbours`, `own_blocks` or `income`. Null if there was none to overrule, or
+    /// it was not the one named.
     overruled: Option<&'static str>,
 }
 
@@ -69,12 +73,15 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
     (status = 507, description = "It could not be written, and may not outlast a restart"),
 ))]
 pub async fn overrule(State(wallet): State<Arc<Wallet>>, body: Bytes) -> Result<Json<Overruled>, Problem> {
-    if !serde_json::from_slice(&body).is_ok_and(|request: Request| request.confirm) {
+    let Ok(Request { confirm: true, wait: shown }) = serde_json::from_slice(&body) else {
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, r#"the body must be {"confirm": true}"#));
-    }
-    let overruled = wallet.handle.with(|device| {
+    };
+    let overruled = wallet.handle.with(move |device| {
         let signing_wait = device.readiness().and_then(|readiness| readiness.waits_for());
         let wait = if device.can_give_up_income() { Some("income") } else { signing_wait };
+        if shown.is_some() && shown.as_deref() != wait {
+            return Ok(None);
+        }
         device.overrule_wait().map(|has_ended| if has_ended { wait } else { None })
     });
     match overruled.await? {
