@@ -113,6 +113,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
 | B15 | [A change of role made a known cheat's payment "Hand it over"](b15-warnings-after-a-change-of-role.md) |
 | B15 | [A change of role dropped a proof that the lattice could not hold yet](b15-proofs-that-were-dropped.md) |
+| B15 | [A control passed on a node that told no balance](b15-control-of-the-claimed-payment.md) |
 | B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |

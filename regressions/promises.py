@@ -974,6 +974,8 @@ def old_disk_denies_a_claimed_payment(binary, trigger):
 
         # Only the payer has the send, so until it is back in reach the right answer may be none.
         rig.wait_for(lambda: (G.status() or {}).get("may_sign"), 60, "may sign")
+        if not trigger:
+            rig.wait_for(G.money, 60, "balance during the cut")  # Its own disk has the send.
         if wrong := poll(wrong_answer, bool, 10):
             return wrong
         mesh.heal("G-p")
