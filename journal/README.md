@@ -74,6 +74,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
 | B2 | [A ledger that knew that it might lack anchors still said where a chain ends](b02-ledger-that-lacks-anchors.md) |
+| B2 | [An overrule could end a wait of which the owner had not been warned](b02-overrule-of-another-wait.md) |
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
@@ -112,6 +113,9 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B14 | [The history kept "final" for a payment that had lost under a new ledger key](b14-history-after-a-new-key.md) |
 | B15 | [An old or empty disk answered before it had caught up](b15-answers-before-catching-up.md) |
 | B15 | [A change of role took back "final"](b15-change-of-role.md) |
+| B15 | [A change of role made a known cheat's payment "Hand it over"](b15-warnings-after-a-change-of-role.md) |
+| B15 | [A change of role dropped a proof that the lattice could not hold yet](b15-proofs-that-were-dropped.md) |
+| B15 | [A control passed on a node that told no balance](b15-control-of-the-claimed-payment.md) |
 | B15 | [A wallet that could sign would not let its owner pay](b15-may-sign-and-cannot-pay.md) |
 | B15 | [A damaged light log passed for a whole one](b15-damaged-light-log.md) |
 | B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |

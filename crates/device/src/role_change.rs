@@ -4,16 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
-use kestrel_light::LightWallet;
-use kestrel_proof::{Builder, Sources, Verified};
+use kestrel_light::{LightWallet, cheat_evidence};
+use kestrel_proof::{Builder, Evidence, FullProver, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
-use kestrel_wallet::full::FullAccount;
+use kestrel_sync::Timer;
+use kestrel_wallet::full::{FullAccount, Warnings};
 use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
 use crate::role::AnyRole;
-use crate::{Device, ROOTS_FILE, light, stand_in_log};
+use crate::{Device, ROOTS_FILE, light, stand_in_log, warnings};
 
 /// What the other role's log shows that the device may have said.
 #[derive(Default)]
@@ -25,8 +27,14 @@ pub(crate) struct OtherRole {
     finals: BTreeSet<BlockId>,
     /// Its proofs of the provisional payments that it has counted, until the lattice has them. No other device may.
     proofs: Option<Verified>,
+    /// The lattice's length when it last could not take them all, and when that was.
+    tried: Option<(u32, Duration)>,
     /// What the owner has claimed and lost for good. That counts against her limit in either role.
     losses: BTreeMap<BlockId, Loss>,
+    /// A light wallet's warnings, until the full node has taken them.
+    pub warnings: Warnings,
+    /// A lattice's proofs of its cheats, until the light wallet has taken them.
+    pub cheats: Vec<(Address, Evidence)>,
 }
 
 impl OtherRole {
@@ -43,7 +51,10 @@ impl<D: Disk> Device<D> {
         let awaited = self.role.other_role().awaited(self.role.network());
         match &self.role {
             _ if self.equivocation().is_some() => false,
-            AnyRole::Full(full) => full.lattice.last_checkpoint().0 < awaited || full.other_role.proofs.is_some(),
+            AnyRole::Full(full) => {
+                let has_untried_proofs = full.other_role.proofs.is_some() && full.other_role.tried.is_none();
+                full.lattice.last_checkpoint().0 < awaited || has_untried_proofs
+            }
             AnyRole::Light(_) => awaited > 0,
         }
     }
@@ -53,15 +64,26 @@ impl<D: Disk> Device<D> {
     /// The light wallet has checked them and bounded their size, so no cap applies.
     pub(crate) fn import_light_proofs(&mut self) {
         let AnyRole::Full(full) = &mut self.role else { return };
-        if full.other_role.proofs.is_none() || self.cx.storage_full {
+        let (lattice, other, clock) = (&mut full.lattice, &mut full.other_role, &self.cx.clock);
+        let Some(proofs) = &other.proofs else { return };
+        if self.cx.storage_full || lattice.last_checkpoint().0 < other.awaited(lattice.network()) {
             return;
         }
-        if full.lattice.last_checkpoint().0 >= full.other_role.awaited(full.lattice.network())
-            && let Some(proofs) = full.other_role.proofs.take()
-        {
-            let heads = proofs.insert_into(&mut full.lattice, |_, _| true);
-            full.lattice.update();
-            heads.into_iter().for_each(|head| full.gossip.announce(head, None));
+        if other.tried.is_some_and(|(len, at)| len == lattice.len() || !clock.expired(Timer::Retry, at)) {
+            return;
+        }
+        let heads = proofs.insert_into(lattice, |_, _| true);
+        lattice.update();
+        heads.into_iter().for_each(|head| full.gossip.announce(head, None));
+        if proofs.runs().iter().all(|run| lattice.find(&run.last()).is_some()) {
+            other.proofs = None;
+            return;
+        }
+        // A new ledger key has voided the leaf that a proof starts from, and the blocks behind that may never come.
+        let is_first_try = other.tried.is_none();
+        other.tried = Some((lattice.len(), clock.now()));
+        if is_first_try {
+            self.await_income();
         }
     }
 
@@ -125,7 +147,10 @@ pub(crate) fn check_light_log(
     }
     Ok(OtherRole {
         proofs: provisional_proofs(&wallet, lattice, &identity.address()),
+        tried: None,
         losses: losses(&wallet, &identity.address()),
+        warnings: warnings::of_wallet(&wallet),
+        cheats: Vec::new(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
@@ -188,16 +213,19 @@ pub(crate) fn check_block_log(
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
             other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
+            other.cheats = cheat_proofs(&lattice);
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
         Err(error) => return Err(error),
     };
+    let mut known = Warnings { cheats: other.cheats.iter().map(|(cheat, _)| *cheat).collect(), ..Warnings::default() };
     // A payment to her may be in a stand-in's log alone, and that may have shown more as final than the block log has.
     if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
         unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
         other.losses.extend(losses(&stand_in, &owner));
+        known.cheats.extend(stand_in.cheats());
         if stand_in.held().last_root() > other.number {
             other.number = stand_in.held().last_root();
             other.successors = stand_in.held().network().successors().to_vec();
@@ -206,10 +234,18 @@ pub(crate) fn check_block_log(
     if !unsettled.is_empty() {
         return Err(Error::UnsettledInBlockLog(unsettled.len()));
     }
-    if other.number == 0 {
+    // A full disk must not stop the start. The block log is then read again at the next.
+    if warnings::save(disk, &owner, &known)? && other.number == 0 {
         disk.remove(ROOTS_FILE);
     }
+    other.cheats.extend(known.cheats.into_iter().map(|cheat| (cheat, Evidence::default())));
     Ok(other)
+}
+
+fn cheat_proofs(lattice: &Lattice<impl BlockStore>) -> Vec<(Address, Evidence)> {
+    let prover = FullProver::new(lattice, None);
+    let proof = |cheat| prover.cheating(&cheat).map(|blocks| cheat_evidence(&prover, &blocks)).unwrap_or_default();
+    lattice.cheats().map(|cheat| lattice.address(cheat)).map(|cheat| (cheat, proof(cheat))).collect()
 }
 
 fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> BTreeSet<BlockId> {

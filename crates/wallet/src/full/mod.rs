@@ -6,7 +6,7 @@ mod index;
 mod lag;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inbox::Inbox;
 use index::Index;
@@ -26,6 +26,43 @@ pub struct FullAccount {
     account: Acct,
     inbox: Inbox,
     index: Index,
+    /// They count beside what the lattice shows.
+    pub warnings: Warnings,
+}
+
+/// What another store of the same device has known against payments, and a lattice may hold no proof of.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Warnings {
+    /// The accounts whose owners have cheated.
+    pub cheats: BTreeSet<Address>,
+    /// The payments whose check has failed. That stands until they are final.
+    pub failed: BTreeSet<BlockId>,
+    /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
+    pub outdated: BTreeMap<BlockId, u64>,
+}
+
+impl Warnings {
+    /// Adds another store's.
+    pub fn extend(&mut self, other: Self) {
+        self.cheats.extend(other.cheats);
+        self.failed.extend(other.failed);
+        self.outdated.extend(other.outdated);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.cheats.is_empty() && self.failed.is_empty() && self.outdated.is_empty()
+    }
+
+    fn check(&self, lattice: &Lattice<impl BlockStore>, send: &BlockId) -> Check {
+        let check = if self.failed.contains(send) {
+            Check::Failed
+        } else if self.outdated.get(send).is_some_and(|number| lattice.last_checkpoint().0 < *number) {
+            Check::Outdated
+        } else {
+            return Check::Passed;
+        };
+        if lattice.find(send).is_some_and(|at| lattice.status(at).is_final) { Check::Passed } else { check }
+    }
 }
 
 /// One account of a lattice.
@@ -40,7 +77,12 @@ pub struct FullView<'a, S: BlockStore> {
 impl FullAccount {
     /// The account must be open in the lattice.
     pub fn new(account: Acct) -> Self {
-        Self { account, inbox: Inbox::default(), index: Index::default() }
+        Self { account, inbox: Inbox::default(), index: Index::default(), warnings: Warnings::default() }
+    }
+
+    /// Starts the search for its payments afresh.
+    pub fn reset(&mut self) {
+        (self.inbox, self.index) = Default::default();
     }
 
     /// The account's number in the lattice.
@@ -50,7 +92,8 @@ impl FullAccount {
 
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
-        let search = RefCell::new(Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET));
+        let search =
+            RefCell::new(Provenance::with_cheats(lattice, &self.warnings.cheats, Horizon::Checkpoint, TRACE_BUDGET));
         FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search }
     }
 
@@ -99,14 +142,15 @@ impl<S: BlockStore> FullView<'_, S> {
         let claim =
             if claim.is_none() && payee == self.account.account { lattice.claim_while_dead(at, payee) } else { claim };
         let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
+        let payer = lattice.address(fields.account);
         Some(Payment {
-            payer: lattice.address(fields.account),
+            payer,
             payee: lattice.address(payee),
             amount,
             minute,
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
-            payer_cheated: lattice.is_cheat(fields.account),
+            payer_cheated: lattice.is_cheat(fields.account) || self.account.warnings.cheats.contains(&payer),
         })
     }
 }
@@ -219,7 +263,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
             funds.origin = Origin::Untraced;
         }
         let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
-        Trace { funds, check: if is_delayed { Check::Pending } else { Check::Passed } }
+        let check = self.account.warnings.check(self.lattice, send);
+        Trace { funds, check: if is_delayed && check == Check::Passed { Check::Pending } else { check } }
     }
 
     fn is_payer_far_ahead(&self, send: &BlockId) -> bool {
@@ -230,7 +275,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let lattice = self.lattice;
         let has_doubts =
             lattice.cheats().len() > 0 || lattice.refused().next().is_some() || lattice.waiting().len() > 0;
-        !has_doubts && self.lag.waits_from.is_none()
+        !has_doubts && self.lag.waits_from.is_none() && self.account.warnings.is_empty()
     }
 
     fn revision(&self) -> u64 {
