@@ -70,6 +70,15 @@ which no device can know. It now allows no wrong answer during the cut, and requ
 
 **Cost.** She has only her last known balance until the send comes or she overrules, and can trade meanwhile. A receive that waits for another reason when her disk is restored, such as a cheat's stuck send, holds it up too.
 
+## An order was refused for good while the balance was withheld
+**Seen.** A tester found it (P17, P32). During that wait a funded order got `422 too-little`, with the stale balance in it.
+
+**Cause.** `TooLittle` became `NotReady` only after a change of role.
+
+**Fix.** It does so whenever the balance is withheld. The test is `an_order_is_not_refused_for_good_while_her_balance_is_withheld`.
+
+**Cost.** An order that really is too large gets 503 until the wait ends.
+
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.
 

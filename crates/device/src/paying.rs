@@ -108,8 +108,8 @@ impl<D: Disk> Device<D> {
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         let entry = match self.propose(|owner, view| owner.pay(view, order)) {
-            // The other role may have shown her more money.
-            Err(Refusal::TooLittle { .. }) if self.is_behind_other_role() => return Err(Refusal::NotReady),
+            // She may have been shown more money, on a lost disk or in the other role.
+            Err(Refusal::TooLittle { .. }) if !self.has_compared() => return Err(Refusal::NotReady),
             // A full node asks nobody, and may stay behind for days.
             Err(Refusal::CheckingPayee) if self.role.wallet().is_none() => return Err(Refusal::NotReady),
             proposed => proposed?,

@@ -3,6 +3,7 @@
 
 use kestrel_device::Lookup;
 use kestrel_lattice::BlockId;
+use kestrel_wallet::Refusal;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -76,5 +77,18 @@ fn she_trades_meanwhile_and_may_give_up_on_a_send_that_never_comes() {
             mesh.cut_power(OWNER);
             mesh.join(GATEWAY, OWNER);
         }
+    }
+}
+
+#[test]
+fn an_order_is_not_refused_for_good_while_her_balance_is_withheld() {
+    for kinds in ["LGFll", "LGlll"] {
+        let (mut mesh, _) = get_claim_back(kinds, true);
+        let (funded, unfunded) = (mesh.order(WITNESS, TOLD), mesh.order(WITNESS, TOLD + 1));
+        assert_eq!(mesh.submit_within(130, OWNER, &funded), Err(Refusal::NotReady));
+        mesh.join(PAYER, OWNER);
+        mesh.within(130, |mesh| mesh[OWNER].has_compared());
+        assert!(matches!(mesh.submit_within(130, OWNER, &unfunded), Err(Refusal::TooLittle { .. })));
+        mesh.submit(OWNER, &funded).unwrap();
     }
 }
