@@ -79,6 +79,17 @@ which no device can know. It now allows no wrong answer during the cut, and requ
 
 **Cost.** An order that really is too large gets 503 until the wait ends.
 
+## A damaged log lost the send, and nothing came back
+**Seen.** A tester flipped a bit in the role's log, just before a send that the owner had claimed (P17, P76). She was told a balance without it, as final.
+
+**Cause.** The wait began only when blocks of hers came back from others. Here the wallet log put her receive back, before the head at the start was noted.
+
+**Fix.** It also begins at a start that has dropped bytes of that log, or at which the wallet log adds a waiting receive to the store.
+
+**Test.** `her_balance_also_waits_for_a_send_that_a_damaged_log_has_lost`, on both roles, with flipped bits and with a log that is cut short.
+
+**Cost.** A start after a torn write also writes and deletes `old-disk-ADDRESS.log`. If a receive of hers is waiting for another reason, her balance is then withheld until that ends or she overrules.
+
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.
 

@@ -284,9 +284,14 @@ impl<D: Disk> Device<D> {
         });
         self.retry_chain_state();
         self.log_other_losses()?;
+        let waiting = self.waiting_receives();
         self.insert_own_blocks(None);
         self.review_own_head();
         self.note_what_disk_had();
+        // Her receives come back from the wallet log, but their sends were only in the role's log.
+        if earlier.is_none() && (self.dropped_bytes() > 0 || self.waiting_receives() > waiting) {
+            self.await_income();
+        }
         self.cx.failure.take().map_or(Ok(()), Err)
     }
 

@@ -83,7 +83,7 @@ impl<D: Disk> Device<D> {
         let is_first_try = other.tried.is_none();
         other.tried = Some((lattice.len(), clock.now()));
         if is_first_try {
-            self.await_income();
+            self.await_unheld_income();
         }
     }
 

@@ -36,10 +36,17 @@ impl<D: Disk> Device<D> {
     }
 
     /// Begins that wait for another reason: the lattice cannot hold a payment that the light log has counted.
-    pub(crate) fn await_income(&mut self) {
+    pub(crate) fn await_unheld_income(&mut self) {
         if let Some(account) = &mut self.account {
             account.earlier_finality.awaits_income.get_or_insert_default();
         }
+    }
+
+    /// Begins the wait at a start. The next one may find no sign of the loss, so it is recorded at once.
+    pub(crate) fn await_income(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        account.earlier_finality.awaits_income = Some(Wait::default());
+        self.update_old_disk_record();
     }
 
     pub(super) fn awaits_income(&self) -> bool {
@@ -51,7 +58,7 @@ impl<D: Disk> Device<D> {
             return;
         }
         let is_ready = self.has_compared_chain() && self.role.view().head().is_some();
-        let has_all = is_ready && !self.has_waiting_receive();
+        let has_all = is_ready && self.waiting_receives() == 0;
         let (Some(account), clock) = (&mut self.account, &self.cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
         if has_all || earlier.has_overruled {
@@ -61,15 +68,17 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn has_waiting_receive(&self) -> bool {
+    /// How many receives of hers wait for their money.
+    pub(crate) fn waiting_receives(&self) -> usize {
         if let Some(wallet) = self.role.wallet() {
-            let mut incoming = wallet.open_entries().filter(|(send, _)| send.account != self.cx.identity.address());
-            return incoming.any(|(_, entry)| entry.claim.is_some() && entry.judgement.verdict == Verdict::Waiting);
+            let incoming = wallet.open_entries().filter(|(send, _)| send.account != self.cx.identity.address());
+            return incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting).count();
         }
         let lattice = self.lattice();
-        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return false };
-        let mut unsettled = lattice.unanchored(owner).iter().copied().chain(lattice.unsettled_receives(owner));
-        unsettled.any(|at| lattice.status(at).verdict == Verdict::Waiting && lattice.block(at).source_id().is_some())
+        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return 0 };
+        let unsettled = lattice.unanchored(owner).iter().copied().chain(lattice.unsettled_receives(owner));
+        let waiting = unsettled.filter(|at| lattice.status(*at).verdict == Verdict::Waiting);
+        waiting.filter(|at| lattice.block(*at).source_id().is_some()).count()
     }
 
     /// Whether the owner has claimed a send that is neither held nor known to have lost.

@@ -92,3 +92,44 @@ fn an_order_is_not_refused_for_good_while_her_balance_is_withheld() {
         mesh.submit(OWNER, &funded).unwrap();
     }
 }
+
+/// The wallet log has her receive, and the role's log is damaged or cut short just before the send.
+#[test]
+fn her_balance_also_waits_for_a_send_that_a_damaged_log_has_lost() {
+    let is_role_log = |name: &str| name.starts_with("light-") || name == "blocks.log";
+    for (kinds, is_cut) in [("LGFll", false), ("LGlll", false), ("LGFll", true), ("LGlll", true)] {
+        println!("{kinds}, cut short: {is_cut}");
+        let (mut mesh, mut sound) = (Mesh::new(kinds), 0);
+        mesh[OWNER].sync().unwrap();
+        mesh.backup(OWNER).tamper(|name, bytes, _| {
+            if is_role_log(name) {
+                sound = bytes.len();
+            }
+        });
+        mesh.join(PAYER, OWNER);
+        let income = mesh.pay(PAYER, OWNER, 272);
+        mesh.within(100, |mesh| mesh.is_claimed(OWNER, &income));
+        mesh.cut_off(PAYER);
+        mesh.pay(OWNER, GATEWAY, 389);
+        mesh[OWNER].sync().unwrap();
+        let damaged = mesh.backup(OWNER);
+        damaged.tamper(|name, bytes, _| match is_role_log(name) {
+            true if is_cut => bytes.truncate(sound),
+            // A light wallet keeps the sound records after a bad one.
+            true => (sound + 20..bytes.len() - 20).step_by(50).for_each(|at| bytes[at] ^= 1),
+            false => {}
+        });
+
+        mesh.start_from(OWNER, damaged);
+        mesh.join(LEDGER, GATEWAY);
+        for _ in 0..2 {
+            mesh.join(GATEWAY, OWNER);
+            mesh.throughout(200, |mesh| denies_nothing(mesh, &income));
+            assert!(mesh[OWNER].may_sign() && mesh[OWNER].can_overrule() && mesh[OWNER].keep_all());
+            mesh.cut_power(OWNER);
+        }
+        mesh.chain(&[PAYER, OWNER, GATEWAY]);
+        mesh.within(130, |mesh| mesh[OWNER].has_compared());
+        assert_eq!(mesh.balance(OWNER), TOLD);
+    }
+}
