@@ -51,7 +51,7 @@ It is a file of its own, so the folder's format is unchanged, and an earlier bui
 
 **Test.** `a_further_restart_does_not_make_a_disk_forget_that_it_is_old`, on both roles, with one restart and with two after she has signed. It also requires the wait to end for good.
 
-**Cost.** A restart no longer frees such a phone. It shows only its last known balance, and none of its earlier provisional payments, until the checkpoints or a certified node reach it. She can trade meanwhile.
+**Cost.** A restart no longer frees such a phone. It shows only its last known balance, and none of its earlier provisional payments, until the checkpoints, a certified node or [her leaf](#in-a-hamlet-that-wait-had-no-end) reach it, or she overrules. She can trade meanwhile.
 A restore takes a few more syncs.
 
 **What remains.** The file is written in the flush that first finds her head further on. A crash before that, or while the disk has no room for the file, can keep the blocks and not the file.
@@ -89,6 +89,18 @@ which no device can know. It now allows no wrong answer during the cut, and requ
 **Test.** `her_balance_also_waits_for_a_send_that_a_damaged_log_has_lost`, on both roles, with flipped bits and with a log that is cut short.
 
 **Cost.** A start after a torn write also writes and deletes `old-disk-ADDRESS.log`. If a receive of hers is waiting for another reason, her balance is then withheld until that ends or she overrules.
+
+## In a hamlet that wait had no end
+**Seen.** A tester found it (P11, P22), after restarts had ceased to free an old disk. Where only light walkers come, the balance was withheld for good, even with all her payments final, and she could not overrule that.
+
+**Cause.** Only a certified node's report, or the checkpoints, ended the wait. A light walker brings neither.
+
+**Fix.** A light wallet's wait also ends once it holds her leaf of the awaited root or a later one, and no earlier payment is provisional. On either role she can overrule it after two minutes, as she can the wait for a send.
+The API calls both waits `income`, and the page's words now fit both.
+
+**Tests.** `a_walker_who_brings_her_leaf_ends_the_wait_of_an_old_disk` and `she_may_overrule_the_wait_of_an_old_disk_for_good`.
+
+**Cost.** After an overrule the device answers like one that does not know that its disk is old. A full phone that no checkpoints reach has no other way out.
 
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.

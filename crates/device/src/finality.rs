@@ -33,8 +33,10 @@ pub(crate) struct EarlierFinality {
     root_at_start: u64,
     /// Whether a light wallet's disk had no leaf of hers that takes the place of the void ones.
     is_judging_again: bool,
-    /// Whether blocks of hers have come back since, which proves that the disk was an old one.
+    /// Whether blocks of hers have come back since, which proves that the disk was an old one. Her leaf or her overrule ends that.
     is_old_disk: bool,
+    /// Some while that withholds her balance, and she may sign.
+    awaits_root: Option<returned_claims::Wait>,
     /// Some from then until no receive of hers waits for its money.
     awaits_income: Option<returned_claims::Wait>,
     /// The root that an earlier run on this old disk was waiting for.
@@ -68,6 +70,11 @@ impl EarlierFinality {
     /// Any other device may have had its newest root from a walker, and what that settles may be weeks away.
     fn awaits_any_root(&self) -> bool {
         self.is_old_disk && !self.has_overruled
+    }
+
+    /// From now on it waits only as any other disk would.
+    fn forget_old_disk(&mut self) {
+        (self.is_old_disk, self.awaits_root, self.certified_root, self.inherited_root) = (false, None, 0, 0);
     }
 
     /// The numbers that the old ledger key signed may never count.
@@ -152,8 +159,26 @@ impl<D: Disk> Device<D> {
         if let Some(wallet) = self.role.wallet_mut() {
             wallet.await_root(if earlier.has_verdicts { 0 } else { earlier.certified_root });
         }
+        self.poll_awaited_root();
         self.poll_awaited_income();
         self.update_old_disk_record();
+    }
+
+    /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
+    fn poll_awaited_root(&mut self) {
+        let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
+        let is_waiting = earlier.awaits_any_root() && self.has_compared_chain() && self.lacks_earlier_finality();
+        let awaited = self.highest_signed(earlier).max(earlier.certified_root);
+        let wallet = self.role.wallet().zip(earlier.at_ready).filter(|_| is_waiting);
+        let has_leaf = wallet.is_some_and(|(wallet, at_ready)| wallet.has_settled_to(awaited, at_ready.first_new));
+        let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
+        if has_leaf {
+            earlier.forget_old_disk();
+        } else if is_waiting {
+            earlier.awaits_root.get_or_insert_default().poll(&self.cx.clock);
+        } else {
+            earlier.awaits_root = None;
+        }
     }
 
     fn poll_claimed_checkpoints(&mut self) {

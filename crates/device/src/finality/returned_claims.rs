@@ -7,30 +7,41 @@ use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Verdict};
 use kestrel_store::Disk;
-use kestrel_sync::Timer;
+use kestrel_sync::{Clock, Timer};
 
 use crate::Device;
 
 #[derive(Default)]
 pub(super) struct Wait {
-    /// When she was first found ready to sign with a receive still waiting.
+    /// When she was first found ready to sign with her balance still withheld.
     since: Option<Duration>,
-    /// Whether the neighbours have had their time to bring the send.
+    /// Whether the neighbours have had their time to bring what is lacking.
     is_long: bool,
 }
 
+impl Wait {
+    pub(super) fn poll(&mut self, clock: &Clock) {
+        self.is_long = clock.expired(Timer::Hearsay, *self.since.get_or_insert(clock.now()));
+    }
+}
+
 impl<D: Disk> Device<D> {
-    /// Whether she has long waited for the money of a receive that has come back, and may give that up.
+    /// Whether she has long waited for the money of a receive that has come back, or for what was settled before her
+    /// old disk started, and may give that up.
     pub fn can_give_up_income(&self) -> bool {
-        let wait = self.account.as_ref().and_then(|account| account.earlier_finality.awaits_income.as_ref());
-        wait.is_some_and(|wait| wait.is_long) && self.may_sign()
+        let Some(earlier) = self.account.as_ref().map(|account| &account.earlier_finality) else { return false };
+        earlier.awaits_income.iter().chain(&earlier.awaits_root).any(|wait| wait.is_long) && self.may_sign()
     }
 
     /// Her balance is told without that money from now on. It still counts if it comes.
     pub(crate) fn give_up_income(&mut self) -> std::io::Result<()> {
         let Some(account) = &mut self.account else { return Ok(()) };
-        account.earlier_finality.awaits_income = None;
-        tracing::warn!("the owner has overruled the wait for a payment that she had claimed");
+        let earlier = &mut account.earlier_finality;
+        earlier.awaits_income.take_if(|wait| wait.is_long);
+        if earlier.awaits_root.as_ref().is_some_and(|wait| wait.is_long) {
+            earlier.forget_old_disk();
+        }
+        tracing::warn!("the owner has overruled the wait for her balance");
         self.sleep.has_news = true;
         if self.update_old_disk_record() { Ok(()) } else { Err(std::io::ErrorKind::StorageFull.into()) }
     }
@@ -64,7 +75,7 @@ impl<D: Disk> Device<D> {
         if has_all || earlier.has_overruled {
             earlier.awaits_income = None;
         } else if let (Some(wait), true) = (&mut earlier.awaits_income, is_ready) {
-            wait.is_long = clock.expired(Timer::Hearsay, *wait.since.get_or_insert(clock.now()));
+            wait.poll(clock);
         }
     }
 

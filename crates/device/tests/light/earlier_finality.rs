@@ -205,3 +205,61 @@ fn a_further_restart_does_not_make_a_disk_forget_that_it_is_old() {
         assert_eq!(wrong_answers_once_proved_old(kinds, sign_and_restart_twice), [false; 2], "{kinds}");
     }
 }
+
+const WALKER: usize = RELAY;
+
+fn walk_to_the_gateway_and_back(mesh: &mut Mesh) {
+    mesh.cut_off(WALKER);
+    mesh.join(WALKER, GATEWAY);
+    mesh.wait(10);
+    mesh.pay(WALKER, GATEWAY, 1);
+    mesh.wait(40);
+    mesh.cut_off(WALKER);
+    mesh.wait(10);
+    mesh.chain(&[OWNER, WALKER, STALL]);
+    mesh.wait(40);
+}
+
+/// Only a light walker visits the hamlet. She has brought a newer root, and a payment comes back to the owner's old disk.
+fn prove_disk_old_in_a_hamlet(kinds: &str) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new(kinds);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.join(OWNER, STALL);
+    mesh[OWNER].sync().unwrap();
+    let old = mesh.backup(OWNER);
+    walk_to_the_gateway_and_back(&mut mesh);
+    let paid = mesh.pay(OWNER, STALL, 500);
+    mesh.wait(10);
+    mesh.start_from(OWNER, old);
+    mesh.join(OWNER, STALL);
+    mesh.join(OWNER, WALKER);
+    mesh.within(130, |mesh| mesh[OWNER].may_sign());
+    assert!(!mesh[OWNER].has_compared() && !mesh[OWNER].can_overrule());
+    (mesh, paid)
+}
+
+#[test]
+fn a_walker_who_brings_her_leaf_ends_the_wait_of_an_old_disk() {
+    let (mut mesh, paid) = prove_disk_old_in_a_hamlet("LGlll");
+    walk_to_the_gateway_and_back(&mut mesh);
+    assert!(mesh.is_final(OWNER, &paid) && mesh[OWNER].has_compared());
+    walk_to_the_gateway_and_back(&mut mesh);
+    mesh.cut_power(OWNER);
+    mesh.join(OWNER, STALL);
+    mesh.within(130, |mesh| mesh[OWNER].has_compared());
+}
+
+#[test]
+fn she_may_overrule_the_wait_of_an_old_disk_for_good() {
+    for kinds in ["LGlFl", "LGlll"] {
+        let (mut mesh, paid) = prove_disk_old_in_a_hamlet(kinds);
+        mesh.within(130, |mesh| mesh[OWNER].can_overrule());
+        assert!(!mesh[OWNER].has_compared() && mesh[OWNER].overrule_wait().unwrap());
+        for _ in 0..2 {
+            mesh.within(130, |mesh| mesh[OWNER].has_compared() && mesh[OWNER].may_show_provisional(&paid));
+            assert!(!mesh[OWNER].can_overrule());
+            mesh.cut_power(OWNER);
+            mesh.join(OWNER, STALL);
+        }
+    }
+}

@@ -222,9 +222,7 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
         api.send(api.request(Method::POST, "wallet/overrule").json(&json!({ "confirm": true, "wait": wait })))
     };
     if status["may_sign"] == true {
-        eprintln!(
-            "This wallet lacks a payment that you have received. Your balance will leave that out until it comes."
-        );
+        eprintln!("This wallet lacks news of your payments. What it shows may be out of date until that comes.");
         return end(&json!("income"));
     }
     match &api.get("wallet/overrule")?["last_known_payment"] {

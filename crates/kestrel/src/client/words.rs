@@ -38,7 +38,7 @@ pub(super) fn overruled(answer: &Value) -> String {
         Some("neighbours") => {
             "no longer waiting for a certified node; `kestrel status` shows when the wallet may sign".into()
         }
-        Some("income") => "no longer waiting for that payment; the balance leaves it out until it comes".into(),
+        Some("income") => "no longer waiting for that news; the balance may be out of date until it comes".into(),
         Some(_) => "no longer waiting for that block; `kestrel status` shows when the wallet may sign".into(),
         None => {
             "nothing was overruled: the wallet has no such wait now; `kestrel status` shows what it waits for".into()
@@ -107,7 +107,7 @@ pub(super) fn status(status: &Value) -> String {
             "restoring; it signs nothing until a certified node has answered, or its owner runs `kestrel overrule`".into()
         }
         None if status["can_overrule"] == true && status["may_sign"] == true => {
-            "lacks a payment that its owner has claimed; it tells no balance until it has that, or she runs `kestrel overrule`".into()
+            "lacks news of its owner's payments; it tells no balance until it has that, or she runs `kestrel overrule`".into()
         }
         None if status["can_overrule"] == true => {
             "lacks a block that its owner has signed; it signs nothing until it has that, or she runs `kestrel overrule`".into()

@@ -75,6 +75,14 @@ impl LightWallet {
         has_root && unproved.all(|(send, _)| self.is_called_provisional(send, last_repeat))
     }
 
+    /// Whether it holds the owner's leaf of a state root from this number on, and every payment is final that has a number
+    /// below `first_new`, or that a node calls so.
+    pub fn has_settled_to(&self, root: u64, first_new: u32) -> bool {
+        let mut unproved = self.payments.open_entries().filter(|(_, entry)| !entry.judgement.is_final);
+        self.own_leaf_number() >= root
+            && unproved.all(|(send, entry)| entry.number >= first_new && !self.is_called_final(send))
+    }
+
     /// The number of the state root of the owner's newest leaf, or zero if none is held.
     pub fn own_leaf_number(&self) -> u64 {
         self.held().leaves(&self.me).next().map_or(0, |leaf| leaf.number)

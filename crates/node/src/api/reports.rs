@@ -56,7 +56,7 @@ pub struct Status {
     /// some time. `own_blocks`: she has signed a block that this device does not have back yet.
     waits_for: Option<&'static str>,
     /// Whether the owner can end that wait with `POST /v1/wallet/overrule`. If she may sign, it is the wait for a payment
-    /// that she had claimed on a lost disk, which withholds her balance.
+    /// that she had claimed on a lost disk, or for what was settled there, which withholds her balance.
     can_overrule: bool,
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.

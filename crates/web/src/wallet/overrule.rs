@@ -65,8 +65,8 @@ pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKn
 /// Show her her last known payment first. If she has signed any block since, the next one makes her a cheat for
 /// good, and one of the two is rejected. Each call ends one wait. She still signs only after a peer has answered.
 ///
-/// If she may sign already, this ends the wait for a payment that she had claimed on a lost disk. That risks nothing:
-/// her balance is told without it until it comes.
+/// If she may sign already, this ends the wait for a payment that she had claimed on a lost disk, or for what was settled
+/// there. That risks no money: her balance and her earlier payments are shown as they are known, and may be out of date.
 #[utoipa::path(post, path = "/v1/wallet/overrule", request_body = Request, responses(
     (status = 200, description = "The wait is over, or there was none", body = Overruled),
     (status = 422, description = "It was not confirmed"),
