@@ -102,6 +102,15 @@ The API calls both waits `income`, and the page's words now fit both.
 
 **Cost.** After an overrule the device answers like one that does not know that its disk is old. A full phone that no checkpoints reach has no other way out.
 
+## A claim was signed, and answered with 503
+**Seen.** A tester suspected it, and the test below showed it on a device. `POST /v1/history/ID/claim` signed, and then withheld the payment that is its answer. `kestrel claim` would retry, get 422, and report a failure.
+
+**Cause.** She may sign before her earlier provisional payments may be shown.
+
+**Fix.** A payment that may not be shown is not claimed by hand either. The test is `she_does_not_claim_a_payment_that_she_may_not_be_shown`.
+
+**Cost.** Such a claim waits as the payment does. A claim whose answer is lost in any other way, as when the disk fills just then, still gets 422 on a retry.
+
 ## What was tried against the fix
 The tests are in `device/tests/light/answers.rs`. A village with a kiosk or with full nodes showed everything after a newer root or a new ledger key, with and without a restart. Three things were found and fixed.
 

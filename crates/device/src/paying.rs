@@ -150,7 +150,12 @@ impl<D: Disk> Device<D> {
 
     /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
     pub fn claim_anyway(&mut self, send: BlockId) -> Result<BlockId, Refusal> {
-        self.sign(self.propose(|owner, view| owner.claim_anyway(view, send))?)
+        let receive = self.propose(|owner, view| owner.claim_anyway(view, send))?;
+        // The answer is the payment, and a client who gets none would take it that nothing was signed.
+        if !self.payment(&send).is_some_and(|it| it.is_final) && !self.may_show_provisional(&send) {
+            return Err(Refusal::NotReady);
+        }
+        self.sign(receive)
     }
 
     /// See [`Owner::maybe_paid`].

@@ -130,7 +130,7 @@ pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> R
 #[utoipa::path(post, path = "/v1/history/{id}/claim", operation_id = "claim", responses(
     (status = 200, description = "It is claimed", body = Payment),
     (status = 422, description = "It is not hers, is claimed already, brings no money, or may be an old payment"),
-    (status = 503, description = "The wallet may not sign yet"),
+    (status = 503, description = "The wallet may not sign yet, or may not show that payment yet"),
     (status = 507, description = "The disk is full"),
 ))]
 pub async fn claim(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
