@@ -175,3 +175,18 @@ By testers who wrote none of these, and by reading only.
 | edec886 and the PostgreSQL tests | A missed side needs the new flag; the tests take turns | Yes. |
 
 Nobody else has read 789833f and 03277ce, by which two rigs of the merge tests no longer leap the clock.
+
+## A fourth reading
+By testers who wrote none of these, and by reading only. They found 789833f, 03277ce and the last change to `check/forks.rs` before them as strict as before, or stricter.
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| 4d606d42 | The restarted ledger of the tip check's tests serves at once | No: it hid a fork. It is undone, and a test now starts the ledger as a real one starts. |
+| The root's date, `seeds.rs` | An expected failure must now pass | Stricter. |
+| 984da5d9 | A claimed payment whose send is cut off may get no answer | The old demand could not be met. Its control had become weaker, and is restored (b6fba02c). |
+| 03d24f83, fe3e95be | Tests that had asserted a limit which is now lifted | Yes. |
+| 9c7932e6, ae7e1206 | A stand-in gets all the checks of a light wallet | Stricter. |
+| c390ee1f | An owner may accept a forgotten block whose signature she cannot get | It excuses no fork, and is counted. It was wider than its reason: see [B1](b01-replaced-ledger-key.md). |
+| 0c373666 | New ledger keys are planned as by default | Yes, but it tests nothing new, since the simulation has one side. |
+| `a_victim_who_signs_before…` | It is no longer expected to fail | Stricter. |
+| 848221e1 | Two tests of payouts use a true export and a decision | Yes. What the second had covered has a test of its own (3ebec5eb). |

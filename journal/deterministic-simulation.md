@@ -258,6 +258,8 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | 6e8ab64 | 6,500 from 9340000 | 0 |
 | b01523a | 2,000 from 9400000 | 0 |
 | aae1817 | 4,000 from 9450000 | 0 |
+| Shortly before cb9be45 | Some | 9942037, [which is fixed](b02-lost-chain.md) |
+| The fixes after cb9be45, each on its own branch | About 13,000 in all | 77120074, which fails at cb9be45 too |
 
 The causes of [32742](b05-loser-anchored.md), [22490](b03-old-disk.md) and [35538](b04-witness-offers-late.md) are fixed.
 
