@@ -1,12 +1,12 @@
 //! `kestrel replace-ledger`: the agency names a new ledger key, and makes that key's ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_lattice::{Address, Lattice, Network, SecretKey};
+use kestrel_lattice::{Address, BlockId, Lattice, Network, Ref, SecretKey};
 use kestrel_ledger::{Change, Database, DatabaseError, HandoverPlan, Note, NoteChanges, Postgres, Settings};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
@@ -79,7 +79,8 @@ pub fn run(args: &Args) -> Result<()> {
     let data = dir.join("ledger");
     let mut new_folder = Folder::create(&data)?;
     let mut merged = Lattice::new(network.clone(), Log::open(&mut new_folder, &network)?);
-    let copy = |side| copy_blocks(side, &mut merged, *trust_replaced_key);
+    let signed_heads = signed_heads(&sides);
+    let copy = |side| copy_blocks(side, &signed_heads, &mut merged, *trust_replaced_key);
     busy("merging their blocks", || sides.iter().try_for_each(copy))?;
     let plan = HandoverPlan::new(&sides, &merged, *trust_replaced_key);
     if let Some(number) = plan.incomplete.last().filter(|_| !even_if_incomplete) {
@@ -238,13 +239,35 @@ fn rests_on_replaced_key(side: &Stored, all: &[Stored]) -> bool {
         || side.refs(0..side.len()).any(|at| side.may_become_void(at))
 }
 
+/// For each account's last block on any side, a copy that has its proof.
+fn signed_heads(sides: &[Stored]) -> BTreeMap<BlockId, (&Stored, Ref)> {
+    let mut heads = BTreeMap::new();
+    for side in sides {
+        let is_last = |at: &Ref| side.winners(side.fields(*at).account).last() == Some(*at);
+        for id in side.refs(0..side.len()).filter(is_last).map(|at| side.id(at)) {
+            let mut copies = sides.iter().filter_map(|other| Some((other, other.find(&id)?)));
+            heads.extend(copies.find(|(other, at)| other.stored_proof(*at).is_some()).map(|copy| (id, copy)));
+        }
+    }
+    heads
+}
+
 /// An anchored block needs no proof, since its checkpoint is kept or repeated. A checkpoint that names a block which is
 /// left out cannot be repeated. An account's last block keeps its proof all the same, for an owner who is on an old disk.
-fn copy_blocks(from: &Stored, to: &mut Stored, with_void: bool) -> Result<()> {
+fn copy_blocks(
+    from: &Stored,
+    signed_heads: &BTreeMap<BlockId, (&Stored, Ref)>,
+    to: &mut Stored,
+    with_void: bool,
+) -> Result<()> {
     for at in from.refs(0..from.len()).filter(|at| with_void || !from.is_void(*at)) {
-        let is_last = from.winners(from.fields(at).account).last() == Some(at);
-        let proof = if is_last || !from.is_anchored(at) { from.proof(at) } else { None };
-        to.insert_with_proof(&from.id(at), &from.block(at), proof.as_ref());
+        let id = from.id(at);
+        let proof = match signed_heads.get(&id) {
+            Some((side, head)) => side.proof(*head),
+            None if from.is_anchored(at) => None,
+            None => from.proof(at),
+        };
+        to.insert_with_proof(&id, &from.block(at), proof.as_ref());
         if at.0 % COMMIT_EVERY == 0 {
             to.store_mut().commit()?;
         }

@@ -281,6 +281,32 @@ fn a_second_new_key_does_not_bring_back_what_only_the_old_key_proved_unless_the_
     assert!(!valley.output("dump --data newer/ledger").unwrap().contains(id));
 }
 
+/// An owner on an old disk needs the signature of her last block.
+#[test]
+fn a_new_ledger_has_each_last_signature_whatever_the_order_of_the_sides() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    valley.copy("net/all", "missed");
+    // The second gateway gets the payments once they are final, and so without their signatures.
+    let ledger = valley.ledger("");
+    settled(&[&ledger, &valley.gateway(1)]);
+    settled(&[&ledger, &missed_gateway(&valley)]);
+    drop(ledger);
+    let signed_heads = |folder: &str| {
+        let (network, log) = Log::inspect(&mut Folder::lock(&valley.path(folder)).unwrap()).unwrap();
+        let lattice = Lattice::new(network, log);
+        let heads = lattice.refs(0..lattice.len()).filter_map(|at| lattice.winners(lattice.fields(at).account).last());
+        BTreeSet::from_iter(heads.filter(|at| lattice.stored_proof(*at).is_some()).map(|at| lattice.id(at)))
+    };
+    let signed = signed_heads("net/s1");
+    assert!(!signed.is_subset(&signed_heads("missed")));
+    for (new, sides) in [("one", "--side net/s1 --side missed"), ("other", "--side missed --side net/s1")] {
+        valley
+            .output(&format!("replace-ledger {new} --network net/network.json --key net/keys/0.key {sides}"))
+            .unwrap();
+        assert!(signed.is_subset(&signed_heads(&format!("{new}/ledger"))), "{sides}: a last signature is gone");
+    }
+}
+
 #[test]
 fn a_gateway_that_is_changing_ledger_keys_has_an_export_wait() {
     let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
