@@ -9,3 +9,15 @@ An owner signs only after a block [that is shown to be hers](b01-replaced-ledger
 **Fix.** A block that is its account's last on any side goes in with the proof of any side that has one. Test: `a_new_ledger_has_each_last_signature…` in `kestrel/tests/ledger/equivocation.rs`.
 
 **Cost.** The command reads each side once more, and keeps about 100 bytes for each account. That was not measured.
+
+## A crowd of old disks waited over a minute
+**How it showed.** Twenty old disks started at one gateway, which lacked their signatures. They waited up to 22 s, or all of them 60 to 76 s.
+
+**Cause.** Each sends a second head query, for the signature, and the first ones had used up what the gateway passes on. Also, a gateway that has not just heard from the ledger
+keeps the rest until it does. If all that it had passed on were withdrawn, as a phone's first query is by its second, no answer came. The rest then waited until their askers took them for lost.
+
+**Fix.** A query that waits is passed on when there is room, so the gateway still never speaks for a silent ledger. Queries for a signature have a budget of their own.
+Tests: `a_head_query_that_a_gateway_has_put_off…` and `a_crowd_of_old_disks…` in `device/tests/stolen_ledger_key.rs`.
+
+**Cost.** Twice as many head queries can be on an uplink. Beyond 16, a crowd still gets about one signature a second. A head query that brings blocks, as no honest one does, is dropped where it would have waited.
+No encoding changed. A query for a signature names sequence number 0 with a hash of zeros, which an earlier build answers as it does any block that it lacks.

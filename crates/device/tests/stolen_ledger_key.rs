@@ -11,7 +11,7 @@ use kestrel_lattice::{
     Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
     StoredProof, Successor, Verdict,
 };
-use kestrel_light::{Item, Want};
+use kestrel_light::{Item, Message as Light, Query, Question, Want};
 use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
@@ -899,6 +899,53 @@ fn an_old_disk_gets_its_last_signature_back_from_an_archive_and_needs_no_person(
         mesh.join(relay, PHONE);
         mesh.within(130, |mesh| mesh[PHONE].may_sign());
     }
+}
+
+/// Others have used up what the gateway may pass on, and have withdrawn their queries. So it has not heard from the ledger.
+#[test]
+fn a_head_query_that_a_gateway_has_put_off_goes_to_the_ledger_in_its_turn() {
+    for kinds in ["LGF", "LGl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(20);
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        let (other, key, open) = (Peer(1 << 20), mesh.town.keys[VICTIM].clone(), mesh.town.heads[VICTIM]);
+        mesh[GATEWAY].link_up(other, key.public());
+        let question = Question::for_head([0; 16], open);
+        let query = Box::new(Query::sign(&mesh.town.fixture.network, &key, question, Evidence::default()));
+        let messages = [Light::Query { label: 0, hops_left: u8::MAX, query }, Light::Cancel(0)];
+        let ends_at = mesh.now + std::time::Duration::from_secs(3);
+        while mesh.now < ends_at {
+            let now = mesh.uptime(GATEWAY);
+            for message in messages.iter().cycle().take(40) {
+                mesh[GATEWAY].receive(other, &Message::from(message.clone()).encode(), now);
+            }
+            mesh.step();
+        }
+        mesh[GATEWAY].link_down(other);
+        mesh.within(10, |mesh| mesh[PHONE].may_sign());
+    }
+}
+
+/// Only the ledger has their signatures, and each asks twice.
+#[test]
+fn a_crowd_of_old_disks_at_one_gateway_gets_its_signatures_in_seconds() {
+    let (mut mesh, phones) = (Mesh::new(&format!("LG{}", "l".repeat(20))), PHONE..PHONE + 20);
+    for phone in phones.clone() {
+        let paid = mesh.town.send(phone, THIEF, 7);
+        let block = mesh.town.lattice.block(mesh.town.lattice.find(&paid).unwrap());
+        mesh[GATEWAY].admit(|lattice| lattice.insert(&paid, &block, None));
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(20);
+    for phone in phones.clone() {
+        mesh.cut_power(phone);
+        mesh.join(GATEWAY, phone);
+    }
+    mesh.within(12, |mesh| phones.clone().all(|phone| mesh[phone].may_sign()));
 }
 
 /// Nothing tells this from a forgery, so she must say that she made the payment.
