@@ -21,3 +21,12 @@ Tests: `a_head_query_that_a_gateway_has_put_off…` and `a_crowd_of_old_disks…
 
 **Cost.** Twice as many head queries can be on an uplink. Beyond 16, a crowd still gets about one signature a second. A head query that brings blocks, as no honest one does, is dropped where it would have waited.
 No encoding changed. A query for a signature names sequence number 0 with a hash of zeros, which an earlier build answers as it does any block that it lacks.
+
+## Wiped phones were sent aggregates
+**How it showed.** Sixteen wiped phones behind an uplink of 4 KB/s waited 71 to 85 s, where they had waited 12. Each answer had an aggregate of 15 to 19 KB, which a wiped phone does not wait for.
+
+**Cause.** A wiped phone and one that waits for its signature both named their `open`.
+
+**Fix.** An aggregate goes only to a query for a signature. A plain signature still goes to both. Test: `only_a_phone_that_waits_for_its_signature…`.
+
+**Cost.** A wiped phone whose last signature is an aggregate is no longer shown it by the ledger. Until it signs, it [takes the ledger's word](b01-replaced-ledger-key.md#what-remains), as it does if nobody has that signature.

@@ -8,8 +8,8 @@ mod rig;
 use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
-    Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
-    StoredProof, Successor, Verdict,
+    Aggregate, Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Proof, Run,
+    SecretKey, StoredProof, Successor, Verdict,
 };
 use kestrel_light::{Item, Message as Light, Query, Question, Want};
 use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
@@ -946,6 +946,35 @@ fn a_crowd_of_old_disks_at_one_gateway_gets_its_signatures_in_seconds() {
         mesh.join(GATEWAY, phone);
     }
     mesh.within(12, |mesh| phones.clone().all(|phone| mesh[phone].may_sign()));
+}
+
+/// An aggregate comes with the enrolments of up to 128 signers. A wiped phone signs without it.
+#[test]
+fn only_a_phone_that_waits_for_its_signature_is_sent_an_aggregate() {
+    for (kinds, is_wiped) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, it is wiped: {is_wiped}");
+        let mut mesh = Mesh::new(kinds);
+        let paid = settle_without_a_signature(&mut mesh, &[GATEWAY]);
+        let block = mesh.town.lattice.block(mesh.town.lattice.find(&paid).unwrap());
+        let sum = mesh.town.keys[PHONE].sign_block(&paid).bls.unwrap();
+        let proof = Proof::Aggregated(Aggregate { heads: vec![paid], sum });
+        mesh[LEDGER].admit(|lattice| lattice.insert_with_proof(&paid, &block, Some(&proof)));
+        mesh.publish_to(LEDGER);
+        mesh.meddle(move |from, _, message| {
+            if let Message::Light(Light::Report(_, report)) = &message {
+                let has_aggregate =
+                    report.evidence.runs.iter().any(|run| matches!(run.proof, Some(Proof::Aggregated(_))));
+                assert!(!(is_wiped && from == LEDGER && has_aggregate), "the uplink carries an aggregate");
+            }
+            vec![message]
+        });
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(10);
+        mesh.start_from(PHONE, if is_wiped { MemoryDisk::default() } else { mesh.backup(PHONE) });
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh[PHONE].view().unwrap().head(), Some(paid));
+    }
 }
 
 /// Nothing tells this from a forgery, so she must say that she made the payment.
