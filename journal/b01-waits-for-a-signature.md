@@ -30,3 +30,14 @@ No encoding changed. A query for a signature names sequence number 0 with a hash
 **Fix.** An aggregate goes only to a query for a signature. A plain signature still goes to both. Test: `only_a_phone_that_waits_for_its_signature…`.
 
 **Cost.** A wiped phone whose last signature is an aggregate is no longer shown it by the ledger. Until it signs, it [takes the ledger's word](b01-replaced-ledger-key.md#what-remains), as it does if nobody has that signature.
+
+## Only the other ledger process had the signature
+**How it showed.** One of two processes was down while she paid, and read her block from the database. Her gateway later routed to that one, and her old disk needed an overrule.
+
+**Cause.** A head query goes to one uplink, and she flooded one only if her route was silent.
+
+**Fix.** She also floods one if she has lacked the signature for 15 s, so every ledger process and certified node in reach answers. Of two answers that name the same block, relays prefer the one with a signature.
+Test: `an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route`.
+
+**Cost.** Such a phone waits 15 s more. One whose signature nobody has floods a query after a minute, and then after twice as long each time up to 16 minutes, until its owner overrules.
+A relay of an earlier build passes back only the first of the two answers, and so does any relay if a certified node lies that it has the signature.

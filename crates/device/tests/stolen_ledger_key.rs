@@ -977,6 +977,29 @@ fn only_a_phone_that_waits_for_its_signature_is_sent_an_aggregate() {
     }
 }
 
+/// The keeper is another process of the ledger, or a certified node. It is slower to answer than the one on her route.
+#[test]
+fn an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route() {
+    for (kinds, kind) in ["LGFG", "LGlG"].into_iter().flat_map(|kinds| [(kinds, 'L'), (kinds, 'G')]) {
+        println!("{kinds}, from {kind}");
+        let (mut mesh, keeper) = (Mesh::new(kinds), 3);
+        if kind == 'L' {
+            mesh.start_as(keeper, kind, MemoryDisk::default());
+        }
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+        mesh.publish_to(keeper);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(10);
+        mesh.delay(keeper, GATEWAY, std::time::Duration::from_millis(300));
+        mesh.join(keeper, GATEWAY);
+        mesh.wait(10);
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh[PHONE].view().unwrap().head(), Some(paid));
+    }
+}
+
 /// Nothing tells this from a forgery, so she must say that she made the payment.
 #[test]
 fn an_old_disk_whose_last_signature_nobody_has_waits_for_its_owner() {

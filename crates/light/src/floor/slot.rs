@@ -180,11 +180,14 @@ impl Slot {
         self.flooded.key().purpose == Purpose::Head
     }
 
-    /// How far an answer takes the asker's chain, if that is what was asked.
-    fn height(&self, report: &Report) -> u32 {
+    /// How far an answer takes the asker's chain, if that is what was asked, and then whether it has the signature that she wants.
+    fn height(&self, report: &Report) -> (u32, bool) {
+        let is_signed = |asker| report.evidence.runs.iter().any(|run| run.proof.is_some() && run.account == asker);
         match report.signed.confirmation.head {
-            Some(head) if self.is_for_head() => head.seq,
-            _ => 0,
+            Some(head) if self.is_for_head() => {
+                (head.seq, is_signed(head.account) && self.flooded.query.question.is_for_signature())
+            }
+            _ => (0, false),
         }
     }
 }
