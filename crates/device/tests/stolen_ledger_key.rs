@@ -728,6 +728,7 @@ fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_
             mesh.join(LEDGER, PHONE);
         }
         assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
+        assert!(kinds == "LGl" || agree(&mut mesh, PHONE));
     }
 }
 
