@@ -87,7 +87,7 @@ A review found that the thief could answer that challenge himself, and that a po
 the archive's signatures and the certified node's copy were each switched off in turn, and a test failed each time. The deterministic simulation forges only on nodes that know of the new key, so it checks this fix's cost and not its invariant.
 
 **Cost.** No format or message changed. An older ledger sends no signature.
-- A phone on an old disk needs its owner's overrule if its last block is settled, and neither the ledger, a certified node on its route nor a neighbour has the signature. That takes a second fault, such as a ledger that was rebuilt,
+- A phone on an old disk needs its owner's overrule if its last block is settled, and neither the ledger, a certified node in reach nor a neighbour has the signature ([later fixes](b01-waits-for-a-signature.md)). That takes a second fault, such as a ledger that was rebuilt,
   or a block that an earlier build had archived. The simulation has a new allowance for it, which was used 5 times in 1,500 seeds.
 - Such a phone sends one more head query. The answer, and that to a wiped phone, grows by about 250 bytes. By calculation it grows by up to 30 KB if the signature is an aggregate, which comes out of the gateway's budget for proofs.
 - The archives of the ledger and of certified nodes keep one more signature for each account that was idle while a segment settled. That was not measured.

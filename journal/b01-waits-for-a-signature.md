@@ -41,3 +41,8 @@ Test: `an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route`.
 
 **Cost.** Such a phone waits 15 s more. One whose signature nobody has floods a query after a minute, and then after twice as long each time up to 16 minutes, until its owner overrules.
 A relay of an earlier build passes back only the first of the two answers, and so does any relay if a certified node lies that it has the signature.
+
+## What remains
+The database and its backups have no signatures. So a ledger that is rebuilt or restored from them has none, and nor has one whose blocks an earlier build had archived or copied.
+An old disk then needs its owner's overrule, unless a neighbour or a certified node in reach has the signature. `an_old_disk_needs_no_person_after_the_ledger_is_rebuilt` is expected to fail.
+The cure is to keep each account's last proof in the database. That changes its format, and was not tried.

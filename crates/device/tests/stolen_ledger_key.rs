@@ -1001,6 +1001,18 @@ fn an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route() {
     }
 }
 
+/// The ledger has been rebuilt from its database, and her gateway got the block when it was settled.
+#[test]
+#[should_panic(expected = "she needs an overrule")]
+fn an_old_disk_needs_no_person_after_the_ledger_is_rebuilt() {
+    let mut mesh = Mesh::new("LGl");
+    settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+    mesh.cut_power(PHONE);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.wait(300);
+    assert!(mesh[PHONE].may_sign(), "she needs an overrule");
+}
+
 /// Nothing tells this from a forgery, so she must say that she made the payment.
 #[test]
 fn an_old_disk_whose_last_signature_nobody_has_waits_for_its_owner() {
