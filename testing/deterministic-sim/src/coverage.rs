@@ -182,7 +182,7 @@ kinds! {
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",
     BareKeyOverruled: "allowed: wallets overruled while they were set up from bare keys",
     Stranded: "allowed: stranded wallets overruled, as no honest disk held a block that they provably signed",
-    UnsignedHeadAccepted: "allowed: forgotten blocks accepted by their owners, as a ledger and all in range lacked the signature",
+    UnsignedHeadAccepted: "allowed: forgotten blocks accepted by their owners, as every ledger and all in range lacked the signature",
     SlowToSettle: "allowed: runs that took from 60 to 300 s to settle",
     DamagedLinkEnded: "allowed: links ended with the faults, as they had lost, repeated or reordered a message",
     ProofRotted: "allowed: starts with archived blocks whose checkpoints a flipped bit had taken",
