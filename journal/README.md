@@ -70,6 +70,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | Bug | Entry |
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
+| B1 | [Owners waited for their last signatures](b01-waits-for-a-signature.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |

@@ -19,7 +19,9 @@ keeps the rest until it does. If all that it had passed on were withdrawn, as a 
 **Fix.** A query that waits is passed on when there is room, so the gateway still never speaks for a silent ledger. Queries for a signature have a budget of their own.
 Tests: `a_head_query_that_a_gateway_has_put_off…` and `a_crowd_of_old_disks…` in `device/tests/stolen_ledger_key.rs`.
 
-**Cost.** Twice as many head queries can be on an uplink. Beyond 16, a crowd still gets about one signature a second. A head query that brings blocks, as no honest one does, is dropped where it would have waited.
+**Cost.** Twice as many head queries can be on an uplink. Beyond 16, a crowd still gets about one signature a second.
+In one run each, the slowest of 22 phones took 8 s, and the slowest of 20 that each needed an aggregate took 19 s, against 6 s before they needed signatures.
+Those aggregates come to more than the ledger's budget for proofs through one gateway. A head query that brings blocks, as no honest one does, is dropped where it would have waited.
 No encoding changed. A query for a signature names sequence number 0 with a hash of zeros, which an earlier build answers as it does any block that it lacks.
 
 ## Wiped phones were sent aggregates
@@ -30,6 +32,7 @@ No encoding changed. A query for a signature names sequence number 0 with a hash
 **Fix.** An aggregate goes only to a query for a signature. A plain signature still goes to both. Test: `only_a_phone_that_waits_for_its_signature…`.
 
 **Cost.** A wiped phone whose last signature is an aggregate is no longer shown it by the ledger. Until it signs, it [takes the ledger's word](b01-replaced-ledger-key.md#what-remains), as it does if nobody has that signature.
+The sixteen phones took 12 s again.
 
 ## Only the other ledger process had the signature
 **How it showed.** One of two processes was down while she paid, and read her block from the database. Her gateway later routed to that one, and her old disk needed an overrule.
@@ -39,10 +42,12 @@ No encoding changed. A query for a signature names sequence number 0 with a hash
 **Fix.** She also floods one if she has lacked the signature for 15 s, so every ledger process and certified node in reach answers. Of two answers that name the same block, relays prefer the one with a signature.
 Test: `an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route`.
 
-**Cost.** Such a phone waits 15 s more. One whose signature nobody has floods a query after a minute, and then after twice as long each time up to 16 minutes, until its owner overrules.
+**Cost.** Such a phone waits 15 s more: 16 and 20 s in all in two runs. One whose signature nobody has floods a query after a minute, and then after twice as long each time up to 16 minutes, until its owner overrules.
 A relay of an earlier build passes back only the first of the two answers, and so does any relay if a certified node lies that it has the signature.
 
 ## What remains
 The database and its backups have no signatures. So a ledger that is rebuilt or restored from them has none, and nor has one whose blocks an earlier build had archived or copied.
 An old disk then needs its owner's overrule, unless a neighbour or a certified node in reach has the signature. `an_old_disk_needs_no_person_after_the_ledger_is_rebuilt` is expected to fail.
 The cure is to keep each account's last proof in the database. That changes its format, and was not tried.
+
+The simulation's allowance for this now needs every ledger process to lack the signature, and not just one. It still applies if only a certified node beyond her range has it.
