@@ -8,10 +8,10 @@ mod rig;
 use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
-    Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Run, SecretKey,
-    StoredProof, Successor, Verdict,
+    Aggregate, Block, BlockId, BlockStore, Body, Checkpoint, Handover, Hash, Keyring, Lattice, MemoryStore, Proof, Run,
+    SecretKey, StoredProof, Successor, Verdict,
 };
-use kestrel_light::{Item, Want};
+use kestrel_light::{Item, Message as Light, Query, Question, Want};
 use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
@@ -728,6 +728,7 @@ fn a_victim_who_signs_before_she_hears_of_the_handover_does_not_lose_the_forged_
             mesh.join(LEDGER, PHONE);
         }
         assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
+        assert!(kinds == "LGl" || agree(&mut mesh, PHONE));
     }
 }
 
@@ -899,6 +900,117 @@ fn an_old_disk_gets_its_last_signature_back_from_an_archive_and_needs_no_person(
         mesh.join(relay, PHONE);
         mesh.within(130, |mesh| mesh[PHONE].may_sign());
     }
+}
+
+/// Others have used up what the gateway may pass on, and have withdrawn their queries. So it has not heard from the ledger.
+#[test]
+fn a_head_query_that_a_gateway_has_put_off_goes_to_the_ledger_in_its_turn() {
+    for kinds in ["LGF", "LGl"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(20);
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        let (other, key, open) = (Peer(1 << 20), mesh.town.keys[VICTIM].clone(), mesh.town.heads[VICTIM]);
+        mesh[GATEWAY].link_up(other, key.public());
+        let question = Question::for_head([0; 16], open);
+        let query = Box::new(Query::sign(&mesh.town.fixture.network, &key, question, Evidence::default()));
+        let messages = [Light::Query { label: 0, hops_left: u8::MAX, query }, Light::Cancel(0)];
+        let ends_at = mesh.now + std::time::Duration::from_secs(3);
+        while mesh.now < ends_at {
+            let now = mesh.uptime(GATEWAY);
+            for message in messages.iter().cycle().take(40) {
+                mesh[GATEWAY].receive(other, &Message::from(message.clone()).encode(), now);
+            }
+            mesh.step();
+        }
+        mesh[GATEWAY].link_down(other);
+        mesh.within(10, |mesh| mesh[PHONE].may_sign());
+    }
+}
+
+/// Only the ledger has their signatures, and each asks twice.
+#[test]
+fn a_crowd_of_old_disks_at_one_gateway_gets_its_signatures_in_seconds() {
+    let (mut mesh, phones) = (Mesh::new(&format!("LG{}", "l".repeat(20))), PHONE..PHONE + 20);
+    for phone in phones.clone() {
+        let paid = mesh.town.send(phone, THIEF, 7);
+        let block = mesh.town.lattice.block(mesh.town.lattice.find(&paid).unwrap());
+        mesh[GATEWAY].admit(|lattice| lattice.insert(&paid, &block, None));
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(20);
+    for phone in phones.clone() {
+        mesh.cut_power(phone);
+        mesh.join(GATEWAY, phone);
+    }
+    mesh.within(12, |mesh| phones.clone().all(|phone| mesh[phone].may_sign()));
+}
+
+/// An aggregate comes with the enrolments of up to 128 signers. A wiped phone signs without it.
+#[test]
+fn only_a_phone_that_waits_for_its_signature_is_sent_an_aggregate() {
+    for (kinds, is_wiped) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
+        println!("{kinds}, it is wiped: {is_wiped}");
+        let mut mesh = Mesh::new(kinds);
+        let paid = settle_without_a_signature(&mut mesh, &[GATEWAY]);
+        let block = mesh.town.lattice.block(mesh.town.lattice.find(&paid).unwrap());
+        let sum = mesh.town.keys[PHONE].sign_block(&paid).bls.unwrap();
+        let proof = Proof::Aggregated(Aggregate { heads: vec![paid], sum });
+        mesh[LEDGER].admit(|lattice| lattice.insert_with_proof(&paid, &block, Some(&proof)));
+        mesh.publish_to(LEDGER);
+        mesh.meddle(move |from, _, message| {
+            if let Message::Light(Light::Report(_, report)) = &message {
+                let has_aggregate =
+                    report.evidence.runs.iter().any(|run| matches!(run.proof, Some(Proof::Aggregated(_))));
+                assert!(!(is_wiped && from == LEDGER && has_aggregate), "the uplink carries an aggregate");
+            }
+            vec![message]
+        });
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(10);
+        mesh.start_from(PHONE, if is_wiped { MemoryDisk::default() } else { mesh.backup(PHONE) });
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh[PHONE].view().unwrap().head(), Some(paid));
+    }
+}
+
+/// The keeper is another process of the ledger, or a certified node. It is slower to answer than the one on her route.
+#[test]
+fn an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route() {
+    for (kinds, kind) in ["LGFG", "LGlG"].into_iter().flat_map(|kinds| [(kinds, 'L'), (kinds, 'G')]) {
+        println!("{kinds}, from {kind}");
+        let (mut mesh, keeper) = (Mesh::new(kinds), 3);
+        if kind == 'L' {
+            mesh.start_as(keeper, kind, MemoryDisk::default());
+        }
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+        mesh.publish_to(keeper);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(10);
+        mesh.delay(keeper, GATEWAY, std::time::Duration::from_millis(300));
+        mesh.join(keeper, GATEWAY);
+        mesh.wait(10);
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh[PHONE].view().unwrap().head(), Some(paid));
+    }
+}
+
+/// The ledger has been rebuilt from its database, and her gateway got the block when it was settled.
+#[test]
+#[should_panic(expected = "she needs an overrule")]
+fn an_old_disk_needs_no_person_after_the_ledger_is_rebuilt() {
+    let mut mesh = Mesh::new("LGl");
+    settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+    mesh.cut_power(PHONE);
+    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+    mesh.wait(300);
+    assert!(mesh[PHONE].may_sign(), "she needs an overrule");
 }
 
 /// Nothing tells this from a forgery, so she must say that she made the payment.
