@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Hash, Verdict};
 use kestrel_light::Message as Light;
+use kestrel_sync::Config;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Order, Refusal};
@@ -48,7 +49,7 @@ fn a_payment_whose_proof_is_late_has_not_failed_its_check() {
     mesh.wait(10);
     let source = mesh.pay(4, PAYER, mesh.balance(4));
     mesh.within(10, |mesh| mesh.is_claimed(PAYER, &source));
-    mesh.configure(STALL, kestrel_sync::Config { light_proved_bytes: 0, ..kestrel_sync::Config::DEFAULT });
+    mesh.configure(STALL, Config { light_proved_bytes: 0, ..Config::DEFAULT });
     let send = mesh.pay(PAYER, STALL, mesh.balance(PAYER));
     mesh.wait(30);
     let verdicts = [STALL, GATEWAY].map(|node| mesh.verdict(node, &send));
@@ -545,4 +546,24 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
 fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
     let seconds = seconds_risky_after_payer_dies(1500);
     assert!(seconds == 0, "an honest payment was risky for {seconds} s");
+}
+
+/// The payment comes while the gateway is in reach, and waits for room. Compaction makes room just as the link goes.
+#[test]
+fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
+    const PAYER: usize = 3;
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[GATEWAY, STALL, PAYER]);
+    mesh.wait(15);
+    mesh.meddle(|from, to, message| if (from, to) == (GATEWAY, STALL) { Vec::new() } else { vec![message] });
+    let send = mesh.pay(PAYER, STALL, 7);
+    mesh.configure(STALL, Config { light_proved_bytes: 0, ..Config::DEFAULT });
+    mesh.within(1, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Waiting));
+
+    mesh.configure(STALL, Config { light_slack_bytes: 0, ..Config::DEFAULT });
+    mesh.cut_off(STALL);
+    mesh.step();
+    assert!(mesh.is_applied(STALL, &send));
+    mesh.throughout(4, |mesh| advice(mesh, &send) != Some(Advice::Accept));
+    mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
 }
