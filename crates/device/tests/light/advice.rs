@@ -8,7 +8,7 @@ use kestrel_light::Message as Light;
 use kestrel_sync::Config;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
-use kestrel_wallet::{Check, Order, Refusal};
+use kestrel_wallet::{Check, Keep, Order, Refusal};
 
 use crate::rig::{LEDGER, MINUTE, Mesh};
 
@@ -566,4 +566,81 @@ fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
     assert!(mesh.is_applied(STALL, &send));
     mesh.throughout(4, |mesh| advice(mesh, &send) != Some(Advice::Accept));
     mesh.within(2, |mesh| advice(mesh, &send) == Some(Advice::Accept));
+}
+
+/// A certified node says that it lacks a payment that it could take, and hears no more from the stall. The payer's earlier
+/// block is then anchored, and she shows the stall that leaf. Returns the check after that.
+fn check_after_a_newer_leaf(is_gateway: bool, cuts_power: bool) -> Check {
+    const PAYER: usize = 3;
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[STALL, PAYER, 4]);
+    mesh.wait(15);
+    let earlier = mesh.pay(PAYER, 4, 5);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &earlier));
+    let old_disk = mesh.backup(PAYER);
+    let send = mesh.pay(PAYER, STALL, 7);
+    mesh.within(5, |mesh| mesh.is_applied(STALL, &send));
+    mesh.start_from(PAYER, old_disk);
+
+    mesh.meddle(move |from, _, message| match &message {
+        Message::Light(Light::Query { query, .. })
+            if query.evidence.runs.iter().any(|it| it.account == send.account) =>
+        {
+            Vec::new()
+        }
+        Message::Light(Light::Offer(_) | Light::Supply(..)) if from == STALL => Vec::new(),
+        _ => vec![message],
+    });
+    if is_gateway {
+        mesh.join(LEDGER, GATEWAY);
+        mesh.wait(5);
+    }
+    mesh.join(STALL, GATEWAY);
+    mesh.within(5, |mesh| mesh.check(STALL, &send) != Check::Unchecked);
+
+    let mut leaf = None;
+    mesh.meddle(move |from, to, message| match (from, to, &message) {
+        (STALL, ..) | (GATEWAY, STALL, _) => Vec::new(),
+        (GATEWAY, PAYER, Message::Light(Light::Report(_, report))) if !report.evidence.is_empty() => {
+            leaf = Some(report.evidence.clone());
+            vec![message]
+        }
+        (PAYER, STALL, _) => {
+            let keep = leaf.take().map(|evidence| Keep { id: earlier, evidence });
+            Vec::from_iter(keep.map(|keep| kestrel_wallet::Message::Keep(keep).into()))
+        }
+        _ => vec![message],
+    });
+    if !is_gateway {
+        mesh.join(LEDGER, GATEWAY);
+    }
+    mesh.join(PAYER, GATEWAY);
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.within(70, |mesh| mesh.check(STALL, &send) == Check::Failed);
+    mesh.join(PAYER, STALL);
+    mesh.within(5, |mesh| mesh[STALL].light_wallet().unwrap().held().covered_since(&earlier).is_some());
+    if cuts_power {
+        mesh.wait(60);
+        mesh.cut_power(STALL);
+    }
+    assert!(mesh[GATEWAY].payment(&send).is_none());
+    mesh.check(STALL, &send)
+}
+
+#[test]
+fn a_newer_leaf_of_the_payer_s_does_not_undo_a_gateway_s_word_that_it_lacks_the_payment() {
+    for cuts_power in [false, true] {
+        assert_eq!(check_after_a_newer_leaf(true, cuts_power), Check::Failed);
+    }
+}
+
+#[test]
+fn nor_does_it_undo_the_word_of_a_node_that_was_cut_off() {
+    assert_eq!(check_after_a_newer_leaf(false, false), Check::Failed);
+}
+
+#[test]
+#[should_panic(expected = "the failed check was forgotten")]
+fn nor_does_a_restart_after_that_leaf() {
+    assert!(check_after_a_newer_leaf(false, true) == Check::Failed, "the failed check was forgotten");
 }
