@@ -11,7 +11,7 @@ database unless it has read that, and was level with it, in the last 3 s. A ledg
 
 A gateway answers for the ledger when there are more head queries than it may pass on, which would have got round that. It now does so only within 5 s of the ledger's last answer to one.
 
-**Tests.** `nor_does_a_restored_ledger…`, `nor_does_a_busy_gateway…` and `nor_does_a_ledger_process…` in `device/tests/light/waits.rs`, and `a_process_counts_its_reads…` in `ledger/tests/listening.rs`.
+**Tests.** `nor_does_a_restored_ledger…`, `nor_does_a_busy_gateway…` and `nor_does_a_ledger_process…` in `device/tests/light/waits.rs`, and `a_process_counts_its_reads…` in `ledger/tests/postgres.rs`.
 
 **Cost.** After a restore, or while PostgreSQL is down, no wiped wallet can sign without an overrule, and any other that starts waits its 120 s. A gateway's first burst of over 16 head queries waits one round trip to the ledger.
 No format has changed.

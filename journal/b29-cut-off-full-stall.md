@@ -19,6 +19,17 @@ We did not start a stand-in for this. Any payer could then turn the stall into a
 **Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip, or 1.5 s if the node is silent. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
 for which the order is refused meanwhile. The wallet reads its whole wallet log for each such page: four times at once, and then at most once in 10 s.
 
+## What was tried against the fix
+A second tester found two things, on real processes.
+- **A new bug.** She gave her settled blocks to any cut-off full neighbour. A certified kiosk then held her receives without their sources, called her next send `waiting`, and so failed a light stall's check of it.
+  She now gives them only to a node whose owner she is paying (`a_kiosk_that_only_witnesses…`).
+- The stall's yes was used again for a second payment of the same amount within 10 s. It is now dropped once she has paid (`the_stall_s_yes_is_not_used…`).
+
 ## What remains
+Once she has bought at such a kiosk, her payments to light stalls in its reach are still Risky if they need money from town (`nor_does_one_at_which_she_has_bought`, expected to fail). That came with this fix, and was found late.
+The check would have to tell that `waiting` from the one of a node whose backlog is arriving, which must not be accepted.
+
+Only she can give her settled blocks, so a payment that she makes through a light relay is saved, and the stall sees it only when they meet (`a_payment_through_a_light_relay…`, expected to fail).
+
 Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
 is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.

@@ -29,6 +29,8 @@ pub(crate) struct RoomExchange {
     is_ours_low: bool,
     /// By amount: when the neighbour was asked, and what it has answered.
     questions: BTreeMap<u64, (Duration, Option<bool>)>,
+    /// The owner's balance at her last order to a full payee. Its answers do not hold once she has paid.
+    asked_with: u64,
     /// The owner's head that a full payee was asked to fetch because it had said no, and when.
     shown_head: Option<(BlockId, Duration)>,
     /// The sequence number after which that node was last given her settled blocks.
@@ -36,6 +38,11 @@ pub(crate) struct RoomExchange {
 }
 
 impl RoomExchange {
+    /// Whether it has said no, and has then been shown her chain.
+    pub fn has_refused_order(&self) -> bool {
+        self.shown_head.is_some()
+    }
+
     /// A payee that now holds her chain may answer otherwise.
     pub fn note_receipt(&mut self, id: &BlockId) {
         if self.shown_head.is_some_and(|(head, _)| head == *id) {
@@ -62,6 +69,13 @@ impl<D: Disk> Device<D> {
         let payee = self.cx.neighbours.get_mut(&peer).expect("it was just found");
         let (clock, cents) = (&self.cx.clock, order.amount.cents());
         payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::RoomAnswer.period());
+        if !payee.is_light {
+            let balance = self.role.view().balance().cents;
+            if balance < payee.room.asked_with {
+                payee.room.questions.clear();
+            }
+            payee.room.asked_with = balance;
+        }
         match payee.room.questions.get(&cents) {
             Some((_, Some(false))) if payee.is_light => return Err(Refusal::PayeeHasNoRoom),
             Some((_, Some(false))) => return Err(self.show_chain(peer)),

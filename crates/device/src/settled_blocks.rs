@@ -32,7 +32,9 @@ impl<D> Context<D> {
 }
 
 impl<D: Disk> Device<D> {
-    /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf.
+    /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf and she is paying its owner.
+    ///
+    /// Any other would hold her receives without their sources, call her later sends `waiting`, and so fail their checks.
     pub(crate) fn give_settled_blocks(&mut self, peer: Peer, want: Want) {
         let (Item::Chain(id), Some(wallet)) = (want.item, self.light_wallet()) else { return };
         let Some(known) = want.known else { return };
@@ -40,6 +42,11 @@ impl<D: Disk> Device<D> {
             return;
         };
         if id.account != leaf.account || known.seq >= leaf.seq || !self.cx.is_cut_off_full_node(peer) {
+            return;
+        }
+        let payee = self.cx.address_of(peer);
+        let has_paid = self.role.view().payments_from(leaf.seq + 1).iter().any(|(_, to, _)| *to == payee);
+        if !has_paid && !self.cx.neighbour(peer).room.has_refused_order() {
             return;
         }
         let is_repeat = self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq);

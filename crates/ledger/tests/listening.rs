@@ -245,25 +245,3 @@ fn a_ledger_that_reads_of_a_restore_after_an_overrule_listens_again() {
     let report = process.settlement.report();
     assert!(report.state == State::Signing && !report.may_be_restored);
 }
-
-/// A process that shares its database must not speak for it unless it can read it.
-#[test]
-fn a_process_counts_its_reads_of_a_shared_database_only_while_they_succeed() {
-    let mut economy = Economy::new(0);
-    economy.grow(1);
-    for place in Place::all(&economy.fixture.network) {
-        let (mut database, mut process) = (place.connect(), Process::new(&economy.fixture));
-        economy.show(&mut process.lattice);
-        process.finish(&mut *database);
-        let unconfirmed = process.settlement.report().shared_reads;
-        process.finish(&mut *database);
-        assert_eq!(process.settlement.report().shared_reads, unconfirmed, "a deposed primary answers plain reads");
-        process.settlement.set_owners_waiting(true);
-        process.finish(&mut *database);
-        let reads = process.settlement.report().shared_reads;
-        assert_eq!(reads > unconfirmed, !matches!(place, Place::Sqlite(_)));
-        place.execute("ALTER TABLE checkpoints RENAME TO gone").unwrap();
-        (0..5).for_each(|_| assert!(process.step(&mut *database).is_err()));
-        assert_eq!(process.settlement.report().shared_reads, reads);
-    }
-}

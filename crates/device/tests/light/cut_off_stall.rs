@@ -1,8 +1,8 @@
 //! A light wallet that has been to town pays a full node that has been cut off meanwhile.
 
 use kestrel_lattice::BlockId;
-use kestrel_wallet::Refusal;
 use kestrel_wallet::history::Advice;
+use kestrel_wallet::{Check, Refusal};
 
 use crate::behind::advice;
 use crate::catching_up::new_node;
@@ -149,4 +149,51 @@ fn money_from_town_that_she_has_signed_away_out_of_range_reaches_the_stall() {
     mesh.join(PAYER, STALL);
     mesh.wait(200);
     assert!(mesh.is_applied(STALL, &send), "the stall cannot judge it");
+}
+
+#[test]
+fn the_stall_s_yes_is_not_used_for_a_second_payment_of_that_amount() {
+    let mut mesh = after_town(|mesh| _ = mesh.pay(GATEWAY, PAYER, BALANCE));
+    meet(&mut mesh, PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, BALANCE - 100);
+    assert_accepted(&mut mesh, 2, &send);
+    let order = mesh.order(STALL, BALANCE - 100);
+    assert_eq!(mesh.submit(PAYER, &order), Err(Refusal::PayeeIsBehind));
+}
+
+/// She pays a light friend with money from town, in range of a certified kiosk that has been cut off meanwhile.
+fn check_beside_cut_off_kiosk(has_bought_there: bool) -> Check {
+    let mut mesh = Mesh::new("LGGll");
+    visit_town(&mut mesh, |mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    mesh.chain(&[STALL, PAYER, FRIEND, STALL]);
+    mesh.wait(10);
+    if has_bought_there {
+        mesh.pay(PAYER, STALL, 1);
+    }
+    let send = mesh.pay(PAYER, FRIEND, BALANCE + 200);
+    mesh.wait(70);
+    assert!(mesh.is_applied(FRIEND, &send));
+    mesh.check(FRIEND, &send)
+}
+
+#[test]
+fn a_kiosk_that_only_witnesses_does_not_make_her_money_from_town_risky() {
+    assert_eq!(check_beside_cut_off_kiosk(false), Check::Unchecked);
+}
+
+#[test]
+#[should_panic(expected = "honest money is risky")]
+fn nor_does_one_at_which_she_has_bought() {
+    assert_eq!(check_beside_cut_off_kiosk(true), Check::Unchecked, "honest money is risky");
+}
+
+#[test]
+#[should_panic(expected = "the stall has not seen it")]
+fn a_payment_through_a_light_relay_reaches_the_stall() {
+    let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+    mesh.chain(&[PAYER, FRIEND, STALL]);
+    mesh.wait(10);
+    let send = mesh.pay(PAYER, STALL, 700);
+    mesh.wait(200);
+    assert!(mesh.is_applied(STALL, &send), "the stall has not seen it");
 }

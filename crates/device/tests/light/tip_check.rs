@@ -394,10 +394,14 @@ fn forget_on_road(kinds: &str, payer: usize) -> (Mesh, kestrel_lattice::BlockId)
     (mesh, paid)
 }
 
+/// As a real one does, the ledger first gives its gateways 6 s to link.
 fn assert_never_signs_over(mesh: &mut Mesh, payer: usize, paid: kestrel_lattice::BlockId) {
+    assert_waits_for_ledger_that_takes(6, mesh, payer, paid);
+}
+
+fn assert_waits_for_ledger_that_takes(seconds: u64, mesh: &mut Mesh, payer: usize, paid: kestrel_lattice::BlockId) {
     for _ in 0..2000 {
-        // As a real one does, the ledger first gives its gateways 6 s to link.
-        if mesh.uptime(LEDGER).as_secs() >= 6 {
+        if mesh.uptime(LEDGER).as_secs() >= seconds {
             set_caught_up(mesh, SettlementState::Listening);
         }
         let is_free = mesh[payer].may_sign() && !mesh[payer].view().unwrap().holds(&paid);
@@ -414,16 +418,18 @@ fn a_gateway_on_an_old_disk_waits_for_a_linked_ledger_that_is_checking_its_tip()
     mesh.join(LEDGER, 1);
     // Her pause for a new link does not show in `may_sign`.
     mesh.wait(4);
-    assert_never_signs_over(&mut mesh, 1, paid);
+    assert_waits_for_ledger_that_takes(u64::MAX, &mut mesh, 1, paid);
 }
 
 /// Her gateway has no route to the ledger meanwhile.
 #[test]
 fn so_does_a_wallet_behind_that_gateway() {
-    let (mut mesh, paid) = forget_settled_payment(2);
-    mesh.wait(1);
-    mesh.join(LEDGER, 1);
-    assert_never_signs_over(&mut mesh, 2, paid);
+    for seconds in [6, 15] {
+        let (mut mesh, paid) = forget_settled_payment(2);
+        mesh.wait(1);
+        mesh.join(LEDGER, 1);
+        assert_waits_for_ledger_that_takes(seconds, &mut mesh, 2, paid);
+    }
 }
 
 /// That ends the check at once, and the ledger still does not serve. The wallet's own gateway gets no blocks meanwhile.

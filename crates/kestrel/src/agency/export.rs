@@ -77,8 +77,9 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
 
 pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let mut audit = examine(dir, network)?;
+    let postings = open(dir, POSTINGS)?;
     let is_earlier = adopt_earlier_losses(&mut audit, dir)?;
-    let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
+    let postings = busy("checking the postings", || audit.check_postings(postings).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
     audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
     // Earlier versions did not write this file.
