@@ -16,3 +16,20 @@ finds it in the wallet log, and counts it as paid for whatever made that send fa
 
 **Cost.** Two programmes can no longer each pay one payee for one send. An earlier build does not know the new key. A row that such a grant has covered is reported as paid already,
 so its file needs `--skip-faults`. A grant without that reference, or one that an earlier build signed, is not counted, since the wallet log does not say what it was for.
+
+## The grant was counted in one order only, and not against the cap
+**How it showed.** Found by a tester of the fix above, in two ways. Both break P68.
+
+1. A grant for a send was paid after that send's loss and forfeit had been: 240.00 for a sale of 120.00.
+2. With two victims under one cap, a stall that had been granted her share was paid it again: 170.00 where cap and forfeit allow 120.00.
+
+**Cause.** A grant's row was checked only by its own key. And a paid grant counted against its payee's whole loss, but not against her row or the cap.
+
+**Fix.** A file with a grant for a send now runs the loss search. If a cheat or a forfeit explains that send, an unpaid grant is refused, with the code `unconfirmed` and a detail of its own.
+A paid grant is taken off the rows of those who now bear that send's loss, and counts against the cap up to their shares.
+
+**Tests.** The three `a_grant_for_a_send_…` in `crates/agency/tests/payout.rs`. They test the rules, and not the console's call of them.
+
+**Cost.** One loss search for each such file. The grant is refused even if the export explains only part of the shortfall, or does not pay it yet.
+What is above the cap then needs a decision, and what is unexplained needs a grant with another reference, which is not counted if its money comes later.
+The search runs once for each call, so a cause that comes to light while a file is being paid does not stop that file's grants.

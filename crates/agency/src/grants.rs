@@ -45,6 +45,8 @@ pub struct RequestKeys {
     pub current: Hash,
     /// The keys that earlier versions may have signed it under.
     pub earlier: Vec<Hash>,
+    /// Whether it is a grant whose reference is a send.
+    pub is_for_send: bool,
 }
 
 /// Why a row is not paid.
@@ -88,6 +90,9 @@ pub enum Fault {
         "this loss has been paid already, to somebody who held it earlier or under another cheat, forfeit or grant"
     )]
     OverLoss,
+    /// It is a grant for a send whose shortfall a cheat or a forfeit now explains.
+    #[error("that send's loss is in the export now, and may have been paid: export again, and pay those files instead")]
+    InExport,
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
     Moved,
@@ -120,7 +125,7 @@ impl Fault {
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
             Self::Moved => "moved",
-            Self::Unconfirmed => "unconfirmed",
+            Self::Unconfirmed | Self::InExport => "unconfirmed",
             Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }
@@ -217,6 +222,7 @@ impl Row<'_> {
             if let Ok(send) = self.text("reference").parse::<BlockId>() {
                 keys.earlier.push(keys.current);
                 keys.current = payout::grant_for_send(&send, &to);
+                keys.is_for_send = true;
             }
             Purpose::Programme(keys)
         };
@@ -301,7 +307,7 @@ impl RequestKeys {
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
         let earlier = name.earlier.iter().map(|(context, name)| key(*context, name)).collect();
-        Self { current: key(SECOND_FORM, &name.folded), earlier }
+        Self { is_for_send: false, current: key(SECOND_FORM, &name.folded), earlier }
     }
 }
 

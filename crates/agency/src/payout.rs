@@ -7,7 +7,8 @@
 //! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
 //! 3. Nobody is paid for a loss that the paying node knows her to have passed on, however old the file is.
 //! 4. Without a decision, the caps and the losses are those that the paying node finds itself, whatever the file says.
-//! 5. An ordinary grant whose reference is a send counts as paid for whatever made that send fall short.
+//! 5. An ordinary grant whose reference is a send counts as paid for whatever made that send fall short, against the
+//!    rows of those who now bear that loss and their shares of the cap. Once the cause is known, no such grant is signed.
 //!
 //! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
 //! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Address, Amount, BlockId, Hash};
 
 use crate::grants::{Fault, Grant, Purpose};
-use crate::{Fate, Losses};
+use crate::{Fate, Flow, Losses};
 
 const CAPPED_BYTE: usize = 12;
 const VICTIM_BYTES: std::ops::Range<usize> = 13..24;
@@ -76,8 +77,10 @@ pub struct Totals {
     payable: Sums<(Cause, Address)>,
     /// The caps that it would give.
     caps: BTreeMap<Cause, u64>,
-    /// How much each cause took from each send, by the key of a grant that would make that send good.
-    shortfalls: BTreeMap<Hash, Vec<(Cause, u64)>>,
+    /// The payments that each cause made fall short.
+    flows: Vec<(Cause, Vec<Flow>)>,
+    /// Where each send is in `flows`, by the key of a grant that would make that send good.
+    shortfalls: BTreeMap<Hash, Vec<(usize, usize)>>,
 }
 
 impl Totals {
@@ -108,9 +111,11 @@ impl Totals {
         let cheats = losses.double_spends.iter().map(|spend| (Cause::cheat(&spend.account), &spend.flows));
         let forfeits = losses.forfeit_flows.iter().map(|flows| (Cause::forfeit(&flows[0].id), flows));
         for (cause, flows) in forfeits.chain(cheats) {
-            for flow in flows {
-                known.shortfalls.entry(grant_for_send(&flow.id, &flow.to)).or_default().push((cause, flow.exposed));
+            for (index, flow) in flows.iter().enumerate().filter(|(_, flow)| flow.exposed > 0) {
+                let places = known.shortfalls.entry(grant_for_send(&flow.id, &flow.to)).or_default();
+                places.push((known.flows.len(), index));
             }
+            known.flows.push((cause, flows.clone()));
         }
         known.by_victim.raise_to(decided);
         known.moved = moved_rows(rows, losses);
@@ -120,6 +125,11 @@ impl Totals {
     /// Whether a grant with this idempotency key was for a send that is now known to have fallen short.
     pub fn is_made_good_by(&self, request: &Hash) -> bool {
         self.shortfalls.contains_key(request)
+    }
+
+    /// Refuses a new grant for a send whose loss an export pays, or has paid already.
+    pub fn check_grant(&self, request: &Hash) -> Result<(), Fault> {
+        if self.is_made_good_by(request) { Err(Fault::InExport) } else { Ok(()) }
     }
 
     fn add(&mut self, victim: Address, cause: Cause, cents: u64) {
@@ -171,6 +181,8 @@ pub struct Payouts {
     all: Totals,
     from_cap: Sums<Cause>,
     by_loss: Sums<(Cause, Address)>,
+    /// What ordinary grants have paid, by who bears the loss now. It is not in `by_loss`, which goes into the keys.
+    granted: Sums<(Cause, Address)>,
     /// The part of `by_loss` that never reached the victim.
     rejected: Sums<(Cause, Address)>,
     /// Why it did not.
@@ -200,11 +212,30 @@ impl Payouts {
     /// Counts an ordinary grant, as far as a cheat or a forfeit explains the send that it was for.
     pub fn add_grant(&mut self, request: &Hash, to: Address, amount: Amount, lost: &Totals) {
         let mut left = amount.cents();
-        for &(cause, shortfall) in lost.shortfalls.get(request).into_iter().flatten() {
-            let cents = left.min(shortfall);
-            self.all.add(to, cause, cents);
+        for &(list, first) in lost.shortfalls.get(request).into_iter().flatten() {
+            let (cause, flows) = &lost.flows[list];
+            let mut cents = left.min(flows[first].exposed);
+            self.all.add(to, *cause, cents);
             left -= cents;
+            // The loss may have moved on with the money, and is not paid again to whoever holds that.
+            let mut reached = BTreeSet::new();
+            for (index, flow) in flows.iter().enumerate().skip(first) {
+                if index == first || flow.parent.is_some_and(|parent| reached.contains(&parent)) {
+                    reached.insert(index);
+                    let part = cents.min(flow.lost);
+                    self.granted.add((*cause, flow.to), part);
+                    cents -= part;
+                }
+            }
         }
+    }
+
+    /// How much of a cap is used. A grant takes no more than its bearer's share, so that the others keep theirs.
+    fn cap_used(&self, cause: Cause, lost: &Totals) -> u64 {
+        let grants = self.granted.0.iter().filter(|(loss, _)| loss.0 == cause);
+        let shares =
+            grants.map(|(loss, cents)| lost.payable.of(loss).saturating_sub(self.by_loss.of(loss)).min(*cents));
+        shares.fold(self.from_cap.of(&cause), u64::saturating_add)
     }
 
     /// The key and the amount of the payment that brings a victim up to `total`. None if she has had that.
@@ -229,10 +260,11 @@ impl Payouts {
             return Err(Fault::Unconfirmed);
         }
         let still_short = lost.by_victim.of(&victim).saturating_sub(self.all.by_victim.of(&victim));
-        let amount = Amount::try_from(still_short.min(total.cents() - signed)).map_err(|_| Fault::OverLoss)?;
+        let unpaid = (total.cents() - signed).saturating_sub(self.granted.of(&(row.cause, victim)));
+        let amount = Amount::try_from(still_short.min(unpaid)).map_err(|_| Fault::OverLoss)?;
         if let Some(cap) = row.cap {
             let cap = cap.min(lost.caps.get(&row.cause).copied().unwrap_or(0));
-            if amount.cents() > cap.saturating_sub(self.from_cap.of(&row.cause)) {
+            if amount.cents() > cap.saturating_sub(self.cap_used(row.cause, lost)) {
                 return Err(Fault::OverCap);
             }
             if amount.cents() > lost.by_cause.of(&row.cause).saturating_sub(self.all.by_cause.of(&row.cause)) {

@@ -7,7 +7,7 @@ use kestrel_agency::payout::{Payouts, Totals};
 use kestrel_agency::{LossSearch, forfeits_csv};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body};
+use kestrel_lattice::{Amount, Block, Body, Hash};
 
 /// The agency's record of what it has paid.
 #[derive(Default)]
@@ -489,4 +489,74 @@ fn a_forfeit_that_is_all_set_aside_is_listed_and_pays_nothing() {
     let (file, payee) = (forfeits_csv(&LossSearch::whole(&town.lattice).forfeits), town.heads[4].account);
     assert!(file.ends_with(&format!("\n{send},{payee},50,{payee},0\n")), "{file}");
     assert_eq!(agency.pay_forfeits(&town), []);
+}
+
+/// A grant to account 4 for account 3's last send.
+fn grant_for_last_send(town: &Town, cents: u64) -> (Hash, Amount) {
+    let file = format!("address,cents,reference\n{},{cents},{}\n", town.heads[4].account, town.heads[3]);
+    let grant = GrantFile::read(&town.fixture.network, "any name", file.as_bytes()).unwrap().grants.remove(0);
+    let Purpose::Programme(keys) = grant.purpose else { panic!("it was read as compensation") };
+    assert!(keys.is_for_send);
+    (keys.current, grant.amount)
+}
+
+fn totals(town: &Town) -> Totals {
+    Totals::lost(&[], &LossSearch::whole(&town.lattice))
+}
+
+#[test]
+fn a_grant_for_a_send_is_refused_once_its_loss_is_in_the_export() {
+    let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+    let (request, _) = grant_for_last_send(&town, 70);
+    assert_eq!(totals(&town).check_grant(&request), Ok(()));
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (4, Ok(50))]);
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(20))]);
+    assert_eq!(totals(&town).check_grant(&request), Err(Fault::InExport));
+}
+
+/// Accounts 3 and 5 each lose 100 under a cap of 100. Account 3's 120 to account 4 is forced, and then its late 20 comes.
+fn two_victims_and_a_grant(cents: u64) -> (Town, (Hash, Amount)) {
+    let mut town = Town::new(&[100, 20, 0, 0, 0, 0]);
+    let before = town.heads[1];
+    cheat(&mut town, 1, 3, 100);
+    town.heads[1] = before;
+    town.pay(1, 5, 100);
+    town.anchor();
+    let late = claim_early(&mut town, 3, 2, 20);
+    town.pay(3, 4, 120);
+    town.anchor();
+    let grant = grant_for_last_send(&town, cents);
+    town.sign(2, late);
+    town.anchor();
+    (town, grant)
+}
+
+#[test]
+fn a_grant_for_a_send_counts_against_the_share_of_whoever_bears_its_loss() {
+    for (granted, rest) in [(20, Ok(50)), (40, Ok(30)), (70, Err(Fault::OverLoss)), (120, Err(Fault::OverLoss))] {
+        for bearer in [4, 6] {
+            let ((mut town, (request, amount)), mut agency) = (two_victims_and_a_grant(granted), Agency::default());
+            if bearer == 6 {
+                town.pay(4, 6, 120);
+                town.anchor();
+            }
+            agency.payouts.add_grant(&request, town.heads[4].account, amount, &totals(&town));
+            let mut expected = [(bearer, rest), (5, Ok(50))];
+            expected.sort_by_key(|(payee, _)| *payee);
+            assert_eq!(agency.pay_losses(&town), expected, "{granted} granted");
+        }
+    }
+}
+
+#[test]
+fn a_grant_for_a_send_counts_against_the_cap() {
+    let ((mut town, (request, amount)), mut agency) = (two_victims_and_a_grant(70), Agency::default());
+    agency.payouts.add_grant(&request, town.heads[4].account, amount, &totals(&town));
+    assert_eq!(agency.pay_losses(&town), [(4, Err(Fault::OverLoss)), (5, Ok(50))]);
+    // Account 5 passes on half of a loss that has been paid, so there are three shares of a cap that is used up.
+    town.pay(5, 6, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Err(Fault::OverLoss)), (6, Err(Fault::OverCap))]);
 }

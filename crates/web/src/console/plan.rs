@@ -48,7 +48,7 @@ impl Plan {
         let rows = super::aside(move || GrantFile::read(&network, &programme, &file)).await?;
         let rows = rows.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
         let mut lost = Totals::default();
-        if rows.grants.iter().any(|grant| matches!(grant.purpose, Purpose::Compensation(_))) {
+        if rows.grants.iter().any(|grant| !matches!(&grant.purpose, Purpose::Programme(keys) if !keys.is_for_send)) {
             lost = Totals::lost(&rows.grants, &*console.search(true).await?);
         }
         let rules = Rules { even_if_doubtful, forged_blocks: console.forged_blocks, lost: Arc::new(lost) };
@@ -85,7 +85,7 @@ impl Plan {
                 let order = order_for(device, keys, grant.to, grant.amount);
                 match device.already_paid(&order).map_err(|_| Fault::Changed)? {
                     Some(id) => return rejection(device, &id).map_or(Ok(None), Err),
-                    None => order,
+                    None => self.rules.lost.check_grant(&keys.current).map(|()| order)?,
                 }
             }
             Purpose::Compensation(row) => {
