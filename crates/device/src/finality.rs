@@ -237,7 +237,10 @@ impl<D: Disk> Device<D> {
     /// Until the owner's first comparison after a start, the disk may be an old one. It is known to be while she waits for a
     /// later block of hers.
     fn has_compared_chain(&self) -> bool {
+        // A new ledger key can void the leaf that the last blocks in her wallet log follow.
+        let lacks_logged_blocks = self.role.wallet().is_some() && self.owner().is_some_and(|it| it.has_unheld_blocks());
         self.owner().is_none_or(|owner| owner.has_compared())
+            && !lacks_logged_blocks
             && !self.can_overrule_signing()
             && !self.is_restoring_stand_in()
     }

@@ -114,11 +114,11 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         let (mut first, mut passed) = (None, Vec::new());
         for at in self.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost) {
             first = Some(at);
-            if let Some(known) = milestones.get(&at) {
-                first = Some(*known);
-                break;
-            }
             if lattice.fields(at).seq.is_multiple_of(MILESTONE_BLOCKS) {
+                if let Some(known) = milestones.get(&at) {
+                    first = Some(*known);
+                    break;
+                }
                 passed.push(at);
             }
         }

@@ -59,10 +59,12 @@ impl Mesh {
     /// Has the richest phone give a cheat money to spend twice again, unless he has some. All must be in reach.
     pub async fn fund(&self, cheat: usize) -> Result<()> {
         let twin = self.plan.twin(cheat).with_context(|| format!("{} is no cheat", self.name(cheat)))?;
-        // Once all is final, both of his phones go on from the same block.
+        // Once all is final, both of his phones go on from the same block. One that has had a block of the other's asks the
+        // ledger again, and would wait two minutes for that if it were cut off first.
         let settled = |least: i64| async move {
             let (one, other) = (self.status(cheat).await.told?, self.status(twin).await.told?);
-            (one.provisional == 0 && one.digest == other.digest).then_some(())?;
+            let may_sign = one.may_sign == Some(true) && other.may_sign == Some(true);
+            (may_sign && one.provisional == 0 && one.digest == other.digest).then_some(())?;
             let (account, twins) = (self.account(cheat, cheat).await?, self.account(twin, twin).await?);
             (account == twins && account.final_balance >= least).then_some(account)
         };

@@ -188,6 +188,11 @@ impl Owner {
         entries
     }
 
+    /// Whether her wallet log has blocks that her store has not taken, since it lacks those before them.
+    pub fn has_unheld_blocks(&self) -> bool {
+        !self.not_yet_inserted.is_empty()
+    }
+
     /// The block to sign after.
     fn head(&self, view: &dyn View) -> Option<BlockId> {
         self.stored_head(view).filter(|head| !self.authorship.doubts(view, head))
