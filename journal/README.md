@@ -122,7 +122,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B15 | [A flip that was withheld came as an ordinary change](b15-withheld-flip.md) |
 | B15 | [A stale certified node took finality back](b15-stale-certified-node.md) |
 | B15 | [A full node that knew that it was behind denied an enrolled account](b15-denied-while-behind.md) |
-| B15 | [A light wallet could tell a balance without the last blocks in its wallet log](b15-unheld-logged-blocks.md) |
+| B15 | [A restored light wallet did not hold the last blocks in its wallet log](b15-unheld-logged-blocks.md) |
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A light payee's lost payments stayed `waiting` beyond the cheat's anchored head](b16-dead-branch-beyond-the-head.md) |

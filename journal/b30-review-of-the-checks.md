@@ -194,9 +194,9 @@ By testers who wrote none of these, and by reading only. They found 789833f, 032
 | acd6139f | A write-off is tested before and after the stand-in lists it | Yes. |
 | 3ebec5eb | A test of payouts waits for the agency's node | A little weaker: it no longer runs `grants` straight after an empty start. |
 | 25524b9a | The ledger of the tip check's tests catches up after 6 s | It had dropped the slow start, which is back. |
-| Seed 2114 | A wallet's logged blocks may wait for a new leaf | The first version was weaker, and hid [a bug](b15-unheld-logged-blocks.md). It has the condition that its reader asked for. |
+| Seed 2114 | A wallet's logged blocks may wait for a new leaf | The first version was weaker. [It now has](b15-unheld-logged-blocks.md) the condition that its reader asked for. |
 
 Three failures of the suite itself had these causes:
-- `bounced_payment_stops_the_gateway` used 5.1 s of processor time against a limit of 5, and 4.97 s at cb9be45. The prover looked every block of a lost branch up among its milestones, and now looks up only those that can be there.
+- `bounced_payment_stops_the_gateway` used 5.1 s of processor time against a limit of 5, and 4.97 s at cb9be45. The prover looked every block of a lost branch up among its milestones, and now looks up only those that can be there. It is still near its limit: on a saturated machine it took 5.5 s after that.
 - The map of `kestrel sim --stay` sometimes failed to stage a second double spend. It cut the valleys off while one of the cheat's phones was still comparing its chain, and now waits for that. Why that phone's wait has become longer was not isolated.
 - A new test of the ledger used PostgreSQL while another suite changed the server's settings, and now takes its turn with those.

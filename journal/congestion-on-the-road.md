@@ -101,3 +101,15 @@ A payee also delivers the run herself once its payer has delivered none of it fo
 **Cost.** The stall is told to wait until she has delivered the run. A payer who stalls for 15 s has her run sent by each of her payees.
 
 **Open.** The stall judges each payment's progress apart, and asks about 64 a round trip. With 1,500 payments that outlasts the 60 s, and `nor_is_the_last_of_a_dead_payer_s_1500…` is expected to fail. Judging it once for each payer was not tried.
+
+## Three fresh seeds at 369bbeb6
+Release build, one run at a time, on an otherwise idle machine with 32 cores. These are all the runs; none was repeated.
+
+| Seed | Passed | Broken promises | Settled (limit 120 s) | Orders saved | Median radio | To final, median and p99 | To saved, p99 |
+|---|---|---|---|---|---|---|---|
+| 640213 | yes | 0 of 12 | 97.6 s | 8,319 of 8,387 (27 refused) | 1.68 MB | 62 s, 182 s | 7.7 s |
+| 918377 | yes | 0 of 12 | 109.3 s | 8,383 of 8,438 | 1.80 MB | 92 s, 170 s | 7.1 s |
+| 275549 | yes | 0 of 12 | 49.7 s | 8,410 of 8,469 | 1.71 MB | 81 s, 170 s | 7.7 s |
+
+Orders neither saved nor refused: 41, 55 and 59. Misses (not saved within 10 s): 45, 58 and 66.
+The closest run had 11 s to spare. Seed 52361, which failed before, was not run, so this does not show that it is cured.
