@@ -17,3 +17,5 @@ Keys with Arabic, outer spaces, a tab or 40,000 characters each paid once when t
 
 **`key restore` and certificates.** A tester noticed that a restored key file has no node certificate, and that only the operator's guide said so. The phrase cannot hold one, so the command now says that it must be accepted again.
 `a_voucher_comes_back_through_two_light_wallets` requires those words.
+
+**`history --last 0`.** A tester saw it print "no payments yet" for a wallet that had some, since it asked for none. The command now refuses 0. Shown by `history_refuses_to_list_no_payments` in `crates/kestrel/tests/agency.rs`.

@@ -81,6 +81,9 @@ pub enum Finding {
     /// That row pays for more than the evidence shows.
     #[error("decision {0} pays more than that person has lost to that cheat")]
     Overpaid(usize),
+    /// An export has one decision at most for each loss.
+    #[error("decision {0} is about the same loss as an earlier one")]
+    Repeated(usize),
 }
 
 /// Evidence that has been proved, and all that follows from it.
@@ -213,9 +216,13 @@ impl Audit {
         }
     }
 
-    /// Requires each decision to be the agency's, and within a loss. Returns them.
+    /// Requires each decision to be the agency's, within a loss, and the only one about that loss. Returns them.
     pub fn check_decisions(&self, file: &[u8]) -> Result<Vec<Decision>, Finding> {
         let decisions = Decision::read_all(self.lattice.network(), file).map_err(Finding::Decision)?;
+        let mut decided = BTreeSet::new();
+        if let Some(index) = decisions.iter().position(|decision| !decided.insert((decision.victim, decision.cheat))) {
+            return Err(Finding::Repeated(index + 1));
+        }
         let overpaid = decisions.iter().position(|decision| decision.loss(&self.losses.claims).is_none());
         overpaid.map_or(Ok(decisions), |index| Err(Finding::Overpaid(index + 1)))
     }
@@ -236,11 +243,14 @@ impl Audit {
         format!("payee,payer,receive,send,verdict\n{}", String::from_iter(rows))
     }
 
-    /// Requires exactly those claims.
-    pub fn check_missing_sends(&self, file: &str) -> Result<(), Finding> {
-        match first_difference(&self.missing_sends_csv(), file) {
+    /// Requires exactly those claims. Earlier builds wrote no such file, so an export may lack it. If that leaves any
+    /// claim out, this returns what the file would have held, which the auditor must be shown.
+    pub fn check_missing_sends(&self, file: Option<&str>) -> Result<Option<String>, Finding> {
+        let due = self.missing_sends_csv();
+        let Some(file) = file else { return Ok((due.lines().count() > 1).then_some(due)) };
+        match first_difference(&due, file) {
             Some((line, due)) => Err(Finding::MissingSend { line, due }),
-            None => Ok(()),
+            None => Ok(None),
         }
     }
 

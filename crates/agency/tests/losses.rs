@@ -201,6 +201,25 @@ fn an_audit_accepts_only_the_agencys_own_decisions_within_a_loss() {
         assert_eq!(check(file(&decision, 0).replace(honest, doctored)), Err(Finding::Decision(1)));
     }
     assert_eq!(check(file(&decision, 4)), Err(Finding::Decision(1)));
+    for again in [decision.clone(), Decision { cents: 99, ..decision.clone() }] {
+        let row = String::from_utf8(again.signed_row(network, &town.keys[0])).unwrap();
+        assert_eq!(check(file(&decision, 0) + &row), Err(Finding::Repeated(2)));
+    }
+}
+
+/// A decision is made after the export, so the folder without it is just the folder as it was before.
+#[test]
+#[should_panic(expected = "the audit passes without the decision")]
+fn an_audit_fails_if_a_decision_has_been_taken_out() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    let (network, [cheat, victim]) = (&town.fixture.network, [CHEAT, 4].map(|account| town.heads[account].account));
+    let audit = Audit::of(network, &evidence(&town)[..]).unwrap();
+    let decision = Decision { victim, cents: 100, cheat, by: "Amal".into(), reason: "b".into(), time: "May".into() };
+    let header = format!("{DECISIONS_HEADER}\n").into_bytes();
+    assert!(audit.check_decisions(&[header.clone(), decision.signed_row(network, &town.keys[0])].concat()).is_ok());
+    assert!(audit.check_decisions(&header).is_err(), "the audit passes without the decision");
 }
 
 #[test]
@@ -312,8 +331,11 @@ fn a_claim_is_listed_for_as_long_as_its_send_is_missing() {
     let header = "payee,payer,receive,send,verdict\n";
     let file = format!("{header}{},{},{receive},{source},waiting\n", receive.account, source.account);
     assert_eq!(audit(&town).missing_sends_csv(), file);
-    assert!(audit(&town).check_missing_sends(header).is_err());
+    assert!(audit(&town).check_missing_sends(Some(header)).is_err());
+    assert_eq!(audit(&town).check_missing_sends(Some(&file)), Ok(None));
+    assert_eq!(audit(&town).check_missing_sends(None), Ok(Some(file)), "deleting the file must hide nothing");
     town.sign(3, late.body);
+    assert_eq!(audit(&town).check_missing_sends(None), Ok(None));
     assert_eq!(audit(&town).missing_sends_csv(), header);
 }
 

@@ -439,3 +439,9 @@ fn answers_that_are_accepted_at_once_and_through_a_link_all_reach_the_key_file()
         assert!(file.enrolment.is_some() && file.node_certificate.is_some());
     }
 }
+
+/// It used to say "no payments yet".
+#[test]
+fn history_refuses_to_list_no_payments() {
+    Machine::new().refuses("kestrel history --last 0 --data phone", "--last");
+}

@@ -82,10 +82,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let postings = busy("checking the postings", || audit.check_postings(postings).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
     audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
-    // Earlier versions did not write this file.
-    if dir.join(MISSING_SENDS).exists() {
-        audit.check_missing_sends(&std::io::read_to_string(open(dir, MISSING_SENDS)?)?).context("FAILED")?;
-    }
+    let path = dir.join(MISSING_SENDS);
+    let listed = path.exists().then(|| fs::read_to_string(&path)).transpose().context(MISSING_SENDS)?;
+    let unlisted = audit.check_missing_sends(listed.as_deref()).context("FAILED")?;
     let decisions = decisions(&audit, dir)?;
 
     let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
@@ -101,6 +100,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         println!("{} forfeited {}, which was meant for {}", forfeit.send, money(forfeit.cents), forfeit.payee);
     }
     print_caps(&audit);
+    if let Some(file) = unlisted {
+        print!("This export has no {MISSING_SENDS}. The blocks give:\n{file}");
+    }
     for Decision { victim, cents, cheat, by, reason, time } in decisions {
         println!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents));
     }

@@ -4,6 +4,7 @@ pub mod api;
 pub mod words;
 
 use std::io::{IsTerminal, Write};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -30,8 +31,8 @@ pub enum Command {
         #[command(flatten)]
         node: Target,
         /// How many to list
-        #[arg(long, value_name = "N", default_value_t = 20)]
-        last: usize,
+        #[arg(long, value_name = "N", default_value = "20")]
+        last: NonZeroUsize,
         /// List them all
         #[arg(long, conflicts_with = "last")]
         all: bool,
@@ -116,7 +117,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Balance(node) => node.show(balance, words::balance),
         Command::History { node, last, all } => {
-            node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
+            node.show(|api| history(api, if all { usize::MAX } else { last.get() }), words::history)
         }
         Command::Claim { id, yes, node } => {
             node.report_signed(&node.ask(|api| claim(api, id, yes))?, words::claimed);
