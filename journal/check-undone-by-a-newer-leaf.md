@@ -12,6 +12,24 @@ The wallet compared the head in the node's old answer with the base that it held
 
 **Cost.** One number in memory for each payment that a node has lacked. If a gateway is behind the payer's leaf, the payment is `pending` and then `failed` until the gateway takes it, where it was accepted unchecked.
 
-## What remains
-That number is not in the log. After a restart, the answer of a node that was cut off is judged by the present base again (`nor_does_a_restart_after_that_leaf`, expected to fail).
-A fix needs a new record in the light wallet's log, and so a new folder format. It was not tried.
+## After a restart
+**How it showed.** The developer of the fix above noted it. That number was not in the log, so a restart judged the answer by the present base again, and the stall was told to accept.
+
+**Fix.** The answer's position in the log says what the number was: a start judges each answer by the leaves that come before it. An answer that is repeated after the base has moved is logged again.
+A compacted log has all its evidence in one place, so the answers up to the last one that a newer leaf would excuse go before the evidence (`Checks::compact`). No record or format has changed.
+
+**Tests.** `nor_does_a_restart_after_that_leaf`, `nor_does_a_restart_from_a_compacted_log`, and the control `a_node_that_had_no_opinion_has_none_after_a_restart`.
+
+**Cost.** An older answer that was rightly excused goes before the evidence too. After a restart from such a log, its payment is `failed` and not `unchecked`, until the node answers again or the payment is final.
+A log that an earlier build has compacted no longer has the order, and is read as it was then.
+
+## A compacted log put an old answer after a warning
+**How it showed.** The same developer found it by reading, and a test reproduced it. One report passed two payments, and a later one warned of the first. After a compaction and a restart, the first had passed again.
+
+**Cause.** The earlier report was kept for the second payment. Compaction sorted the reports by the hashes of their queries, and a node's last word in the log counts.
+
+**Fix.** Compaction keeps the order in which they were heard.
+
+**Test.** `a_compacted_log_does_not_put_a_node_s_earlier_word_after_its_warning`.
+
+**Cost.** One more number in memory for each payment that has an answer.

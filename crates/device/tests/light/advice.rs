@@ -571,6 +571,16 @@ fn a_payment_that_counts_just_as_the_last_link_goes_waits_for_its_check() {
 /// A certified node says that it lacks a payment that it could take, and hears no more from the stall. The payer's earlier
 /// block is then anchored, and she shows the stall that leaf. Returns the check after that.
 fn check_after_a_newer_leaf(is_gateway: bool, cuts_power: bool) -> Check {
+    let (mut mesh, send) = stall_with_a_newer_leaf(is_gateway);
+    if cuts_power {
+        mesh.wait(60);
+        mesh.cut_power(STALL);
+    }
+    assert!(mesh[GATEWAY].payment(&send).is_none());
+    mesh.check(STALL, &send)
+}
+
+fn stall_with_a_newer_leaf(is_gateway: bool) -> (Mesh, BlockId) {
     const PAYER: usize = 3;
     let mut mesh = Mesh::new("LGlll");
     mesh.chain(&[STALL, PAYER, 4]);
@@ -619,12 +629,7 @@ fn check_after_a_newer_leaf(is_gateway: bool, cuts_power: bool) -> Check {
     mesh.within(70, |mesh| mesh.check(STALL, &send) == Check::Failed);
     mesh.join(PAYER, STALL);
     mesh.within(5, |mesh| mesh[STALL].light_wallet().unwrap().held().covered_since(&earlier).is_some());
-    if cuts_power {
-        mesh.wait(60);
-        mesh.cut_power(STALL);
-    }
-    assert!(mesh[GATEWAY].payment(&send).is_none());
-    mesh.check(STALL, &send)
+    (mesh, send)
 }
 
 #[test]
@@ -640,7 +645,79 @@ fn nor_does_it_undo_the_word_of_a_node_that_was_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "the failed check was forgotten")]
 fn nor_does_a_restart_after_that_leaf() {
     assert!(check_after_a_newer_leaf(false, true) == Check::Failed, "the failed check was forgotten");
+}
+
+/// The stall starts again, rewrites her log, and starts from that.
+fn restart_from_compacted_log(mesh: &mut Mesh) {
+    assert!(mesh[STALL].keep_all());
+    mesh.configure(STALL, Config { light_slack_bytes: 0, ..Config::DEFAULT });
+    mesh.cut_power(STALL);
+    mesh.wait(1);
+    mesh.cut_power(STALL);
+}
+
+#[test]
+fn nor_does_a_restart_from_a_compacted_log() {
+    let (mut mesh, send) = stall_with_a_newer_leaf(false);
+    for _ in 0..2 {
+        restart_from_compacted_log(&mut mesh);
+        assert_eq!(mesh.check(STALL, &send), Check::Failed);
+    }
+}
+
+/// The node has not got as far as the leaf from which the stall holds the payer's chain, so it cannot take the payment.
+#[test]
+fn a_node_that_had_no_opinion_has_none_after_a_restart() {
+    const PAYER: usize = 3;
+    let mut mesh = Mesh::new("LGllG");
+    mesh.chain(&[LEDGER, 4, PAYER]);
+    mesh.wait(15);
+    let earlier = mesh.pay(PAYER, 4, 5);
+    mesh.wait(60);
+    assert!(mesh.is_final(PAYER, &earlier));
+    mesh.cut_off(PAYER);
+    mesh.chain(&[PAYER, STALL, GATEWAY]);
+    mesh.wait(15);
+    let send = mesh.pay(PAYER, STALL, 7);
+    mesh.within(5, |mesh| mesh.is_applied(STALL, &send));
+    mesh.wait(70);
+    assert!(mesh[GATEWAY].payment(&send).is_none());
+    assert_eq!(mesh.check(STALL, &send), Check::Unchecked);
+    assert!(mesh[STALL].keep_all());
+    mesh.cut_power(STALL);
+    assert_eq!(mesh.check(STALL, &send), Check::Unchecked);
+    restart_from_compacted_log(&mut mesh);
+    assert_eq!(mesh.check(STALL, &send), Check::Unchecked);
+}
+
+/// One report passes two payments, and a later one warns of one of them. The first is kept for the other payment.
+#[test]
+fn a_compacted_log_does_not_put_a_node_s_earlier_word_after_its_warning() {
+    const CHEAT: usize = 3;
+    // The hashes of the queries differ from one round to the next.
+    for relinks in 1..=8 {
+        let mut mesh = Mesh::new("LGll");
+        mesh.meddle(|_, _, message| match message {
+            Message::Light(Light::Supply(kestrel_light::Item::Cheat(_), _)) => Vec::new(),
+            _ => vec![message],
+        });
+        let earlier = mesh.town.send(CHEAT, GATEWAY, 5);
+        let sends = [mesh.town.send(CHEAT, STALL, 50), mesh.town.send(4, STALL, 50)];
+        mesh.publish_to(GATEWAY);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(60, |mesh| sends.iter().all(|send| mesh.check(STALL, send) == Check::Passed));
+        for _ in 0..relinks {
+            mesh.cut_off(STALL);
+            mesh.wait(130);
+            mesh.join(GATEWAY, STALL);
+            mesh.wait(10);
+        }
+        mesh.town.fork(CHEAT, &earlier, false);
+        mesh.publish_to(GATEWAY);
+        mesh.within(200, |mesh| mesh.check(STALL, &sends[0]) == Check::Failed);
+        restart_from_compacted_log(&mut mesh);
+        assert_eq!(sends.map(|send| mesh.check(STALL, &send)), [Check::Failed, Check::Passed], "{relinks}");
+    }
 }

@@ -7,6 +7,7 @@ use kestrel_proof::{Evidence, Judgement, StateRoot};
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
+use super::checks::base_of;
 use super::holdings::Owned;
 use super::{Entry, Gap, LightWallet};
 use crate::{Errand, ErrandKind, SignedConfirmation};
@@ -30,7 +31,7 @@ pub enum Record {
     Released(BlockId),
     /// The proof of a cheat, whose two blocks need not be rooted. It is empty if there was no room for it.
     Cheat(Address, Evidence),
-    /// A certified node's word on payments to the owner.
+    /// A certified node's word on payments to the owner. It is judged by the leaves that come before it in the log.
     Confirmation(Box<SignedConfirmation>),
     /// The newest state root that it has seen.
     Root(StateRoot),
@@ -129,10 +130,13 @@ impl LightWallet {
         self.review_all(clock, false);
         self.payments.forget_anchored();
 
+        let is_disputable = |send: &BlockId| self.payments.get(send).is_some_and(Entry::is_disputable);
+        let statements = self.checks.compact(is_disputable, |send| base_of(&self.holdings.held, send));
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
         log.extend(network.handover().cloned().map(Record::Handover));
         log.extend(self.root.map(Record::Root));
+        log.extend(statements.early);
         log.extend(held);
         log.extend(self.cheats.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
@@ -141,7 +145,7 @@ impl LightWallet {
         log.extend(self.payments.voided_proofs.iter().copied().map(Record::VoidedProof));
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
-        log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
+        log.extend(statements.late);
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
         if self.is_restored {
             log.push(Record::Restored);
@@ -166,7 +170,10 @@ impl LightWallet {
             Record::Witnessed(id, bytes) => self.holdings.add_witnessed(id, bytes),
             Record::Released(id) => self.holdings.release_witnessed(&id),
             Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
-            Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
+            Record::Confirmation(signed) => {
+                self.checks.hear(&signed, |_| true);
+                self.checks.note_bases(&signed, |send| base_of(&self.holdings.held, send));
+            }
             Record::Root(root) => self.root = Some(root),
             Record::Errand(id) => _ = self.errands.add(id),
             Record::ErrandEnded(id) => _ = self.remove_errand(&id),
