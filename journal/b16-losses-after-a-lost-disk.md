@@ -23,5 +23,15 @@ But her leaf alone makes a rejection final. A rejected payment that was further 
 
 **Cost.** A page with losses in it comes with a leaf, and up to about 150 bytes more for each loss. No format has changed.
 
-**What remains.** A page that a walker has carried, or that a node of an earlier build has sent, comes without those items, and she reads each page only once. She then gets back only the losses that some leaf had shown her by then:
-84 of 400 in `all_losses_come_back_with_pages_that_a_walker_has_brought`, which is expected to fail. A cure was not tried. The wallet would have to record which pages it had read without their items, which its log cannot yet say, and read them again at a full node.
+## Pages that a walker has brought
+**How it showed.** The developer of the last fix noted it. A page that a walker has carried, or that a node of an earlier build has sent, comes without those items. Of 400 losses, 84 came back.
+
+**Cause.** There were two. A receive in a gap of which her leaf said nothing got no entry, and each page was read only once. A receive in a page that was held as evidence got a closed entry with no verdict, and nothing asked for the item that would decide it.
+
+**Fix.** The wallet keeps each such receive until a leaf speaks of it, in the record that it already has for blocks of a gap (`Record::Anchored`). When a certified node is in reach and there is nothing else to ask,
+it asks for those pages again, and the items come with them (`light/src/wallet/hidden_claims.rs`). If some stay hidden it asks again after two minutes, then after twice as long each time, and at once when its route ends at another kind of node. No format or message has changed.
+
+**Tests.** `all_losses_come_back_with_pages_that_a_walker_has_brought`, with up to 1,200 losses, and two `so_do_they_if…`: a restart, a compacted log, and a first node that lacks her chain.
+
+**Cost.** Only an owner whose leaf came with part of a list hidden pays: one record in the log and in memory for each receive that it hid, until that is shown, and a second download of those pages.
+As before, a loss counts only once a node has sent the payment itself, which no walker does. A gap that an earlier build has read is not read again, and an earlier build drops these records when it compacts the log.

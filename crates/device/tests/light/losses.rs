@@ -1,7 +1,12 @@
 //! What the owner of a light wallet has lost comes back into her history after a lost disk, and counts against her limit.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
+use kestrel_light::{Item, Message as Light, Want};
 use kestrel_proof::Judgement;
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
@@ -190,12 +195,12 @@ fn more_losses_come_back_than_a_leaf_shows_by_itself() {
     }
 }
 
-/// She gets her chain back from a walker, and later reaches a gateway. Returns how many losses she then counts.
-fn losses_counted_after_a_walkers_pages(losses: usize) -> u64 {
+/// She gets her chain back from a walker. The cheat has anchored so many winners more, and her other losses are beyond those.
+fn stall_restored_by_a_walker(losses: usize, winners: usize) -> Mesh {
     const WALKER: usize = 5;
     let mut mesh = Mesh::new("LGllll");
     lose_beyond_anchored_head(&mut mesh, losses, 1, true);
-    (0..losses).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
+    (0..winners).for_each(|_| _ = mesh.town.send(CHEAT, STRANGER, 1));
     (0..300).for_each(|_| _ = mesh.town.pay(STRANGER, STALL, 1));
     mesh.town.anchor();
     mesh.publish();
@@ -210,15 +215,65 @@ fn losses_counted_after_a_walkers_pages(losses: usize) -> u64 {
         mesh.wait(60);
     }
     assert!(mesh[STALL].may_sign(), "the walker has not brought her chain");
-    mesh.join(GATEWAY, STALL);
-    mesh.wait(200);
-    lost(&mut mesh).unwrap() / 50
+    mesh
 }
 
-/// B16 in the README's known issues.
+/// She later reaches a gateway. Returns how many losses she then counts.
+fn losses_counted_at_a_gateway(mesh: &mut Mesh) -> u64 {
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(200);
+    lost(mesh).unwrap() / 50
+}
+
 #[test]
-#[should_panic(expected = "some losses no longer count")]
 fn all_losses_come_back_with_pages_that_a_walker_has_brought() {
-    assert_eq!(losses_counted_after_a_walkers_pages(10), 10, "the control");
-    assert_eq!(losses_counted_after_a_walkers_pages(400), 400, "some losses no longer count");
+    for (losses, winners) in [(10, 10), (400, 400), (400, 0), (1200, 600)] {
+        let counted = losses_counted_at_a_gateway(&mut stall_restored_by_a_walker(losses, winners));
+        assert_eq!(counted, losses as u64, "some losses no longer count, with {winners} winners");
+    }
+}
+
+#[test]
+fn so_do_they_if_she_restarts_before_she_reaches_a_full_node() {
+    for light_slack_bytes in [Config::DEFAULT.light_slack_bytes, 0] {
+        let mut mesh = stall_restored_by_a_walker(400, 400);
+        assert!(mesh[STALL].keep_all());
+        mesh.configure(STALL, Config { light_slack_bytes, ..Config::DEFAULT });
+        for _ in 0..2 {
+            mesh.cut_power(STALL);
+            mesh.wait(1);
+        }
+        assert_eq!(losses_counted_at_a_gateway(&mut mesh), 400);
+    }
+}
+
+/// Counts the pages of her own chain that the stall asks for from now on.
+fn count_page_requests(mesh: &mut Mesh) -> Rc<Cell<usize>> {
+    let (count, stall) = (Rc::new(Cell::new(0)), mesh.address(STALL));
+    let counter = count.clone();
+    mesh.meddle(move |from, _, message| {
+        if let (STALL, Message::Light(Light::Query { query, .. })) = (from, &message) {
+            let is_page = |want: &&Want| matches!(want.item, Item::Tail(last, _) if last.account == stall);
+            counter.set(counter.get() + query.question.wants.iter().filter(is_page).count());
+        }
+        vec![message]
+    });
+    count
+}
+
+#[test]
+fn so_do_they_if_the_first_full_node_lacks_her_chain_and_she_then_stops_asking() {
+    const BEHIND: usize = 4;
+    let mut mesh = stall_restored_by_a_walker(400, 400);
+    mesh.start_as(BEHIND, 'G', kestrel_store::MemoryDisk::default());
+    let requests = count_page_requests(&mut mesh);
+    mesh.join(BEHIND, STALL);
+    mesh.wait(600);
+    assert!(requests.get() <= 30, "{} pages", requests.get());
+    mesh.cut_off(BEHIND);
+    assert_eq!(losses_counted_at_a_gateway(&mut mesh), 400);
+
+    requests.set(0);
+    mesh.wait(4000);
+    assert_eq!(requests.get(), 0);
 }

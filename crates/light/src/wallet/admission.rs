@@ -129,6 +129,7 @@ impl LightWallet {
         self.payments.invalidate_changed(&self.holdings.held, &changes);
         self.review(clock, false);
         if changes.revised.contains(&self.me) {
+            self.review_hidden_claims(clock);
             self.ask_about_covered_payments();
         }
         for account in &changes.accounts {

@@ -11,6 +11,7 @@ use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
+use super::hidden_claims::Rereading;
 use super::{LightWallet, Record};
 
 /// Anchored blocks of the owner's that her history does not reflect.
@@ -78,7 +79,11 @@ impl LightWallet {
                 _ => id,
             };
             self.records.extend(self.payments.list_anchored(&self.holdings.held, &self.config, id, &block.body));
-            if undecided.contains(&id.seq) || self.open_entry(&send).is_some() {
+            if self.payments.is_hidden_claim(&self.holdings.held, &id, &block.body) {
+                self.records.push(Record::Anchored(id, block.body.clone()));
+                self.payments.note_hidden_claim(id, block.body);
+                self.rereading = Rereading::default();
+            } else if undecided.contains(&id.seq) || self.open_entry(&send).is_some() {
                 self.records.push(Record::Anchored(id, block.body.clone()));
                 self.payments.note_anchored(id, block.body);
             }

@@ -45,6 +45,8 @@ pub(super) struct Payments {
     pub is_signing: bool,
     /// Blocks of hers that were read in a gap, by sequence number. They are anchored, though the evidence does not show that.
     anchored: BTreeMap<u32, (BlockId, Body)>,
+    /// Those of them that are receives of which no leaf of hers has shown how they ended. Any may be a loss.
+    hidden_claims: BTreeSet<u32>,
     entries: BTreeMap<BlockId, Entry>,
     by_number: BTreeMap<u32, BlockId>,
     open: BTreeSet<BlockId>,
@@ -77,6 +79,11 @@ impl Entry {
         !self.judgement.is_final || self.claim.is_some() && self.judgement.verdict != Verdict::Applied
     }
 
+    /// Whether it was closed for her anchored receive alone, and has no verdict yet.
+    fn is_closed_undecided(&self) -> bool {
+        self.closed_at.is_some() && self.terms.is_none() && !self.judgement.is_final
+    }
+
     /// The entry of a payment to the owner, with a claim that she has not just signed. If she did not know of that claim,
     /// the payment is an old one, however lately it was listed.
     fn with_earlier_claim(self, claim: BlockId) -> Self {
@@ -95,6 +102,7 @@ impl Payments {
             memory: Memory::new(open),
             is_signing: false,
             anchored: BTreeMap::new(),
+            hidden_claims: BTreeSet::new(),
             entries: BTreeMap::new(),
             by_number: BTreeMap::new(),
             open: BTreeSet::new(),
@@ -148,10 +156,81 @@ impl Payments {
         self.anchored.insert(id.seq, (id, body));
     }
 
-    /// Forgets those that bear on no open payment.
+    /// Forgets those that bear on no open payment, and are no hidden claims.
     pub fn forget_anchored(&mut self) {
         let undecided: BTreeSet<u32> = self.open_own_blocks().map(|id| id.seq).collect();
-        self.anchored.retain(|seq, _| undecided.contains(seq));
+        self.anchored.retain(|seq, _| undecided.contains(seq) || self.hidden_claims.contains(seq));
+    }
+
+    /// Whether an anchored block of hers is a receive of which her leaves say nothing, and that no entry decides or follows.
+    pub fn is_hidden_claim(&self, held: &PartialLattice, id: &BlockId, body: &Body) -> bool {
+        let Body::Receive { source } = body else { return false };
+        source.account != self.owner
+            && self.get(source).is_none_or(Entry::is_closed_undecided)
+            && held.judge_by_anchored_claim(id, source, Amount::MIN).is_none()
+    }
+
+    /// Keeps such a receive.
+    pub fn note_hidden_claim(&mut self, id: BlockId, body: Body) {
+        self.hidden_claims.insert(id.seq);
+        self.note_anchored(id, body);
+    }
+
+    /// Keeps the receive of a payment that has an entry, if it is one. A page that was held as evidence leaves such entries.
+    fn note_if_claim_is_hidden(&mut self, held: &PartialLattice, source: BlockId) {
+        let body = Body::Receive { source };
+        if let Some(claim) = self.get(&source).and_then(|entry| entry.claim)
+            && self.is_hidden_claim(held, &claim, &body)
+        {
+            self.note_hidden_claim(claim, body);
+        }
+    }
+
+    /// Finds them again after a start. A leaf may have reached the log without the entries that follow from it.
+    pub fn find_hidden_claims(&mut self, held: &PartialLattice) {
+        for (seq, (_, body)) in &self.anchored {
+            if matches!(body, Body::Receive { source } if self.entries.get(source).is_none_or(Entry::is_closed_undecided))
+            {
+                self.hidden_claims.insert(*seq);
+            }
+        }
+        for send in self.unseen.clone() {
+            self.note_if_claim_is_hidden(held, send);
+        }
+    }
+
+    /// The lowest and the highest of them before a sequence number.
+    pub fn hidden_claims_before(&self, seq: u32) -> Option<(BlockId, BlockId)> {
+        let (first, last) = (self.hidden_claims.first()?, self.hidden_claims.range(..seq).next_back()?);
+        Some((self.anchored[first].0, self.anchored[last].0))
+    }
+
+    /// Takes in those of which a leaf speaks by now, from the top down as in a gap.
+    pub fn list_hidden_claims(&mut self, held: &PartialLattice, config: &Config) -> Vec<Record> {
+        let mut records = Vec::new();
+        for seq in std::mem::take(&mut self.hidden_claims).into_iter().rev() {
+            let (id, body) = self.anchored[&seq].clone();
+            records.extend(self.list_anchored(held, config, id, &body));
+            if self.is_hidden_claim(held, &id, &body) {
+                self.hidden_claims.insert(seq);
+            } else if let Body::Receive { source } = body {
+                records.extend(self.judge_unseen(held, id, source));
+            }
+        }
+        records
+    }
+
+    /// Has the send of a closed entry with no verdict fetched again. A rejection is final without it.
+    fn judge_unseen(&mut self, held: &PartialLattice, claim: BlockId, send: BlockId) -> Option<Record> {
+        let old = *self.get(&send).filter(|entry| entry.is_closed_undecided())?;
+        let judgement = held.judge_by_anchored_claim(&claim, &send, Amount::MIN)?;
+        if judgement.verdict == Verdict::Applied {
+            self.store(send, old);
+            return None;
+        }
+        let entry = Entry { judgement, closed_at: Some(held.last_root()), ..old };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
     }
 
     pub fn unproved_claims(&self) -> impl Iterator<Item = &BlockId> {
@@ -341,6 +420,7 @@ impl Payments {
         }
         self.memory.start_again(open);
         self.anchored.clear();
+        self.hidden_claims.clear();
     }
 
     /// Reopens the payments that were closed on the word of a replaced ledger key, and that the owner's leaf under the
@@ -402,6 +482,7 @@ impl Payments {
             }
             if !is_unchanged && !is_one_too_many {
                 self.store(send, Entry { number: old.map_or(self.next_number, |old| old.number), ..entry });
+                self.note_if_claim_is_hidden(&holdings.held, send);
                 changed.insert(send);
             }
         }

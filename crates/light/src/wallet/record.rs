@@ -47,7 +47,7 @@ pub enum Record {
     ErrandEnded(BlockId),
     /// The owner's anchored blocks that she has yet to read.
     Gap(Option<Gap>),
-    /// A block that she has read in a gap, and that bears on an open payment.
+    /// A block that she has read in a gap, and that bears on an open payment or is a receive whose verdict no leaf has shown.
     Anchored(BlockId, Body),
     /// The signed runs up to a witnessed block whose chain has lost its base.
     Unrooted(BlockId, Evidence),
