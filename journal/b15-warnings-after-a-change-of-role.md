@@ -27,3 +27,13 @@ Importing the cheats' proofs into the lattice would cover only those that chain 
 - A node with any warning traces each payment to its owner. One with no room for the file stays with its stand-in.
 - The warnings are for the owner alone. `accounts/ADDRESS` and the node's answers to others still say only what its blocks prove.
 - A stand-in takes no inherited check, since it starts only within reach of a certified node, and asks that itself.
+
+## A stand-in was not told
+**How it showed.** A reviewer noticed that `StandIn::resume` did not pass on the known cheats, and a test reproduced it. A node with a stand-in ran as a light wallet, learnt of a cheat, and became a full node again. The stand-in resumed, and accepted the cheat's payment.
+A second test showed that no stand-in was told of a failed check, so a certified node that knew less could pass that payment.
+
+**Fix.** A stand-in takes the cheats and the failed checks both when it starts and when it resumes (`StandIn::heed`).
+
+**Tests.** `a_stand_in_that_resumes_knows_the_cheats_of_the_light_log` and `a_failed_check_stays_failed_on_a_stand_in`.
+
+**Cost.** Such a check stands until the payment is final, as it does on the lattice.

@@ -17,6 +17,7 @@ use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_eviden
 use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
+use kestrel_wallet::full::Warnings;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
@@ -113,6 +114,7 @@ impl<D: Disk> StandIn<D> {
         disk: &mut D,
         lattice: &Lattice<impl BlockStore>,
         identity: &Identity,
+        warnings: &Warnings,
         seed: &[u8; 32],
     ) -> Result<Option<Box<Self>>, Error> {
         if !was_serving(disk, &identity.address())? {
@@ -120,8 +122,19 @@ impl<D: Disk> StandIn<D> {
             return Ok(None);
         }
         let mut stand_in = Self::open(disk, lattice, identity, seed)?;
+        stand_in.heed(warnings);
         stand_in.is_serving = true;
         Ok(Some(stand_in))
+    }
+
+    /// Takes what the device's other stores have known against payments.
+    fn heed(&mut self, warnings: &Warnings) {
+        for cheat in &warnings.cheats {
+            self.light.wallet.note_known_cheat(*cheat);
+        }
+        for send in &warnings.failed {
+            self.light.wallet.note_failed_check(*send);
+        }
     }
 
     fn open(
@@ -247,10 +260,19 @@ impl<D: Disk> Full<D> {
         }
     }
 
+    /// One that serves waits for the backlog as long as the lattice would, unless a certified node answers.
+    fn share_lag(&mut self) {
+        let is_waiting = self.lag().waits_from.is_some();
+        if let Some(stand_in) = self.serving_stand_in_mut() {
+            stand_in.wallet.set_awaits_backlog(is_waiting);
+        }
+    }
+
     /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, refusals and payments to the owner.
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
         self.share_standing_leaf(cx);
+        self.share_lag();
         let (Some(stand_in), Some(account), lattice) = (&mut self.stand_in, &mut self.account, &self.lattice) else {
             return;
         };
@@ -554,8 +576,8 @@ impl<D: Disk> Device<D> {
             }
         };
         stand_in.light.wallet.set_config(cx.config);
-        for cheat in full.account.iter().flat_map(|account| &account.warnings.cheats) {
-            stand_in.light.wallet.note_known_cheat(*cheat);
+        if let Some(account) = &full.account {
+            stand_in.heed(&account.warnings);
         }
         for entry in entries {
             if let LogEntry::Signed { block, signature, .. } = entry {
@@ -582,6 +604,7 @@ impl<D: Disk> Device<D> {
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
         tracing::info!("this node is far behind, so a light wallet serves its owner until it has caught up");
         full.stand_in.as_mut().expect("it was just compared").is_serving = true;
+        full.share_lag();
         full.stand_ins.changes += 1;
         self.change_store()
     }

@@ -218,6 +218,76 @@ fn spent_money_is_not_accepted_after_half_an_hour_of_one_download() {
     assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
 }
 
+/// The ledger was in reach for long enough to start a stand-in. It has gone, and the backlog is still arriving.
+fn village_with_stand_in(meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
+    let mut mesh = village_with_backlog('F', meanwhile);
+    mesh.cut_off(PAYER);
+    mesh.join(LEDGER, TOWN);
+    mesh.within(200, |mesh| mesh[NODE].has_stand_in());
+    mesh.cut_off(LEDGER);
+    mesh.wait(200);
+    mesh
+}
+
+/// The town's node sends no more pieces, and answers no light wallet.
+fn pay_stand_in(mesh: &mut Mesh) -> BlockId {
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
+        Message::Light(Light::Report(..)) if from == TOWN => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(PAYER, NODE);
+    mesh.wait(10);
+    mesh.pay(PAYER, NODE, 49)
+}
+
+#[test]
+fn a_stand_in_does_not_accept_spent_money_unchecked_while_the_backlog_arrives() {
+    for cuts_power in [false, true] {
+        let mut mesh = village_with_stand_in(spend_all);
+        let send = pay_stand_in(&mut mesh);
+        if cuts_power {
+            mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+            mesh.cut_power(NODE);
+            mesh.chain(&[TOWN, NODE, PAYER]);
+        }
+        mesh.throughout(300, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
+        assert!(mesh[NODE].has_stand_in());
+        assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Wait));
+        // The link stays up, since a stall that is cut off does not wait.
+        mesh.stop_meddling();
+        mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
+        assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Refuse));
+    }
+}
+
+#[test]
+fn it_accepts_honest_money_once_the_backlog_has_come_or_stopped_or_the_wait_is_over() {
+    let endings: [fn(&mut Mesh); 3] = [
+        finish_download,
+        |mesh| mesh.cut_off(TOWN),
+        |mesh| mesh.wait((Timer::ClaimedCheckpoints.period() + Timer::Hearsay.period()).as_secs()),
+    ];
+    for end_wait in endings {
+        let mut mesh = village_with_stand_in(|_| {});
+        let send = pay_stand_in(&mut mesh);
+        mesh.throughout(60, |mesh| !is_accepted(mesh, NODE, &send));
+        end_wait(&mut mesh);
+        mesh.within(150, |mesh| is_accepted(mesh, NODE, &send) && mesh.is_claimed(NODE, &send));
+    }
+}
+
+#[test]
+fn a_backlog_takes_back_no_advice_of_a_stand_in_s() {
+    let mut mesh = village_with_stand_in(|_| {});
+    mesh.cut_off(TOWN);
+    mesh.wait(200);
+    let send = pay_stand_in(&mut mesh);
+    mesh.within(10, |mesh| mesh.is_claimed(NODE, &send));
+    begin_download(&mut mesh);
+    mesh.throughout(60, |mesh| mesh[NODE].has_stand_in() && is_accepted(mesh, NODE, &send));
+}
+
 /// Every checkpoint reaches the node a second after its state root.
 #[test]
 fn a_busy_mesh_that_is_always_some_checkpoints_behind_delays_nothing() {

@@ -107,8 +107,7 @@ fn a_light_wallet_knows_the_cheats_of_the_block_log() {
 }
 
 /// The certified node knows that the money is a cheat's, and its proof of the fork does not reach her.
-#[test]
-fn a_failed_check_stays_failed() {
+fn stall_with_a_failed_check() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGlFGl");
     mesh.meddle(|_, _, message| match message {
         kestrel_device::Message::Light(kestrel_light::Message::Supply(kestrel_light::Item::Cheat(_), _)) => Vec::new(),
@@ -120,6 +119,12 @@ fn a_failed_check_stays_failed() {
     mesh.publish_to(AWARE);
     mesh.within(60, |mesh| mesh.is_applied(OWNER, &send) && mesh.check(OWNER, &send) == Check::Failed);
     assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 0);
+    (mesh, send)
+}
+
+#[test]
+fn a_failed_check_stays_failed() {
+    let (mut mesh, send) = stall_with_a_failed_check();
     change_role(&mut mesh);
     assert_stays_risky(&mut mesh, UNAWARE, &send);
 }
@@ -192,5 +197,40 @@ fn a_cheat_whom_only_a_stand_in_knows_is_kept_on_going_back() {
     let send = mesh.town.send(CHEAT, OWNER, 50);
     give_branch(&mut mesh, GATEWAY, &send);
     mesh.cut_off(LEDGER);
+    assert_stays_risky(&mut mesh, GATEWAY, &send);
+}
+
+/// The stand-in's files stay in the folder while the device is a light wallet.
+#[test]
+fn a_stand_in_that_resumes_knows_the_cheats_of_the_light_log() {
+    let mut mesh = Mesh::new("LGFFGl");
+    go_over_to_stand_in(&mut mesh);
+    mesh.wait(30);
+    change_role(&mut mesh);
+    fork(&mut mesh, AWARE);
+    mesh.join(AWARE, OWNER);
+    mesh.within(30, |mesh| mesh[OWNER].owners_wallet().unwrap().cheats().len() == 1);
+    change_role(&mut mesh);
+    assert!(mesh[OWNER].has_stand_in());
+    let send = mesh.town.send(CHEAT, OWNER, 50);
+    give_branch(&mut mesh, GATEWAY, &send);
+    mesh.cut_off(LEDGER);
+    assert_stays_risky(&mut mesh, GATEWAY, &send);
+}
+
+/// The node that answers the stand-in knows nothing of the fork.
+#[test]
+fn a_failed_check_stays_failed_on_a_stand_in() {
+    let (mut mesh, send) = stall_with_a_failed_check();
+    change_role(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(5);
+    mesh.pay(GATEWAY, UNAWARE, 1);
+    mesh.wait(5);
+    mesh.cut_off(LEDGER);
+    give_branch(&mut mesh, GATEWAY, &send);
+    hold_up_download(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(300, |mesh| mesh[OWNER].has_stand_in());
     assert_stays_risky(&mut mesh, GATEWAY, &send);
 }
