@@ -131,6 +131,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
+| B17, B19 | [A pause ended a check, or the look-up of a payee](b17-pause-ended-a-check.md) |
+| B17 | [Spending a payment above the limit turned it into "Hand it over"](b17-spent-above-the-limit.md) |
 | B17 | [An old write-off hid a new loss](b17-old-write-off.md) |
 | B17 | [After a lost disk a stall was shown a loss that she never had](b17-loss-that-she-never-had.md) |
 | B17 | [A full node that knew that it was behind said "Hand it over" for spent money](b17-full-node-that-is-behind.md) |

@@ -1,12 +1,12 @@
 //! When the device next wants waking.
 //!
-//! Each flush looks at everything that could be due, and so books every timer that is running: see [`Clock`]. What
+//! Each flush looks at everything that could be due, and so books every timer that is running: see [`kestrel_sync::Clock`]. What
 //! one part of the device leaves for another needs no timer of its own, since any activity earns one more flush.
 
 use std::time::Duration;
 
 use kestrel_store::Disk;
-use kestrel_sync::{Clock, Timer};
+use kestrel_sync::Timer;
 
 use crate::Device;
 
@@ -40,9 +40,10 @@ impl<D: Disk> Device<D> {
 
     /// A flush begins, and will book its wake-ups afresh.
     pub(crate) fn wake(&mut self, now: Duration) {
-        let now = now.max(self.cx.clock.now());
-        self.sleep.has_news |= self.cx.clock.wake_at().is_some_and(|at| at <= now);
-        self.cx.clock = Clock::at(now);
+        let clock = &mut self.cx.clock;
+        clock.advance(now);
+        self.sleep.has_news |= clock.wake_at().is_some_and(|at| at <= clock.now());
+        clock.clear();
     }
 
     /// A flush ends.

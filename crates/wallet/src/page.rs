@@ -144,11 +144,13 @@ impl<'a> Page<'a> {
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
+        let at_risk = self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved });
         let context = AdviceContext {
             caught_up: self.view.is_caught_up(),
             may_have_claimed: may_lack_blocks && !state.claimed,
             equivocation: self.view.is_disputed(),
-            at_risk: self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved }),
+            // Spending a payment's money does not make that payment any safer.
+            at_risk: at_risk.max(state.moved),
             limit: self.limit.cents,
         };
         match context.advise(state, trace.funds.origin, trace.check) {

@@ -46,7 +46,7 @@ impl Wait {
     fn poll(&mut self, clock: &Clock, is_needed: bool, limit: Timer) -> bool {
         let now = clock.now();
         if self.is_needed {
-            self.spent += now - self.needed_at;
+            self.spent += now - clock.listening_since(self.needed_at);
         }
         if self.is_needed || is_needed {
             self.needed_at = now;

@@ -40,6 +40,20 @@ fn payments_that_come_together_are_not_all_accepted_past_the_limit() {
     }
 }
 
+#[test]
+fn a_payment_above_the_limit_stays_risky_when_she_has_spent_it() {
+    let mut mesh = Mesh::new("Lllll");
+    mesh.chain(&[1, 3, STALL, 4]);
+    mesh.wait(5);
+    let part = mesh.pay(1, 3, 1);
+    mesh.within(10, |mesh| mesh.is_claimed(3, &part));
+    let send = mesh.pay(3, STALL, 10_001);
+    mesh.within(10, |mesh| mesh.is_claimed(STALL, &send));
+    assert_eq!(advice(&mut mesh, &send), Some(Advice::Risky));
+    mesh.pay(STALL, 4, mesh.balance(STALL));
+    mesh.throughout(5, |mesh| advice(mesh, &send) == Some(Advice::Risky));
+}
+
 /// The gateway calls the payment applied. The stall is only short of its proof of funds, so the two do not disagree.
 #[test]
 fn a_payment_whose_proof_is_late_has_not_failed_its_check() {

@@ -129,6 +129,19 @@ fn nor_does_one_that_lacks_one_checkpoint_of_a_neighbour_s() {
 }
 
 #[test]
+fn nor_does_one_that_has_been_paused_for_the_length_of_that_wait() {
+    let mut mesh = village('F', spend_all);
+    meet_without_blocks(&mut mesh);
+    mesh.wait(15);
+    mesh.pause(NODE, 130);
+    meet_without_blocks(&mut mesh);
+    mesh.join(PAYER, NODE);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.throughout(60, |mesh| !is_accepted(mesh, NODE, &send));
+    assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Wait));
+}
+
+#[test]
 fn nor_does_one_whose_backlog_has_no_checkpoint() {
     let mut mesh = village('F', |_| {});
     mesh.join(TOWN, NODE);

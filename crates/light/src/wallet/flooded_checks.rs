@@ -53,7 +53,7 @@ impl FloodedChecks {
         let now = clock.now();
         for (node, kind) in self.nodes.iter_mut().zip(TRUSTED) {
             if node.is_asked {
-                node.silence += now.saturating_sub(self.followed_at);
+                node.silence += now.saturating_sub(clock.listening_since(self.followed_at));
             }
             if node.is_in_reach {
                 node.last_in_reach_at = now;
@@ -65,6 +65,8 @@ impl FloodedChecks {
         }
         self.followed_at = now;
 
+        // Its answer may have come during a pause, so it is flooded again.
+        self.open.take_if(|open| !open.has_timed_out && clock.listening_since(open.at) > open.at);
         // Even if the distance has been withdrawn, or a liar could make every check wait for almost its whole time.
         if let Some(open) = &mut self.open
             && !open.has_timed_out

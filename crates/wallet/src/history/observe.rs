@@ -51,7 +51,8 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
             }
         }
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {
-            (observation.is_due, observation.relied_on) = (true, moved);
+            // Until she has compared her chain she is shown no advice, and a start has forgotten which checks were pending.
+            (observation.is_due, observation.relied_on) = (true, if owner.has_compared() { moved } else { 0 });
         }
         None => {}
     }

@@ -1,0 +1,123 @@
+//! A time-out that ran while the device did not is no sign that nobody can answer.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::page::Limit;
+use kestrel_wallet::{Check, Order, Refusal};
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const RELAY: usize = 2;
+const STALL: usize = 3;
+const CHEAT: usize = 4;
+/// It knows nothing of the cheat's first phone.
+const FRIEND: usize = 5;
+const LIMIT: Limit = Limit { cents: 1_000_000, written_off: 0 };
+
+/// The stall is two slow links from the gateway.
+fn road() -> Mesh {
+    let mut mesh = Mesh::new("LGllll");
+    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL]);
+    mesh.wait(10);
+    mesh.delay(RELAY, GATEWAY, Duration::from_millis(400));
+    mesh.delay(GATEWAY, RELAY, Duration::from_millis(400));
+    mesh
+}
+
+/// The cheat has spent all his money in town, and has signed it away again on an old disk, out of the stall's range.
+fn spent_money() -> (Mesh, BlockId) {
+    let mut mesh = road();
+    let old = mesh.backup(CHEAT);
+    mesh.join(CHEAT, GATEWAY);
+    mesh.wait(5);
+    let first = mesh.pay(CHEAT, GATEWAY, BALANCE);
+    mesh.within(20, |mesh| mesh.is_final(GATEWAY, &first));
+    mesh.start_from(CHEAT, old);
+    mesh.join(CHEAT, FRIEND);
+    mesh.wait(20);
+    let send = mesh.pay(CHEAT, STALL, BALANCE - 100);
+    mesh.wait(10);
+    mesh.cut_off(CHEAT);
+    (mesh, send)
+}
+
+fn show_payment(mesh: &mut Mesh, send: &BlockId) {
+    mesh.join(CHEAT, STALL);
+    mesh.within(5, |mesh| mesh.verdict(STALL, send) == Some(Verdict::Applied));
+}
+
+fn is_wary(mesh: &mut Mesh, send: &BlockId) -> bool {
+    while !mesh[STALL].review_history() {}
+    let page = mesh[STALL].page(LIMIT);
+    let advice = page.number_of(send).and_then(|number| page.row(number).advice);
+    advice.is_none_or(|(_, advice)| advice != Advice::Accept) && !mesh.is_claimed(STALL, send)
+}
+
+/// Her link to the relay comes back after so many seconds.
+fn assert_refuses(mesh: &mut Mesh, send: &BlockId, seconds: u64) {
+    mesh.throughout(seconds, |mesh| is_wary(mesh, send));
+    mesh.join(RELAY, STALL);
+    mesh.throughout(30, |mesh| is_wary(mesh, send));
+    assert_eq!(mesh.verdict(STALL, send), Some(Verdict::Lost));
+}
+
+#[test]
+fn a_pause_does_not_end_a_check() {
+    for (pause, relink) in [(15, 1), (70, 1), (70, 8), (4000, 8)] {
+        println!("pause {pause}, relink {relink}");
+        let (mut mesh, send) = spent_money();
+        show_payment(&mut mesh, &send);
+        assert_eq!(mesh.check(STALL, &send), Check::Pending);
+        mesh.pause(STALL, pause);
+        assert_refuses(&mut mesh, &send, relink);
+    }
+}
+
+#[test]
+fn a_payment_that_comes_before_her_route_is_back_waits_for_it() {
+    let (mut mesh, send) = spent_money();
+    mesh.pause(STALL, 30);
+    mesh.wait(1);
+    show_payment(&mut mesh, &send);
+    assert_refuses(&mut mesh, &send, 7);
+}
+
+#[test]
+fn a_stall_that_wakes_among_light_wallets_trades_after_ten_seconds() {
+    let mut mesh = road();
+    mesh.pause(STALL, 30);
+    mesh.join(FRIEND, STALL);
+    mesh.wait(4);
+    let send = mesh.pay(FRIEND, STALL, 7);
+    mesh.within(7, |mesh| !is_wary(mesh, &send));
+}
+
+#[test]
+fn a_payment_whose_check_a_restart_has_cut_short_is_no_loss() {
+    let (mut mesh, send) = spent_money();
+    show_payment(&mut mesh, &send);
+    mesh[STALL].sync().unwrap();
+    mesh.cut_power(STALL);
+    mesh.throughout(1, |mesh| mesh[STALL].review_history() || true);
+    mesh.join(RELAY, STALL);
+    mesh.wait(20);
+    assert!(is_wary(&mut mesh, &send));
+    assert_eq!(mesh[STALL].page(LIMIT).summary().money.unwrap().lost, 0);
+}
+
+#[test]
+fn a_pause_does_not_end_the_look_up_of_a_payee() {
+    for (pause, relink) in [(30, 1), (65, 1), (65, 8)] {
+        let mut mesh = road();
+        let nobody = Order { to: mesh.town.fixture.address(99), ..mesh.order(GATEWAY, 7) };
+        assert_eq!(mesh[STALL].pay(&nobody), Err(Refusal::CheckingPayee));
+        mesh.step();
+        mesh.pause(STALL, pause);
+        mesh.throughout(relink, |mesh| mesh[STALL].pay(&nobody).is_err());
+        mesh.join(RELAY, STALL);
+        assert_eq!(mesh.submit(STALL, &nobody), Err(Refusal::UnknownPayee), "pause {pause}, relink {relink}");
+    }
+}
