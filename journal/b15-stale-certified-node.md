@@ -9,3 +9,14 @@
 **Test.** `stale_certified_node_takes_finality_back` in `regressions/promises.py`. Nobody else has tried to break this fix.
 
 **Cost.** Such a wallet withholds its balance and earlier payments until it reaches a node that is level. She may sign meanwhile.
+
+## It did so beside an old disk that held a newer root
+**Seen.** A tester's [check of the promises](promise-check-6.md) found it (P18). In a cut-off village a light wallet knew that its disk was old, and held a newer state root than the kiosk. Once the kiosk had reported, it showed a final payment as provisional.
+
+**Cause.** The report had to be only as new as the answer to her head query, and the same kiosk had given that. The newer root began the wait, and did not say what ends it.
+
+**Fix.** One number, `root_of_first_verdicts`, does both.
+
+**Test.** `nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root` in `device/tests/light/earlier_finality.rs`.
+
+**Cost.** Such a wallet withholds its balance and its earlier provisional payments until the kiosk has that root, a walker brings her leaf, or she overrules after two minutes. She can trade meanwhile.

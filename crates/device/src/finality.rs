@@ -146,10 +146,12 @@ impl<D: Disk> Device<D> {
             (earlier.is_old_disk, earlier.head_at_start) = (true, Some(head));
             earlier.awaits_income = Some(returned_claims::Wait::default());
         }
+        let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
+        let awaited = self.root_of_first_verdicts(earlier);
+        let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };
         if let (Some(wallet), Some(at_ready), false) = (self.role.wallet(), at_ready, earlier.has_verdicts) {
             let has_repeats = !earlier.is_judging_again || wallet.has_settled_again(last_repeat);
-            // The verdicts of a node that is behind the one which answered her head query may be out of date.
-            let is_level = wallet.certified_root() >= earlier.certified_root;
+            let is_level = wallet.certified_root() >= awaited;
             earlier.has_verdicts =
                 has_repeats && is_level && wallet.has_first_verdicts(&self.cx.clock, at_ready.first_new);
             if earlier.has_verdicts && was_withholding {
@@ -157,11 +159,19 @@ impl<D: Disk> Device<D> {
             }
         }
         if let Some(wallet) = self.role.wallet_mut() {
-            wallet.await_root(if earlier.has_verdicts { 0 } else { earlier.certified_root });
+            wallet.await_root(if earlier.has_verdicts { 0 } else { awaited });
         }
         self.poll_awaited_root();
         self.poll_awaited_income();
         self.update_old_disk_record();
+    }
+
+    /// The verdicts of a node that is behind this state root may be out of date. It is that of the node which answered her head
+    /// query, or a newer one that an old disk has come by. Zero if there is neither.
+    fn root_of_first_verdicts(&self, earlier: &EarlierFinality) -> u64 {
+        let signed = self.highest_signed(earlier);
+        let has_newer_root = earlier.awaits_any_root() && signed > earlier.root_at_start;
+        earlier.certified_root.max(if has_newer_root { signed } else { 0 })
     }
 
     /// Walkers may be all that ever reach an old disk. Her leaf then does in place of a certified node's report.
@@ -252,8 +262,7 @@ impl<D: Disk> Device<D> {
         if let (None, Some(full)) = (self.role.wallet(), self.full()) {
             return self.lacks_earlier_checkpoints(full);
         }
-        let has_newer_root = earlier.awaits_any_root() && self.highest_signed(earlier) > earlier.root_at_start;
-        let has_news = earlier.certified_root > 0 || has_newer_root;
+        let has_news = self.root_of_first_verdicts(earlier) > 0;
         // A walker may bring the leaf, and no node may ever report.
         let lacks_leaf = earlier.is_judging_again && self.lacks_repeated_leaf();
         (has_news || lacks_leaf) && !earlier.has_verdicts

@@ -110,6 +110,38 @@ fn a_disk_that_is_proved_old_takes_nothing_back_once_it_holds_a_newer_root() {
 }
 
 #[test]
+fn nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root() {
+    const KIOSK: usize = RELAY;
+    for kinds in ["LGGFl", "LGGll"] {
+        println!("{kinds}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, OWNER, KIOSK, STALL, OWNER]);
+        let first = mesh.pay(OWNER, GATEWAY, 1);
+        mesh.within(120, |mesh| mesh.is_final(KIOSK, &first));
+        mesh.wait(60);
+        mesh[OWNER].sync().unwrap();
+        let old = mesh.backup(OWNER);
+        mesh.is_settling = false;
+        let paid = mesh.pay(OWNER, KIOSK, 7);
+        mesh.within(10, |mesh| mesh.is_applied(KIOSK, &paid));
+        mesh.cut_off(KIOSK);
+        mesh.is_settling = true;
+        mesh.within(20, |mesh| mesh.is_final(OWNER, &paid));
+        let last = mesh.pay(GATEWAY, STALL, 7);
+        mesh.within(20, |mesh| mesh.is_final(STALL, &last));
+
+        mesh.start_from(OWNER, old);
+        mesh.wait(12);
+        mesh.chain(&[OWNER, KIOSK, STALL, OWNER]);
+        mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
+        assert!(mesh[OWNER].may_sign());
+
+        mesh.join(GATEWAY, KIOSK);
+        mesh.within(130, |mesh| mesh[OWNER].has_compared() && mesh.is_final(OWNER, &paid));
+    }
+}
+
+#[test]
 fn a_village_with_only_a_newer_root_shows_everything_after_all_its_phones_restart() {
     for kinds in ["LGlFF", "LGlll"] {
         let mut mesh = Mesh::new(kinds);
