@@ -181,6 +181,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
+| B32 | [One suite broke the PostgreSQL server under the others](b32-shared-postgres.md) |
 | B32 | [A test of a long dead branch failed in half its runs](b32-stubs.md) |
 | B32 | [A test of a start's cost failed on a busy machine](b32-start-cost-timing.md) |
 | B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
