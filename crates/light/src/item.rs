@@ -81,7 +81,10 @@ impl Want {
             Item::Leaf(BlockId { account, .. }) | Item::NewerLeaf(account, _) => {
                 builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, account, known))
             }
-            Item::Chain(id) => builder.whole(PAGE_BYTES, |builder| builder.add_chain_page(&id).map(drop)),
+            Item::Chain(id) => {
+                let most_known = known.map_or(0, |known| known.seq);
+                builder.whole(PAGE_BYTES, |builder| builder.add_chain_page_within(&id, most_known).map(drop))
+            }
         };
     }
 }

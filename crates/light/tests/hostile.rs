@@ -2,10 +2,10 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Run, Verdict};
 use kestrel_light::{Item, LightWallet, Question, Want};
 use kestrel_proof::{
-    Base, Builder, Evidence, FullProver, Judgement, MerkleProof, PartialLattice, Sources, State, StateRoot,
+    Base, Builder, Evidence, FullProver, Judgement, MerkleProof, PartialLattice, Prover, Sources, State, StateRoot,
 };
 use kestrel_sync::Clock;
 use kestrel_wallet::{Check, Payment, View};
@@ -96,6 +96,59 @@ fn has_proof_of_funds(evidence: &Evidence, send: &BlockId) -> bool {
 fn supply(town: &Town, send: BlockId, cap: usize) -> Evidence {
     let (state, root) = tree(town);
     Want { item: Item::Payment(send), known: None }.evidence(&FullProver::new(&town.lattice, Some((&state, root))), cap)
+}
+
+/// Fetches the payer's chain page by page, and returns the most steps that a page took. Each must be the same as a walk
+/// from the chain's end finds.
+fn most_steps_for_a_page(town: &Town) -> u64 {
+    let ((state, root), last) = (tree(town), town.heads[PAYER]);
+    let (mut known, mut most) = (None, 0);
+    while known != Some(last) {
+        let prover = FullProver::new(&town.lattice, Some((&state, root)));
+        let page = Want { item: Item::Chain(last), known }.evidence(&prover, 0);
+        most = most.max(prover.steps());
+
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        builder.skip(move |id| Some(*id) == known);
+        known = Some(builder.add_chain_page(&last).unwrap());
+        assert_eq!(page, builder.finish_message());
+    }
+    most
+}
+
+/// The payer signs so many pages of blocks. The first of them has a rival, for which the branch may lose.
+fn long_branch(pages: u32, wins: bool, is_fork_anchored: bool) -> Town {
+    let mut town = Town::new(&[100, 100]);
+    let first = town.send(PAYER, OWNER, 1);
+    town.fork(PAYER, &first, !wins);
+    if is_fork_anchored {
+        town.anchor();
+    }
+    town.heads[PAYER] = first;
+    (0..pages * Run::PAGE).for_each(|_| _ = town.send(PAYER, OWNER, 1));
+    town
+}
+
+#[test]
+fn a_page_of_a_long_chain_takes_no_more_work_than_one_of_a_short_chain() {
+    for (wins, is_fork_anchored) in [(false, true), (false, false), (true, true), (true, false)] {
+        let [short, long] = [2, 8].map(|pages| most_steps_for_a_page(&long_branch(pages, wins, is_fork_anchored)));
+        assert!(long <= short, "{long} steps for {short}, where it wins: {wins}, and is anchored: {is_fork_anchored}");
+    }
+}
+
+#[test]
+fn a_page_is_of_the_branch_that_was_asked_for_where_others_run_beside_it() {
+    for wins in [false, true] {
+        let mut town = long_branch(4, wins, false);
+        let last = town.heads[PAYER];
+        let branch = Vec::from_iter(town.lattice.lineage(town.at(&last)).map(|at| town.lattice.id(at)));
+        town.fork(PAYER, &branch[branch.len() - 500], false);
+        (0..2 * Run::PAGE).for_each(|_| _ = town.send(PAYER, OWNER, 2));
+        most_steps_for_a_page(&town);
+        town.heads[PAYER] = last;
+        most_steps_for_a_page(&town);
+    }
 }
 
 #[test]

@@ -263,8 +263,15 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     /// Adds the first page that the reader lacks of [`Builder::add_chain`]. Returns the last block of that page.
     pub fn add_chain_page(&mut self, id: &BlockId) -> Result<BlockId, TooLarge> {
+        self.add_chain_page_within(id, u32::MAX)
+    }
+
+    /// The same for a reader who holds nothing after sequence number `most_known`. The page is then sought from just above
+    /// that, so that a long chain is not read again for each of its pages.
+    pub fn add_chain_page_within(&mut self, id: &BlockId, most_known: u32) -> Result<BlockId, TooLarge> {
         let first = if id.seq == 0 { 0 } else { self.first_unanchored(id)? };
-        let lacking = self.lineage(*id).take_while(|id| id.seq >= first && !(self.is_known)(id));
+        let above_page = self.prover.ancestor(id, first.max(most_known).saturating_add(Run::PAGE)).unwrap_or(*id);
+        let lacking = self.lineage(above_page).take_while(|id| id.seq >= first && !(self.is_known)(id));
         let lacking: Vec<BlockId> = lacking.take(LONGEST_CHAIN).collect();
         let page = &lacking[lacking.len().saturating_sub(Run::PAGE as usize)..];
         let last = match page {

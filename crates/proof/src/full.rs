@@ -108,11 +108,30 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         id.seq < state.height(account)
     }
 
+    /// See [`Prover::ancestor`].
+    fn ancestor_of(&self, at: Ref, seq: u32) -> Option<Ref> {
+        let (lattice, fields) = (self.lattice, self.lattice.fields(at));
+        if seq >= fields.seq {
+            return None;
+        }
+        if lattice.is_winner(at) {
+            return lattice.winner(fields.account, seq);
+        }
+        // Beyond the winners a lost block's branch is held without a gap, so it has any block that is alone at its place.
+        if lattice.status(at).verdict != Verdict::Lost || seq < lattice.height(fields.account) {
+            return None;
+        }
+        let mut blocks = lattice.at_seq(fields.account, seq);
+        blocks.next().filter(|_| blocks.next().is_none())
+    }
+
     /// For a block that has lost, the start of its branch.
     fn first_lost(&self, id: &BlockId) -> Option<Ref> {
         let (lattice, mut milestones) = (self.lattice, self.milestones.borrow_mut());
         let (mut first, mut passed) = (None, Vec::new());
-        for at in self.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost) {
+        let last = lattice.find(id)?;
+        let from = self.ancestor_of(last, lattice.height(lattice.fields(last).account)).unwrap_or(last);
+        for at in self.lineage(from).take_while(|at| lattice.status(*at).verdict == Verdict::Lost) {
             first = Some(at);
             if lattice.fields(at).seq.is_multiple_of(MILESTONE_BLOCKS) {
                 if let Some(known) = milestones.get(&at) {
@@ -188,6 +207,11 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         let met = self.lineage(from).find(|at| *at == first || lattice.is_winner(*at));
         let is_before = |winner: Ref| lattice.is_winner(first) && earlier.seq <= lattice.fields(winner).seq;
         earlier.account == later.account && met.is_some_and(|at| at == first || is_before(at))
+    }
+
+    fn ancestor(&self, id: &BlockId, seq: u32) -> Option<BlockId> {
+        self.count_steps(LOOK_UP_STEPS);
+        self.ancestor_of(self.lattice.find(id)?, seq).map(|at| self.lattice.id(at))
     }
 
     fn judge(&self, _: &Address, send: &BlockId) -> Judgement {

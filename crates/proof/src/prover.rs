@@ -60,6 +60,12 @@ pub trait Prover {
     /// Whether `earlier` is `later`, or is known to come before it on its branch.
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool;
 
+    /// The block at this earlier place on a block's branch, if that can be found without walking back to it. A store that is
+    /// small need not say.
+    fn ancestor(&self, _id: &BlockId, _seq: u32) -> Option<BlockId> {
+        None
+    }
+
     /// The rule's verdict on a send. One that is not held may be known from the leaf of `payee`.
     fn judge(&self, payee: &Address, send: &BlockId) -> Judgement;
 
