@@ -32,7 +32,7 @@ The deterministic simulation now counts a block as in reach if a node of either 
 - No format changes. An older build skips the announcement, so it protects nobody on a route that has one.
 - Nothing is sent while gateways confirm blocks within 4 s on a prompt route. Otherwise each link of the route carries 260 bytes every 3 s, or at most twice a second, in the urgent lane.
 - An owner who starts while her block is held back waits until it has arrived, and up to 20 s more. On a congested route, that is any start soon after a payment.
-- More accounts are in the filter, so more starts wait needlessly: one in 2,048 for each. A phone that has not signed since its start repeats its head query more often.
+- More accounts are in the filter, so more starts wait needlessly: one in 2,048 for each. With 200 phones that [held up two orders of 677](cost-of-the-fixes.md#two-orders-of-677-that-were-not-saved). A phone that has not signed since its start repeats its head query more often.
 - After a heal, each witness sends its short runs in one more query. `road` was not run on this build.
 
 ## What remains

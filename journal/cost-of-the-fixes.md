@@ -38,5 +38,18 @@ The same commands in the same way, at 7f72d3e. Every answer was right, and all 6
 | The median light wallet's radio | 56-64 KB | 56-59 KB |
 | The largest light wallet's heap | 2.6 MB | 3.0 MB |
 
+## Two orders of 677 that were not saved
+At 369bbeb6, two of three runs with 200 phones each had two orders that were not saved within the client's 10 s. 30086d5 had none. Those records were not kept, so the run was repeated five times at 7ae947d, on a busy machine.
+Two runs had such orders, one and two. Each time they were all of one light wallet, and every try got 503 `not-ready`. **Nothing was signed, so nothing was lost.** The client gave up, and the wallet was ready again after 48 s.
+
+The cause is a false match in [the filter of waiting blocks](b03-light-witness.md), which light witnesses have sent since 718b0320, after the runs above.
+- Both wallets had been ready, and had not yet signed since their start. Each shared its bit of the filter with a phone that paid throughout the run. A wallet shares its bit with any other at all only one time in ten.
+- Four more runs logged the head queries. In one, a witness announced a bit for 8 s, and the ledger told a wallet that shared it, and had made no payment, that a block of hers may be waiting. She stopped 3 s later, and was ready as soon as an answer no longer said so, after 17 s.
+- About 80 to 100 of the 204 accounts were announced at some time in a run on that machine. A witness announces a block after 4 s, or at once if its answers take over 1.5 s, and a full node remembers that for 10 to 20 s. So a busy payer can stay in the filter.
+
+This is the bounded wait for hearsay that every start has, and it is left as it is. She cannot tell a false match from a payment that her old disk has forgotten, and signing over that would brand her a cheat.
+It can stop only an owner who has not signed since her start, and only within the 120 s that a start gives to all hearsay. The whole of this run lies in that time, for every phone.
+A larger filter would make it rarer, but is another message on every link of the route, and was not tried.
+
 ## Formats
 The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.
