@@ -19,3 +19,11 @@ Keys with Arabic, outer spaces, a tab or 40,000 characters each paid once when t
 `a_voucher_comes_back_through_two_light_wallets` requires those words.
 
 **`history --last 0`.** A tester saw it print "no payments yet" for a wallet that had some, since it asked for none. The command now refuses 0. Shown by `history_refuses_to_list_no_payments` in `crates/kestrel/tests/agency.rs`.
+
+**Three of the operator's commands.** A tester found each. Their tests are `nothing_is_backed_up…`, `a_new_ledger_whose_database…` and `an_audit_passes_though…` in `crates/kestrel/tests/agency.rs`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `backup` and `restore` wrote into the mirror of a running ledger. | Only the data folder was locked. | The ledger locks its mirror too. So two running ledgers can no longer be given one mirror. |
+| After `replace-ledger` had been refused its database, it refused its own folder as not empty. | It had written the new log there. | It removes that log. |
+| `audit` panicked when its reader had gone, as `head` soon has. | It took that for an error in printing. | It prints as the other commands do. |

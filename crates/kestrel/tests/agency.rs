@@ -445,3 +445,37 @@ fn answers_that_are_accepted_at_once_and_through_a_link_all_reach_the_key_file()
 fn history_refuses_to_list_no_payments() {
     Machine::new().refuses("kestrel history --last 0 --data phone", "--last");
 }
+
+fn machine_with_a_ledger() -> Machine {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+    machine.start(&format!("{LEDGER} --mirror mirror"));
+    machine
+}
+
+#[test]
+fn nothing_is_backed_up_or_restored_into_the_mirror_of_a_running_ledger() {
+    let machine = machine_with_a_ledger();
+    machine.run("kestrel backup copy --data net/ledger");
+    machine.refuses("kestrel backup mirror --data net/ledger", "mirror: ");
+    machine.refuses("kestrel restore copy --data mirror --no-new-gateways", "mirror: ");
+}
+
+#[test]
+fn a_new_ledger_whose_database_cannot_be_made_can_be_tried_again() {
+    let mut machine = machine_with_a_ledger();
+    machine.kill("net/ledger");
+    let replace = "kestrel replace-ledger new --side net/ledger --network net/network.json --key net/keys/0.key";
+    assert!(machine.attempt(&format!("{replace} --database postgres://nobody@127.0.0.1:1/none")).is_err());
+    machine.run(replace);
+}
+
+#[test]
+fn an_audit_passes_though_nobody_reads_its_output() {
+    let machine = machine_with_a_ledger();
+    PATIENCE.until(|| machine.attempt("kestrel export out --network net/network.json --data net/ledger").is_ok());
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert!(machine.shell("kestrel audit out --network net/network.json").stdout(writer).status().unwrap().success());
+}

@@ -12,7 +12,7 @@ use kestrel_lattice::Posting;
 use kestrel_node::files;
 use reqwest::Method;
 
-use crate::client::words::money;
+use crate::client::{print, words::money};
 use crate::folder;
 use crate::spinner::busy;
 
@@ -71,8 +71,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
         "Wrote {POSTINGS}, {LOSSES}, {FORFEITS}, {MISSING_SENDS} and {EVIDENCE} in {}, through checkpoint {through}.",
         dir.display()
     );
-    print_caps(&audit);
-    Ok(())
+    print_caps(&audit)
 }
 
 pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
@@ -88,60 +87,66 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let decisions = decisions(&audit, dir)?;
 
     let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
-    println!("Passed: {number} checkpoints, {postings} postings, {} double spends.", audit.losses.double_spends.len());
+    print(&format!(
+        "Passed: {number} checkpoints, {postings} postings, {} double spends.",
+        audit.losses.double_spends.len()
+    ))?;
     let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited];
     for (name, cents) in ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited"].iter().zip(parts) {
-        println!("{name:<12}{:>15}", money(cents));
+        print(&format!("{name:<12}{:>15}", money(cents)))?;
     }
     for spend in &audit.losses.double_spends {
-        println!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.lost()));
+        print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.lost())))?;
     }
     for forfeit in &audit.losses.forfeits {
-        println!("{} forfeited {}, which was meant for {}", forfeit.send, money(forfeit.cents), forfeit.payee);
+        print(&format!("{} forfeited {}, which was meant for {}", forfeit.send, money(forfeit.cents), forfeit.payee))?;
     }
-    print_caps(&audit);
+    print_caps(&audit)?;
     if let Some(file) = unlisted {
-        print!("This export has no {MISSING_SENDS}. The blocks give:\n{file}");
+        print(&format!("This export has no {MISSING_SENDS}. The blocks give:\n{}", file.trim_end()))?;
     }
     for Decision { victim, cents, cheat, by, reason, time } in decisions {
-        println!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents));
+        print(&format!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents)))?;
     }
     if is_earlier {
-        println!("Warning: {EARLIER_EXPORT}.");
+        print(&format!("Warning: {EARLIER_EXPORT}."))?;
     }
     if uncounted > 0 {
-        println!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need.");
+        print(&format!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need."))?;
     }
     if unexplained > 0 {
-        println!(
+        print(&format!(
             "Warning: {unexplained} rejected claims name a payment that the evidence lacks. Losses may be missing."
-        );
+        ))?;
     }
-    println!(
+    print(&format!(
         "It ends at checkpoint {number}, {hash}.\nNo key can show that there is no later one: compare it with a console or a phone."
-    );
+    ))?;
     Ok(())
 }
 
-fn print_caps(audit: &audit::Audit) {
+fn print_caps(audit: &audit::Audit) -> Result<()> {
     let claims = || audit.losses.claims.iter();
     let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
     let above = claims().map(Loss::above_cap).fold(0, u64::saturating_add);
     let set_aside = claims().map(Loss::set_aside).fold(0, u64::saturating_add);
-    println!("{} of losses is payable.", money(payable));
+    print(&format!("{} of losses is payable.", money(payable)))?;
     let missing = audit.missing_sends_csv().lines().count() - 1;
     if missing > 0 {
-        println!("{missing} claims name a payment that has not arrived. Each may be a loss: see {MISSING_SENDS}.");
+        print(&format!(
+            "{missing} claims name a payment that has not arrived. Each may be a loss: see {MISSING_SENDS}."
+        ))?;
     }
     if above > 0 {
-        println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
+        print(&format!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above)))?;
     }
     if set_aside > 0 {
-        println!(
+        print(&format!(
             "{} is set aside, since its victims may have spent it. A later export will show whose loss it is.",
             money(set_aside)
-        );
+        ))?;
     }
+    Ok(())
 }
 
 /// See [`audit::Audit::adopt_earlier_losses`].

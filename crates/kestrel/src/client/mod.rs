@@ -278,7 +278,7 @@ pub fn cents(text: &str) -> Result<Amount> {
 }
 
 /// A reader that has had enough, as `head` soon has, is no error.
-fn print(text: &str) -> Result<()> {
+pub fn print(text: &str) -> Result<()> {
     match writeln!(std::io::stdout(), "{text}") {
         Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),

@@ -120,6 +120,11 @@ pub fn run(args: Args) -> Result<()> {
     if config.data.exists() {
         Folder::lock(&config.data).with_context(|| config.data.display().to_string())?;
     }
+    let lock_mirror = || {
+        let dir = mirror.as_ref().filter(|dir| dir.is_dir());
+        dir.map(|dir| Folder::lock(dir).with_context(|| dir.display().to_string())).transpose()
+    };
+    lock_mirror()?;
     let database = match database {
         None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
@@ -132,6 +137,8 @@ pub fn run(args: Args) -> Result<()> {
             open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
         }
     };
+    // It exists by now. No backup or restore may write to it while the ledger runs.
+    let _mirror = lock_mirror()?;
     // Only the database knows whether it belongs to the network's first ledger key or a later one.
     config.network = database.network().clone();
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");

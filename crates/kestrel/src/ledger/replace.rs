@@ -100,7 +100,8 @@ pub fn run(args: &Args) -> Result<()> {
     merged.store_mut().commit()?;
     merged.store_mut().sync()?;
     match database {
-        Some(url) => Postgres::create(url, merged.network())?,
+        // The folder must be empty for another try.
+        Some(url) => Postgres::create(url, merged.network()).inspect_err(|_| _ = fs::remove_dir_all(&data))?,
         None => kestrel_ledger::create(&data, merged.network())?,
     }
     let mut database = super::read(Some(&data), database.as_deref())?;
