@@ -92,6 +92,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [Light wallets under a ledger key that voids checkpoints](b06-void-checkpoints-on-light-wallets.md) |
 | B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
+| B6 | [A full node did not take a new ledger key from a light wallet](b06-key-from-a-light-wallet.md) |
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |

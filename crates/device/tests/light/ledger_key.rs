@@ -704,3 +704,85 @@ fn a_backlog_of_several_bundles_reaches_a_ledger_that_holds_only_what_the_old_ke
     mesh.join(LEDGER, GATEWAY);
     mesh.within(120, |mesh| mesh.is_final(LEDGER, &last));
 }
+
+/// The handover that begins each link is in the bulk lane, and a light wallet's hello overtakes it.
+fn let_hellos_overtake_handovers(mesh: &mut Mesh) {
+    let mut late = std::collections::BTreeMap::new();
+    mesh.meddle(move |from, to, message| match &message {
+        Message::Gossip(gossip::Message::Checkpoints(it))
+            if from > GATEWAY && it.first().is_some_and(|first| first.handover.is_some()) =>
+        {
+            late.insert((from, to), message);
+            Vec::new()
+        }
+        Message::Light(kestrel_light::Message::Hello(_)) => {
+            [message].into_iter().chain(late.remove(&(from, to))).collect()
+        }
+        _ => vec![message],
+    });
+}
+
+/// A hamlet's full node has a payment that the ledger lacks, and only a walker comes. She meets that node, or else a light
+/// wallet in its range. Returns how many trips it takes until the payment is final there.
+fn trips_to_finality(kind: char, has_new_key: bool, has_void_checkpoint: bool, meets_node: bool) -> Option<usize> {
+    const WALKER: usize = 4;
+    let mut mesh = Mesh::new(&format!("LGl{kind}l"));
+    mesh.chain(&[LEDGER, GATEWAY, PAYEE, PAYER]);
+    mesh.wait(10);
+    let mut sends = Vec::new();
+    if has_void_checkpoint {
+        sends.push(mesh.pay(PAYER, PAYEE, 5));
+        mesh.wait(20);
+        assert!(mesh.is_final(PAYEE, &sends[0]));
+    }
+    mesh.cut(GATEWAY, PAYEE);
+    mesh.wait(20);
+    sends.push(mesh.pay(PAYER, PAYEE, 7));
+    mesh.wait(30);
+    let_hellos_overtake_handovers(&mut mesh);
+    if has_new_key {
+        replace_ledger(&mut mesh);
+        mesh.join(LEDGER, GATEWAY);
+    }
+    (1..=8).find(|_| {
+        for stop in [GATEWAY, if meets_node { PAYEE } else { PAYER }] {
+            mesh.join(WALKER, stop);
+            mesh.wait(40);
+            mesh.cut_off(WALKER);
+            mesh.wait(60);
+        }
+        !mesh[PAYEE].lattice().is_switching() && sends.iter().all(|send| mesh.is_final(PAYEE, send))
+    })
+}
+
+/// The control needs a carried bundle each way. A light wallet in the hamlet can save some trips, but not with an old leaf.
+#[test]
+fn a_walker_brings_a_full_node_the_new_key_and_finality() {
+    for (kind, meets_node) in [('G', false), ('G', true), ('F', false), ('F', true)] {
+        let control = trips_to_finality(kind, false, false, true).unwrap();
+        for has_void_checkpoint in [false, true] {
+            let trips = trips_to_finality(kind, true, has_void_checkpoint, meets_node);
+            println!("{kind}, meets it: {meets_node}, void: {has_void_checkpoint}: {trips:?} trips, against {control}");
+            assert!(trips.is_some_and(|trips| trips <= control));
+        }
+    }
+}
+
+#[test]
+fn a_light_wallet_cannot_give_a_full_node_a_key_that_the_agency_has_not_named() {
+    let mut mesh = Mesh::new("LGlF");
+    mesh.join(PAYER, PAYEE);
+    mesh.wait(5);
+    let (network, key) = (mesh.town.lattice.network().clone(), SecretKey::from_seed([77; 32]));
+    let (after, prev) = mesh.town.lattice.last_checkpoint();
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(&network, &key, 1, successor)));
+    let forged = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    mesh.meddle(move |from, _, message| match from {
+        PAYER => vec![message, Message::Gossip(gossip::Message::Checkpoints(vec![forged.clone()]))],
+        _ => vec![message],
+    });
+    let send = mesh.pay(PAYER, PAYEE, 7);
+    mesh.within(10, |mesh| mesh.is_applied(PAYEE, &send));
+    assert!(mesh[PAYEE].network().handover().is_none());
+}

@@ -1,0 +1,15 @@
+# B6: a full node did not take a new ledger key from a light wallet
+
+**How it showed.** [The fifth check of the promises](promise-check-5.md) found it on real processes (finding 2, walker seed 523456478). After a new ledger key, a full node that only a walker reached
+still had its payments as provisional after seven trips. Its light neighbours had them as final after three.
+
+**Cause.** The node never learnt of the key. Every link begins with the handover, but that goes in the bulk lane, and a light wallet's hello overtakes it. The node ignored all gossip from a neighbour
+that had said that it was light. So it checked each carried bundle's checkpoints against the old key, and dropped the bundle as forged. A report brings the handover too, but only along a route to the ledger.
+The device tests deliver a link's messages in order, so there the handover always came before the hello.
+
+**Fix.** A full node follows an authentic handover from any neighbour (`dispatch` in `device/src/full/mod.rs`). The agency signs it, so it does not matter who brings it.
+
+**Tests.** `a_walker_brings_a_full_node_the_new_key_and_finality` in `device/tests/light/ledger_key.rs` lets the hello overtake. It has a certified node and another, a checkpoint that is void or none,
+and a walker who meets the node or only its neighbour. The test after it sends a handover that the agency has not signed.
+
+**Cost.** A forged handover from a light neighbour costs the check of a signature, as one from a full neighbour always has. No format has changed.
