@@ -2,7 +2,7 @@
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
-use kestrel_proof::Judgement;
+use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::Config;
 use kestrel_wallet::page::Limit;
 
@@ -221,4 +221,55 @@ fn losses_counted_after_a_walkers_pages(losses: usize) -> u64 {
 fn all_losses_come_back_with_pages_that_a_walker_has_brought() {
     assert_eq!(losses_counted_after_a_walkers_pages(10), 10, "the control");
     assert_eq!(losses_counted_after_a_walkers_pages(400), 400, "some losses no longer count");
+}
+
+/// She is shown signed payments along a branch of the cheat's. The ledger anchors `winners` blocks of another branch, and
+/// holds hers with no signature, as it does once a new key has voided the checkpoint that anchored it.
+fn lose_a_held_branch(winners: usize, is_claim_anchored: bool, restarts: bool) {
+    // She would fetch the leaf of a light wallet that she had met, as an errand.
+    let mut mesh = Mesh::new("LGFl");
+    mesh.join(CHEAT, STALL);
+    (0..4).for_each(|_| _ = mesh.pay(CHEAT, STRANGER, 1));
+    let losers = [0; 2].map(|_| mesh.pay(CHEAT, STALL, 50));
+    mesh.within(30, |mesh| losers.iter().all(|send| mesh.is_claimed(STALL, send)));
+    mesh.cut_off(CHEAT);
+    let blocks_up_to = |mesh: &Mesh, last: BlockId| {
+        let held = mesh[STALL].light_wallet().unwrap().held();
+        let mut blocks = Vec::from_iter(held.lineage(last).filter_map(|id| Some((id, held.block(&id)?))));
+        blocks.reverse();
+        blocks
+    };
+    let branch = blocks_up_to(&mesh, losers[1]);
+    (0..winners).for_each(|_| _ = mesh.town.send(CHEAT, GATEWAY, 1));
+    if is_claim_anchored {
+        let head = mesh[STALL].view().unwrap().head().unwrap();
+        for (_, block) in blocks_up_to(&mesh, head) {
+            if block.seq > mesh.town.heads[STALL].seq {
+                mesh.town.sign(STALL, block.body);
+            }
+        }
+    }
+    mesh.town.anchor();
+    for node in [LEDGER, GATEWAY] {
+        mesh.publish_to(node);
+        mesh[node].admit(|lattice| branch.iter().for_each(|(id, block)| _ = lattice.insert(id, block, None)));
+    }
+    if restarts {
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+    }
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.within(90, |mesh| losers.iter().all(|send| mesh[STALL].payment(send) == Some(Judgement::DEAD)));
+    mesh.within(10, |mesh| lost(mesh) == Some(100));
+}
+
+/// The node says that it lacks those payments, however often she delivers them.
+#[test]
+fn payments_that_she_holds_as_applied_are_lost_though_no_node_has_their_signature() {
+    for (winners, is_claim_anchored) in [(2, true), (2, false), (5, true), (9, true), (9, false)] {
+        for restarts in [false, true] {
+            println!("{winners} winners, claims anchored: {is_claim_anchored}, restarts: {restarts}");
+            lose_a_held_branch(winners, is_claim_anchored, restarts);
+        }
+    }
 }

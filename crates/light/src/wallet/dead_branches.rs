@@ -20,7 +20,7 @@ use crate::{Item, Want};
 
 #[derive(Default)]
 pub(super) struct DeadBranches {
-    /// The waiting payments whose branches are still to be read.
+    /// The payments whose branches are still to be read.
     suspects: BTreeSet<BlockId>,
     reading: Option<Reading>,
 }
@@ -124,8 +124,9 @@ impl LightWallet {
         self.is_undecided_income(send) && watch.repeats > 0 && seems_dead && is_beyond_leaf && has_budget
     }
 
-    /// Whether this is an open payment from another account that has no verdict.
+    /// Whether this is an open payment from another account that has no final verdict. One that her own evidence shows as
+    /// applied may be dead too: a node that holds its branch with no signature does not take hers, and so never judges it.
     fn is_undecided_income(&self, send: &BlockId) -> bool {
-        send.account != self.me && self.open_entry(send).is_some_and(|entry| entry.judgement == Judgement::WAITING)
+        send.account != self.me && self.open_entry(send).is_some_and(|entry| !entry.judgement.is_final)
     }
 }
