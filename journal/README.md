@@ -180,6 +180,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B29 | [A light wallet that had been to town could not pay a cut-off full node](b29-cut-off-full-stall.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
+| B30 | [The history check took a cheat's provisional money for clean](b30-money-from-before-a-fork.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |

@@ -26,6 +26,18 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
     assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
 }
 
+/// It wins in the end here, but he could still sign a rival of it.
+#[test]
+fn so_is_what_he_sent_before_he_forked() {
+    let mut town = Town::new(&[60, 0, 0]);
+    town.pay(1, 2, 50);
+    let (later, honest) = (town.send(1, 3, 10), town.send(2, 3, 50));
+    town.fork(1, &later, false);
+    assert_eq!(trace(&town, &honest, 100).origin, Origin::Cheat);
+    town.anchor_only([1]);
+    assert_eq!(trace(&town, &honest, 100).origin, Origin::Clean);
+}
+
 #[test]
 fn a_cent_with_a_long_past_spoils_only_a_payment_that_needs_it() {
     let mut town = Town::new(&[1, 0, 50, 0, 0, 9]);
