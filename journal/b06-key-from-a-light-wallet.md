@@ -13,3 +13,4 @@ The device tests deliver a link's messages in order, so there the handover alway
 and a walker who meets the node or only its neighbour. The test after it sends a handover that the agency has not signed.
 
 **Cost.** A forged handover from a light neighbour costs the check of a signature, as one from a full neighbour always has. No format has changed.
+If the new key voids a checkpoint that the node has counted, it now [switches](../docs/ledger.md#after-an-equivocation) as soon as a walker comes, and stays so until a carried bundle has brought the repeats. Its payments are risky meanwhile.

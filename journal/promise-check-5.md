@@ -184,3 +184,5 @@ In *walker*, only a walker reaches a hamlet. In *idle*, all is final, and then a
 
 ## Since this check
 It was not repeated after [the waits for a signature](b01-waits-for-a-signature.md), the last fixes of a stall's check, of grants for a send and of settled blocks for a cut-off node.
+
+Findings [2](b06-key-from-a-light-wallet.md) and [3](b16-dead-branch-that-she-holds.md) have since been fixed. Finding 4 was [a mistake of the judge's](b30-money-from-before-a-fork.md).
