@@ -152,6 +152,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [`replace-ledger` dropped the agency's orders to force a send](b18-forced-orders-and-a-new-key.md) |
 | B18 | [`settlement force` at a second process was not carried out](b18-forced-at-another-process.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
+| B19 | [After a walker's visit, a light wallet was checking an unknown payee for good](b19-payee-after-a-newer-root.md) |
 | B20 | [Commands that misled](b20-commands.md) |
 | B20 | [A replacement ledger key that was restored from its phrase linked to nobody](b20-restored-ledger-key.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |

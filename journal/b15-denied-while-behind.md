@@ -11,4 +11,4 @@ A certified node then gives a light wallet no answer about such a payee, where i
 **Tests.** `a_node_that_is_behind_denies_no_payee_and_no_payment` and the two after it in `device/tests/light/behind.rs`.
 
 **Cost.** Once a walker has brought a newer state root, a cut-off full node answers 503 for an address that nobody has enrolled, where it said 422. A light wallet that can ask only such a node gets no denial either.
-It waits as it does for a silent node, and may then [pay the address unchecked](b19-unchecked-payees.md).
+It [waits until that node has caught up](b19-payee-after-a-newer-root.md).

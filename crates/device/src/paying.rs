@@ -110,8 +110,7 @@ impl<D: Disk> Device<D> {
         let entry = match self.propose(|owner, view| owner.pay(view, order)) {
             // She may have been shown more money, on a lost disk or in the other role.
             Err(Refusal::TooLittle { .. }) if !self.has_compared() => return Err(Refusal::NotReady),
-            // A full node asks nobody, and may stay behind for days.
-            Err(Refusal::CheckingPayee) if self.role.wallet().is_none() => return Err(Refusal::NotReady),
+            Err(Refusal::CheckingPayee) if self.is_look_up_stalled(&order.to) => return Err(Refusal::NotReady),
             proposed => proposed?,
         };
         self.check_room(order)?;
@@ -131,6 +130,12 @@ impl<D: Disk> Device<D> {
     pub fn look_up_payee(&mut self, payee: Address) -> Option<bool> {
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, payee);
         self.view().map_or(Some(false), |view| view.is_enrolled(&payee))
+    }
+
+    /// Whether a look-up that has no result waits for a full node to catch up, which may take days. That is this device,
+    /// which asks nobody, or the node that a light wallet has asked.
+    pub fn is_look_up_stalled(&self, payee: &Address) -> bool {
+        self.role.wallet().is_none_or(|wallet| wallet.is_look_up_stalled(&self.cx.clock, payee))
     }
 
     /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.

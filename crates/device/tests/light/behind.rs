@@ -281,3 +281,32 @@ fn nor_does_a_certified_one_deny_a_light_wallet_s_payee() {
     finish_download(&mut mesh);
     mesh.within(150, |mesh| mesh[PAYER].pay(&order).is_ok());
 }
+
+/// A walker has brought the village a newer state root. The node cannot tell whether its checkpoint enrols the payee.
+#[test]
+fn after_a_newer_root_an_unknown_payee_is_neither_denied_nor_paid_until_the_node_has_caught_up() {
+    for is_enrolled in [true, false] {
+        let mut mesh = village('G', |mesh| {
+            if is_enrolled {
+                let open: Block = mesh.town.fixture.open(99);
+                mesh.town.lattice.insert(&mesh.town.fixture.network.id(&open), &open, None);
+            }
+        });
+        meet_without_blocks(&mut mesh);
+        mesh.cut_off(TOWN);
+        let order = Order { to: mesh.town.fixture.address(99), ..mesh.order(TOWN, 7) };
+        let answers = |mesh: &mut Mesh| [NODE, PAYER].map(|payer| mesh[payer].pay(&order).err());
+        mesh.throughout(59, |mesh| answers(mesh) == [Some(Refusal::NotReady), Some(Refusal::CheckingPayee)]);
+        mesh.wait(2);
+        // A client waits for as long as it is told that the payee is being checked.
+        mesh.throughout(600, |mesh| answers(mesh) == [Some(Refusal::NotReady); 2]);
+        mesh.pay(PAYER, STRANGER, 1);
+
+        mesh.stop_meddling();
+        mesh.join(TOWN, NODE);
+        let expected = if is_enrolled { None } else { Some(Refusal::UnknownPayee) };
+        mesh.wait(20);
+        mesh.within(90, |mesh| mesh[NODE].pay(&order).err() == expected);
+        mesh.within(90, |mesh| mesh[PAYER].pay(&order).err() == expected);
+    }
+}

@@ -105,15 +105,20 @@ pub(super) struct Asked {
 #[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
     (status = 200, description = "The payee can be paid", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
+    (status = 503, description = "The payee is not known, and this node, or the one that it has asked, is behind"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let Request { to, amount } = body.text.parse()?;
     let began = Instant::now();
     let (payee_checked, checking_payee) = loop {
-        match wallet.handle.with(move |device| (device.look_up_payee(to), device.is_payee_checked(&to))).await? {
-            (Some(false), _) => return Err(Refusal::UnknownPayee.into()),
-            (None, false) if began.elapsed() < WAIT_FOR_PAYEE => tokio::time::sleep(ASK_AGAIN).await,
-            (may_pay, is_checked) => break (is_checked, may_pay.is_none()),
+        let look_up = wallet.handle.with(move |device| {
+            (device.look_up_payee(to), device.is_payee_checked(&to), device.is_look_up_stalled(&to))
+        });
+        match look_up.await? {
+            (Some(false), ..) => return Err(Refusal::UnknownPayee.into()),
+            (None, false, _) if began.elapsed() < WAIT_FOR_PAYEE => tokio::time::sleep(ASK_AGAIN).await,
+            (None, false, true) => return Err(Refusal::NotReady.into()),
+            (may_pay, is_checked, _) => break (is_checked, may_pay.is_none()),
         }
     };
     Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents), payee_checked, checking_payee }))
