@@ -92,6 +92,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B6 | [A restart after an equivocation undid an anchor](b06-replay-after-equivocation.md) |
 | B6 | [Light wallets under a ledger key that voids checkpoints](b06-void-checkpoints-on-light-wallets.md) |
 | B6 | [A node dropped all its links when it learnt of a new ledger key](b06-links-dropped.md) |
+| B6 | [A full node did not take a new ledger key from a light wallet](b06-key-from-a-light-wallet.md) |
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
@@ -126,6 +127,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B16 | [A light wallet's final payments stayed provisional, or were not found](b16-final-payments-on-light-wallets.md) |
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A light payee's lost payments stayed `waiting` beyond the cheat's anchored head](b16-dead-branch-beyond-the-head.md) |
+| B16 | [A light payee kept payments on a dead branch as applied](b16-dead-branch-that-she-holds.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
@@ -153,6 +155,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [`replace-ledger` dropped the agency's orders to force a send](b18-forced-orders-and-a-new-key.md) |
 | B18 | [`settlement force` at a second process was not carried out](b18-forced-at-another-process.md) |
 | B19 | [A light wallet paid an address that nobody had enrolled](b19-unchecked-payees.md) |
+| B19 | [After a walker's visit, a light wallet was checking an unknown payee for good](b19-payee-after-a-newer-root.md) |
 | B20 | [Commands that misled](b20-commands.md) |
 | B20 | [A replacement ledger key that was restored from its phrase linked to nobody](b20-restored-ledger-key.md) |
 | B20 | [The page showed a large amount wrongly](b20-large-amounts.md) |
@@ -181,6 +184,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B29 | [A light wallet that had been to town could not pay a cut-off full node](b29-cut-off-full-stall.md) |
 | B30 | [The checks excused honest forks and lost payments](b30-forks-and-losses-excused.md) |
 | B30 | [An independent review of the changed checks](b30-review-of-the-checks.md) |
+| B30 | [The history check took a cheat's provisional money for clean](b30-money-from-before-a-fork.md) |
 | B31 | [A test's limit was raised to fit](b31-limits-changed-to-fit.md) |
 | B32 | [A flood of offers made a test fail](b32-flood-of-offers.md) |
 | B32 | [A folder stayed locked after it was dropped](b32-folder-lock.md) |
