@@ -25,9 +25,24 @@ A second tester found two things, on real processes.
   She now gives them only to a node whose owner she is paying (`a_kiosk_that_only_witnesses…`).
 - The stall's yes was used again for a second payment of the same amount within 10 s. It is now dropped once she has paid (`the_stall_s_yes_is_not_used…`).
 
+## A kiosk at which she has bought
+The same tester found that such a kiosk still failed the checks of her payments to light stalls, since she had to give it her blocks. The stall could not tell that `waiting` from the one of a node whose backlog is arriving,
+or of one that has yet to get a source which was spent twice. Neither of those may be accepted.
+
+**Fix.** The invariant is that a node's `waiting` is no opinion only if the payment needs no provisional money that the node has not found clean.
+- In the `head` of its standing, which was empty for a block that it holds, a cut-off node names the payer's last waiting receive (`light/src/server/subscription.rs`). It does not if it awaits a backlog, if the payer is a cheat or is capped,
+  or if a later receive is not applied and clean. A waiting send moves nothing, so `is_risky` says none of that.
+- The stall takes that as no opinion if settled money covers the payment, or if every receive up to the named one is settled (`light/src/wallet/view.rs`). The payment is then `unchecked`, as it is beside a kiosk that lacks her chain.
+  Such an answer does not replace another cut-off node's.
+
+**Tests.** `nor_does_one_at_which_she_has_bought` and the three after it. Four more hold the check to failing: `provisional_money_that_the_kiosk_has_not_judged…`, and three `so_does_money…`.
+
+**Cost.** Such a standing has one more block id, and the node reads up to 1,024 blocks for it. The check takes its 5 s. No format has changed, and if either end is of an earlier build the check fails as before.
+
 ## What remains
-Once she has bought at such a kiosk, her payments to light stalls in its reach are still Risky if they need money from town (`nor_does_one_at_which_she_has_bought`, expected to fail). That came with this fix, and was found late.
-The check would have to tell that `waiting` from the one of a node whose backlog is arriving, which must not be accepted.
+The kiosk cannot judge a traveller's provisional payment. If its payee needs that money for a payment of her own, the check fails (`money_from_a_traveller_is_not_risky…`, expected to fail). For a villager that was so before the first fix.
+For a payee who has herself been to town and has bought at the kiosk, it came with that fix: the kiosk used to lack her chain. To excuse every `waiting` from a node that is behind the payer's leaf would cure her case.
+That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.
 
 Only she can give her settled blocks, so a payment that she makes through a light relay is saved, and the stall sees it only when they meet (`a_payment_through_a_light_relay…`, expected to fail).
 

@@ -1,6 +1,8 @@
 //! A light wallet that has been to town pays a full node that has been cut off meanwhile.
 
-use kestrel_lattice::BlockId;
+use kestrel_device::Message;
+use kestrel_lattice::{Block, BlockId, Body, StoredProof};
+use kestrel_light::{Item, Message as Light};
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::{Check, Refusal};
 
@@ -12,6 +14,7 @@ const GATEWAY: usize = 1;
 const STALL: usize = 2;
 const PAYER: usize = 3;
 const FRIEND: usize = 4;
+const NEIGHBOUR: usize = 5;
 
 /// What the payer does in town is settled, and she leaves.
 fn visit_town(mesh: &mut Mesh, trade: impl FnOnce(&mut Mesh)) {
@@ -161,30 +164,153 @@ fn the_stall_s_yes_is_not_used_for_a_second_payment_of_that_amount() {
     assert_eq!(mesh.submit(PAYER, &order), Err(Refusal::PayeeIsBehind));
 }
 
-/// She pays a light friend with money from town, in range of a certified kiosk that has been cut off meanwhile.
-fn check_beside_cut_off_kiosk(has_bought_there: bool) -> Check {
-    let mut mesh = Mesh::new("LGGll");
-    visit_town(&mut mesh, |mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
-    mesh.chain(&[STALL, PAYER, FRIEND, STALL]);
+/// A certified kiosk has been cut off while she was in town. She is in its range, and so are two light wallets.
+fn beside_cut_off_kiosk(trade: impl FnOnce(&mut Mesh)) -> Mesh {
+    let mut mesh = Mesh::new("LGGlll");
+    visit_town(&mut mesh, trade);
+    mesh.chain(&[STALL, PAYER, FRIEND, STALL, NEIGHBOUR, PAYER]);
     mesh.wait(10);
-    if has_bought_there {
-        mesh.pay(PAYER, STALL, 1);
-    }
-    let send = mesh.pay(PAYER, FRIEND, BALANCE + 200);
+    mesh
+}
+
+fn after_buying_at_kiosk() -> Mesh {
+    let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    mesh.pay(PAYER, STALL, 1);
+    mesh
+}
+
+fn pay_and_await_claim(mesh: &mut Mesh, payer: usize, payee: usize, cents: u64) {
+    let send = mesh.pay(payer, payee, cents);
+    mesh.within(70, |mesh| mesh.is_claimed(payee, &send));
+}
+
+fn check_of_payment(mesh: &mut Mesh, payer: usize, payee: usize, cents: u64) -> Check {
+    let send = mesh.pay(payer, payee, cents);
     mesh.wait(70);
-    assert!(mesh.is_applied(FRIEND, &send));
-    mesh.check(FRIEND, &send)
+    assert!(mesh.is_applied(payee, &send));
+    mesh.check(payee, &send)
 }
 
 #[test]
 fn a_kiosk_that_only_witnesses_does_not_make_her_money_from_town_risky() {
-    assert_eq!(check_beside_cut_off_kiosk(false), Check::Unchecked);
+    let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked);
+}
+
+#[test]
+fn nor_does_one_at_which_she_has_bought() {
+    let mut mesh = after_buying_at_kiosk();
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked, "honest money is risky");
+}
+
+#[test]
+fn the_light_stall_is_never_told_that_it_is_risky_even_after_a_restart() {
+    let mut mesh = after_buying_at_kiosk();
+    let send = mesh.pay(PAYER, FRIEND, BALANCE + 200);
+    mesh.throughout(10, |mesh| mesh.check(FRIEND, &send) != Check::Failed);
+    assert!(mesh.is_claimed(FRIEND, &send));
+    mesh.cut_power(FRIEND);
+    mesh.join(FRIEND, STALL);
+    mesh.throughout(70, |mesh| mesh.check(FRIEND, &send) != Check::Failed);
+    mesh.join(GATEWAY, STALL);
+    mesh.within(60, |mesh| mesh.is_final(FRIEND, &send));
+}
+
+#[test]
+fn nor_is_the_money_risky_that_she_has_earned_in_the_village_since() {
+    let mut mesh = after_buying_at_kiosk();
+    pay_and_await_claim(&mut mesh, PAYER, FRIEND, BALANCE + 200);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, 550), Check::Unchecked);
+}
+
+/// Her neighbour has been to town too, so the kiosk cannot take the payment that he makes to her.
+fn after_payment_from_another_traveller() -> Mesh {
+    let mut mesh = beside_cut_off_kiosk(|mesh| {
+        mesh.join(GATEWAY, NEIGHBOUR);
+        mesh.pay(GATEWAY, PAYER, 300);
+        mesh.pay(GATEWAY, NEIGHBOUR, 300);
+        mesh.wait(130);
+        mesh.cut_off(NEIGHBOUR);
+    });
+    mesh.pay(PAYER, STALL, 1);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    mesh
+}
+
+#[test]
+fn nor_does_a_payment_from_another_traveller_make_her_own_money_risky() {
+    let mut mesh = after_payment_from_another_traveller();
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked);
 }
 
 #[test]
 #[should_panic(expected = "honest money is risky")]
-fn nor_does_one_at_which_she_has_bought() {
-    assert_eq!(check_beside_cut_off_kiosk(true), Check::Unchecked, "honest money is risky");
+fn money_from_a_traveller_is_not_risky_when_it_is_spent_again() {
+    let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    pay_and_await_claim(&mut mesh, PAYER, NEIGHBOUR, 500);
+    mesh.join(NEIGHBOUR, FRIEND);
+    assert_eq!(check_of_payment(&mut mesh, NEIGHBOUR, FRIEND, BALANCE + 1), Check::Unchecked, "honest money is risky");
+}
+
+#[test]
+fn provisional_money_that_the_kiosk_has_not_judged_still_fails_the_check() {
+    let mut mesh = after_payment_from_another_traveller();
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 400), Check::Failed);
+}
+
+/// Only the kiosk's reports can then warn the light stall.
+fn withhold_proofs_of_cheating(mesh: &mut Mesh) {
+    mesh.meddle(|_, _, message| match message {
+        Message::Light(Light::Supply(Item::Cheat(_), _)) => Vec::new(),
+        _ => vec![message],
+    });
+}
+
+/// Shows the kiosk alone a rival of this account's last block, which loses.
+fn show_kiosk_a_fork(mesh: &mut Mesh, account: usize) {
+    let (network, lattice) = (mesh.town.fixture.network.clone(), mesh[STALL].lattice());
+    let head = lattice.winners(lattice.account(&mesh.address(account)).unwrap()).last().unwrap();
+    let (prev, winner, to) = (lattice.block(head).prev_id().unwrap(), lattice.id(head), mesh.address(GATEWAY));
+    let mut rivals = (0..).map(|minute| Block::after(&prev, Body::Send { to, amount: 1.try_into().unwrap(), minute }));
+    let rival = rivals.find(|block| network.id(block) > winner).unwrap();
+    let id = network.id(&rival);
+    let proof = StoredProof::Signed(mesh.town.keys[account].sign_block(&id));
+    mesh[STALL].admit(|lattice| lattice.insert(&id, &rival, Some(&proof)));
+    assert_eq!(mesh[STALL].lattice().cheats().len(), 1);
+}
+
+#[test]
+fn so_does_money_from_town_if_the_kiosk_knows_that_she_is_a_cheat() {
+    let mut mesh = after_buying_at_kiosk();
+    mesh.wait(5);
+    withhold_proofs_of_cheating(&mut mesh);
+    show_kiosk_a_fork(&mut mesh, PAYER);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Failed);
+}
+
+#[test]
+fn so_does_money_that_she_has_from_a_cheat_whom_the_kiosk_knows() {
+    let mut mesh = after_buying_at_kiosk();
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    withhold_proofs_of_cheating(&mut mesh);
+    show_kiosk_a_fork(&mut mesh, NEIGHBOUR);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 700), Check::Failed);
+}
+
+#[test]
+fn so_does_money_from_town_while_the_kiosk_awaits_a_backlog() {
+    let mut mesh = after_buying_at_kiosk();
+    mesh.cut_off(GATEWAY);
+    mesh.wait(70);
+    mesh.meddle(|from, _, message| match message {
+        Message::Session(_) | Message::Feed(_) if from == GATEWAY => Vec::new(),
+        Message::Gossip(kestrel_sync::gossip::Message::Runs(_)) if from == GATEWAY => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(10);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Failed);
 }
 
 #[test]
