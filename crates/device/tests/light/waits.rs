@@ -809,10 +809,16 @@ fn a_block_that_she_has_been_given_back_outlasts_a_power_cut() {
 #[test]
 fn a_link_that_comes_up_after_her_first_signature_costs_no_wait() {
     for_both_roles(|mut mesh| {
-        let (silent, key, order) = (Peer(1 << 20), mesh.town.keys[RELAY].public(), mesh.order(RELAY, 2));
+        let (silent, key, order) = (Peer(1 << 20), mesh.town.keys[KIOSK].public(), mesh.order(RELAY, 2));
+        mesh.join(RELAY, OWNER);
+        mesh.wait(1);
         mesh.pay(OWNER, NO_DEVICE, 1);
         mesh[OWNER].link_up(silent, key);
         assert!(mesh[OWNER].pay(&order).is_ok());
+        // A light wallet first asks a payee on such a link whether it could judge the payment: see `cut_off_stall.rs`.
+        let order = mesh.order(KIOSK, 2);
+        assert!(mesh[OWNER].may_sign());
+        assert!(mesh[OWNER].light_wallet().is_some() || mesh[OWNER].pay(&order).is_ok());
     });
 }
 
