@@ -5,7 +5,7 @@ in range the payer's page said "Paid". The stall did not hear of it until its ro
 
 **Cause.** The wallet holds a leaf in place of its settled blocks. A lattice can do nothing with a leaf, and takes no block without those before it.
 
-**Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge, unless the payee is silent.
+**Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge.
 - When a full node with no route to the ledger asks for her chain from below her leaf, she gives it the blocks from her wallet log (`device/src/settled_blocks.rs`). The stall then sees the payment, and judges it by the money that it knows of.
 - Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the settled sends that her chain claims. She then lets it fetch
   her chain, and asks again. If the answer stays no, the order is refused with 503 `payee-behind`.
@@ -16,7 +16,7 @@ We did not start a stand-in for this. Any payer could then turn the stall into a
 
 **Tests.** `device/tests/light/cut_off_stall.rs`.
 
-**Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip, or 1.5 s if the node is silent. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
+**Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
 for which the order is refused meanwhile. The wallet reads its whole wallet log for each such page: four times at once, and then at most once in 10 s.
 
 ## What was tried against the fix
@@ -38,6 +38,15 @@ or of one that has yet to get a source which was spent twice. Neither of those m
 **Tests.** `nor_does_one_at_which_she_has_bought` and the three after it. Four more hold the check to failing: `provisional_money_that_the_kiosk_has_not_judged…`, and three `so_does_money…`.
 
 **Cost.** Such a standing has one more block id, and the node reads up to 1,024 blocks for it. The check takes its 5 s. No format has changed, and if either end is of an earlier build the check fails as before.
+
+## Two ways round the question
+Both were suspected from reading, and tests reproduced them. In each she signed money from town over to a stall that could not judge it.
+- An order that was made as the link came up was not asked about, since the payee was not yet known to be a full node. A payee is now asked unless it is known to be light or to have a route (`an_order_that_is_made_as_the_link_comes_up…`).
+- A no that took over 1.5 s counted as silence. She now waits for the answer while the link lasts, and asks on the newest link (`a_slow_no_is_not_taken_for_silence`, `a_silent_stall_holds_up_only…`).
+
+**Cost.** An order on a new link takes one more round trip. If a full payee's phone has just died, orders to it get 503 `not-ready` until its link times out. A light payee's silence still ends after 1.5 s.
+
+`a_link_that_comes_up_after_her_first_signature_costs_no_wait` paid the owner of the new, silent link, and so required the first of these bugs. A light wallet there now pays another neighbour, still with no wait.
 
 ## What remains
 The kiosk cannot judge a traveller's provisional payment. If its payee needs that money for a payment of her own, the check fails (`money_from_a_traveller_is_not_risky…`, expected to fail). For a villager that was so before the first fix.

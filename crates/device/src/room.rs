@@ -27,7 +27,7 @@ const MOST_SEARCHED: usize = 1024;
 pub(crate) struct RoomExchange {
     is_theirs_low: bool,
     is_ours_low: bool,
-    /// By amount: when the neighbour was asked, and what it has answered.
+    /// By amount: when the neighbour was asked or has answered, and its answer.
     questions: BTreeMap<u64, (Duration, Option<bool>)>,
     /// The owner's balance at her last order to a full payee. Its answers do not hold once she has paid.
     asked_with: u64,
@@ -54,21 +54,26 @@ impl RoomExchange {
 /// The payer's side.
 impl<D: Disk> Device<D> {
     /// Refuses an order if its payee says that she has no room for the proof, or is too far behind to use it.
-    /// Silence stops no payment.
+    /// A light payee's silence stops no payment. Any other's answer is awaited for as long as its link lasts, since a slow
+    /// no looks like silence, and a payee can hold up only payments to itself.
     pub(crate) fn check_room(&mut self, order: &Order) -> Result<(), Refusal> {
         let route = self.cx.router.route();
         if self.cx.router.is_working() && route.is_some_and(|route| route.destination == Destination::Ledger) {
             return Ok(());
         }
         let has_leaves = self.role.wallet().is_some_and(|wallet| wallet.held().last_root() > 0);
-        let may_lack_proof = |peer: Peer| self.cx.is_light(peer) || has_leaves && self.cx.is_cut_off_full_node(peer);
-        let mut neighbours = self.cx.neighbours.iter();
+        // A neighbour that has said nothing yet may be a full node that is cut off.
+        let may_lack_proof = |peer: Peer| self.cx.is_light(peer) || has_leaves && self.cx.may_be_cut_off(peer);
+        // A dead link lingers for some seconds, so the newest is asked.
+        let mut neighbours = self.cx.neighbours.iter().rev();
         let Some((&peer, _)) = neighbours.find(|(peer, it)| it.address == order.to && may_lack_proof(**peer)) else {
             return Ok(());
         };
         let payee = self.cx.neighbours.get_mut(&peer).expect("it was just found");
         let (clock, cents) = (&self.cx.clock, order.amount.cents());
-        payee.room.questions.retain(|_, (at, _)| clock.now() < *at + Timer::RoomAnswer.period());
+        let is_awaited = |answer: Option<bool>| answer.is_none() && !payee.is_light;
+        let is_recent = |at: Duration| clock.now() < at + Timer::RoomAnswer.period();
+        payee.room.questions.retain(|_, (at, answer)| is_awaited(*answer) || is_recent(*at));
         if !payee.is_light {
             let balance = self.role.view().balance().cents;
             if balance < payee.room.asked_with {
@@ -79,6 +84,7 @@ impl<D: Disk> Device<D> {
         match payee.room.questions.get(&cents) {
             Some((_, Some(false))) if payee.is_light => return Err(Refusal::PayeeHasNoRoom),
             Some((_, Some(false))) => return Err(self.show_chain(peer)),
+            Some((_, None)) if !payee.is_light => return Err(Refusal::Checking),
             Some((at, None)) if !clock.expired(Timer::RoomQuestion, *at) => return Err(Refusal::Checking),
             Some(_) => return Ok(()),
             None => {}
@@ -201,8 +207,9 @@ impl<D: Disk> Device<D> {
                 self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
             }
             Room::Answer(cents, has_room) => {
-                if let Some((_, answer)) = self.cx.neighbour(peer).room.questions.get_mut(&cents) {
-                    *answer = Some(has_room);
+                let now = self.cx.clock.now();
+                if let Some(question) = self.cx.neighbour(peer).room.questions.get_mut(&cents) {
+                    *question = (now, Some(has_room));
                 }
             }
         }

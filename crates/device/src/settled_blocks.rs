@@ -22,12 +22,16 @@ pub(crate) fn meter() -> Meter<()> {
 }
 
 impl<D> Context<D> {
-    /// Whether a neighbour is a full node that claims no route to the ledger, and so will get no checkpoint.
-    pub(crate) fn is_cut_off_full_node(&self, peer: Peer) -> bool {
-        let has_route = self.router.heard(peer).is_some_and(|route| route.destination == Destination::Ledger);
+    /// Whether a neighbour claims no route to the ledger, or has not done so yet.
+    pub(crate) fn may_be_cut_off(&self, peer: Peer) -> bool {
+        !peer.is_circuit() && self.router.heard(peer).is_none_or(|route| route.destination != Destination::Ledger)
+    }
+
+    /// Whether it is also known to be a full node, which will then get no checkpoint.
+    fn is_cut_off_full_node(&self, peer: Peer) -> bool {
         // A neighbour's first reply comes after its hello, so it is known by then whether it is light.
         let is_full = self.neighbours.get(&peer).is_some_and(|it| it.head_exchange.has_answered() && !it.is_light);
-        is_full && !peer.is_circuit() && !has_route
+        is_full && self.may_be_cut_off(peer)
     }
 }
 

@@ -1,5 +1,7 @@
 //! A light wallet that has been to town pays a full node that has been cut off meanwhile.
 
+use std::time::Duration;
+
 use kestrel_device::Message;
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
 use kestrel_light::{Item, Message as Light};
@@ -162,6 +164,66 @@ fn the_stall_s_yes_is_not_used_for_a_second_payment_of_that_amount() {
     assert_accepted(&mut mesh, 2, &send);
     let order = mesh.order(STALL, BALANCE - 100);
     assert_eq!(mesh.submit(PAYER, &order), Err(Refusal::PayeeIsBehind));
+}
+
+/// Repeats an order for more than the stall knows of, as a client does, and returns the first answer that is not to wait.
+fn order_money_from_town(mesh: &mut Mesh) -> Result<BlockId, Refusal> {
+    let order = mesh.order(STALL, BALANCE + 1);
+    mesh.submit_within(60, PAYER, &order)
+}
+
+#[test]
+fn an_order_that_is_made_as_the_link_comes_up_asks_the_stall_too() {
+    for steps in 0..6 {
+        let mut mesh = after_town(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+        mesh.join(PAYER, STALL);
+        (0..steps).for_each(|_| mesh.step());
+        assert_eq!(order_money_from_town(&mut mesh), Err(Refusal::PayeeIsBehind), "after {steps} steps");
+    }
+}
+
+#[test]
+fn such_an_order_is_paid_within_a_second_if_the_payee_can_judge_it() {
+    for payee in [STALL, FRIEND, GATEWAY] {
+        let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+        mesh.join(PAYER, payee);
+        let order = mesh.order(payee, 700);
+        let send = mesh.submit_within(1, PAYER, &order).unwrap();
+        mesh.within(5, |mesh| mesh.is_applied(payee, &send));
+    }
+}
+
+#[test]
+fn a_slow_no_is_not_taken_for_silence() {
+    for seconds in [2, 8, 25] {
+        let mut mesh = after_town(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+        meet(&mut mesh, PAYER, STALL);
+        mesh.delay(STALL, PAYER, Duration::from_secs(seconds));
+        assert_eq!(order_money_from_town(&mut mesh), Err(Refusal::PayeeIsBehind), "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_silent_stall_holds_up_only_orders_to_itself_and_only_while_its_link_lasts() {
+    let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+    mesh.join(PAYER, FRIEND);
+    meet(&mut mesh, PAYER, STALL);
+    mesh.meddle(|from, _, message| if from == STALL { Vec::new() } else { vec![message] });
+    let order = mesh.order(STALL, 700);
+    mesh.throughout(30, |mesh| mesh[PAYER].pay(&order) == Err(Refusal::Checking));
+    mesh.pay(PAYER, FRIEND, 1);
+    mesh.cut(PAYER, STALL);
+    mesh.submit(PAYER, &order).unwrap();
+}
+
+#[test]
+fn a_dead_link_that_lingers_beside_a_new_one_holds_up_no_order() {
+    let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+    let key = mesh[STALL].identity().key.public();
+    mesh[PAYER].link_up(kestrel_sync::Peer(0), key);
+    meet(&mut mesh, PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, 700);
+    assert_accepted(&mut mesh, 2, &send);
 }
 
 /// A certified kiosk has been cut off while she was in town. She is in its range, and so are two light wallets.
