@@ -17,6 +17,16 @@ a reader asks for everything again whenever the packer's advertisement shows no 
 **Cost.** Carried bundles have reserves of their own, so a mule can bring twice 66,560 blocks of one payer in all. A mule's invented claim makes a walker carry all that is not anchored once a day.
 An unanchored chain of over 65,536 blocks takes one more signature for each 65,536, and its head stays out of an aggregate. No format has changed.
 
+## A village that is flooded too
+A packer whose bundle was over 24 MB left out every unanchored block of the accounts that flood, the claimed sends too.
+
+**Fix.** It now keeps the branches that lead to those sends, each up to the first block with a proof (`sync/src/session/carry/packer.rs`). They have at most 65,536 blocks in all, and each pair of a claimant and a payer
+gets an equal share, so one mule cannot use up the room. A claimant that floods gets none. If the bundle is still too large it is packed a third time, without them, as before.
+
+**Tests.** `a_walker_brings_the_source_of_a_payment_whose_payer_floods_the_village`, which was expected to fail, and `a_mule_s_claim_does_not_crowd_that_source_out`. No test reaches the third packing.
+
+**Cost.** Only a bundle that has come out too large pays: one more pass over the flooding accounts' blocks, which is not sliced, up to 65,536 more blocks, and perhaps a third packing. No format has changed.
+
 ## What remains
-A packer whose bundle is over 24 MB leaves out every unanchored block of the accounts that flood, the claimed sends too, and the reader is not told.
-`a_walker_brings_the_source_of_a_payment_whose_payer_floods_the_village` is expected to fail. The packer would have to keep the claimed branches, within a bound that mules cannot use to fill the bundle again. That was not tried.
+A send that is further along its branch than its claimant's share is still left out, and each further claimant makes the shares smaller (`nor_does_a_flood_keep_out_a_source…`, expected to fail).
+The packer cannot tell a mule's claim from a victim's, and a bundle cannot hold them all. By reading, a send that is claimed only after it was left out waits until the reader next asks for everything.

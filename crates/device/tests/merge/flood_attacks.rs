@@ -148,24 +148,53 @@ fn a_claim_brings_no_more_than_its_reserve_in_a_carried_bundle() {
     assert_eq!(mesh.phones[1].lattice().losers_of(account(&mesh, 1, CHEAT)), MOST_LOSERS);
 }
 
-/// B27 in the README's known issues. The claims do not compress, so three branches are more than one carried bundle may hold.
+/// The claims do not compress, so three branches are more than one carried bundle may hold.
+fn flood_village(mesh: &mut Mesh, branches: u32) {
+    for (branch, who) in (0..branches).zip([CHEAT, CHEAT, MULE]) {
+        let noise = |number: u32, part: u32| blake3::hash(&[branch, number, part].map(u32::to_le_bytes).concat());
+        let source = |it| BlockId { account: Address(noise(it, 0).into()), seq: it, hash: Hash(noise(it, 1).into()) };
+        let claims = (0..MOST_UNHELD_CLAIMS).map(|it| Body::Receive { source: source(it) });
+        give(mesh, 0, who, SHARED.heads[&who], claims);
+    }
+}
+
 #[test]
-#[should_panic(expected = "with 3 branches")]
 fn a_walker_brings_the_source_of_a_payment_whose_payer_floods_the_village() {
     for branches in [0, 3] {
         let (mut mesh, source) = pay_behind_caps(1);
         let spent = claim_and_spend(&mut mesh, source);
-        for (branch, who) in (0..branches).zip([CHEAT, CHEAT, MULE]) {
-            let noise = |number: u32, part: u32| blake3::hash(&[branch, number, part].map(u32::to_le_bytes).concat());
-            let source =
-                |it| BlockId { account: Address(noise(it, 0).into()), seq: it, hash: Hash(noise(it, 1).into()) };
-            let claims = (0..MOST_UNHELD_CLAIMS).map(|it| Body::Receive { source: source(it) });
-            give(&mut mesh, 0, who, SHARED.heads[&who], claims);
-        }
+        flood_village(&mut mesh, branches);
         walk(&mut mesh, 8);
         assert!(holds(&mesh, 1, &spent));
         assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded), "with {branches} branches");
     }
+}
+
+/// The send has no signature of its own, and an account with no flood has claimed a send at the end of a long branch.
+#[test]
+fn a_mule_s_claim_does_not_crowd_that_source_out() {
+    let (mut mesh, first) = pay_behind_caps(1);
+    let source = give(&mut mesh, 0, CHEAT, first, cents(1, VICTIM, 100).chain(cents(10, MULE, 1)))[0];
+    let spent = claim_and_spend(&mut mesh, source);
+    let long = give(&mut mesh, 0, CHEAT, SHARED.heads[&CHEAT], cents(LONGEST_CLAIMED_BRANCH, 21, 4));
+    give(&mut mesh, 0, 21, SHARED.heads[&21], [Body::Receive { source: *long.last().unwrap() }]);
+    flood_village(&mut mesh, 3);
+    walk(&mut mesh, 8);
+    assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded));
+}
+
+/// B27 in the README's known issues.
+#[test]
+#[should_panic(expected = "her payment waits")]
+fn nor_does_a_flood_keep_out_a_source_that_is_far_along_its_branch() {
+    let (mut mesh, source) = pay_behind_caps(LONGEST_CLAIMED_BRANCH / 2);
+    let spent = claim_and_spend(&mut mesh, source);
+    let other = give(&mut mesh, 0, CHEAT, SHARED.heads[&CHEAT], cents(1, 21, 4))[0];
+    give(&mut mesh, 0, 21, SHARED.heads[&21], [Body::Receive { source: other }]);
+    flood_village(&mut mesh, 3);
+    walk(&mut mesh, 8);
+    assert!(holds(&mesh, 1, &spent));
+    assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded), "her payment waits");
 }
 
 #[test]

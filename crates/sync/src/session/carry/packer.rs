@@ -4,11 +4,11 @@
 //! brought here since she last started. All else goes in the bundle, under short names that are guesses. If she has
 //! failed to unpack one, the next has long names and no new aggregate signature, since there is nobody to ask for a repair.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref};
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
 
 use super::advert::Request;
 use crate::bundle::Extraction;
@@ -56,9 +56,16 @@ pub(in crate::session) struct Order {
     reader: Incarnation,
     /// The reader's last checkpoint.
     checkpoint: u64,
-    /// The bundle has come out too large to carry, so it is being packed again without the accounts that flood.
-    omits_floods: bool,
+    floods: FloodsPacked,
     _permit: Permit,
+}
+
+/// What a bundle has of the accounts that flood. If it comes out too large to carry, it is packed again with less.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FloodsPacked {
+    All,
+    ClaimedSends,
+    Nothing,
 }
 
 /// How far an order has got.
@@ -112,7 +119,15 @@ impl Answers {
         blocks.sort_unstable();
         let (mark, checkpoint, has_long_names) = (label.mark.blocks, *checkpoint, request.failures > 0);
         let mut missing = MissingSet { mark, blocks, checkpoint, has_long_names, ..MissingSet::default() };
-        missing.withhold(lattice, &if order.omits_floods { floods(lattice) } else { Vec::new() });
+        let floods = if order.floods == FloodsPacked::All { Vec::new() } else { floods(lattice) };
+        missing.withhold(lattice, &floods);
+        if order.floods == FloodsPacked::ClaimedSends {
+            let claimed = claimed_branches(lattice, &floods, mark);
+            missing.deferred.retain(|at| !claimed.contains(at));
+            missing.blocks.extend(claimed);
+            missing.blocks.sort_unstable();
+            missing.blocks.dedup();
+        }
         missing
     }
 }
@@ -147,7 +162,7 @@ impl<D: PieceStore> Sessions<D> {
         let mark = Mark { incarnation: self.carry.incarnation, blocks: cx.lattice.len() };
         let label = Label { packer: me, reader, request: request.number, mark };
         let (reader, checkpoint) = (Incarnation(reader, body.mark.incarnation), body.checkpoint);
-        begin_scanning(cx, Order { label, request, reader, checkpoint, omits_floods: false, _permit: permit });
+        begin_scanning(cx, Order { label, request, reader, checkpoint, floods: FloodsPacked::All, _permit: permit });
     }
 
     /// Takes an order one step on.
@@ -193,8 +208,12 @@ impl<D: PieceStore> Sessions<D> {
                 })));
             }
             Step::Coded(_, Some(bundle), blocks) => self.transfers.add(cx.clock, &bundle, blocks),
-            Step::Coded(mut order, None, _) if !order.omits_floods && !floods(cx.lattice).is_empty() => {
-                (order.omits_floods, order.label.mark.blocks) = (true, cx.lattice.len());
+            Step::Coded(mut order, None, _)
+                if order.floods != FloodsPacked::Nothing && !floods(cx.lattice).is_empty() =>
+            {
+                let is_first = order.floods == FloodsPacked::All;
+                order.floods = if is_first { FloodsPacked::ClaimedSends } else { FloodsPacked::Nothing };
+                order.label.mark.blocks = cx.lattice.len();
                 begin_scanning(cx, order);
             }
             Step::Coded(Order { label, .. }, None, blocks) => {
@@ -208,6 +227,56 @@ impl<D: PieceStore> Sessions<D> {
 fn floods(lattice: &Lattice<impl BlockStore>) -> Vec<Address> {
     let is_flood = |it: &Acct| lattice.unanchored(*it).len() as u32 + lattice.losers_of(*it) > LONGEST_CLAIMED_BRANCH;
     (0..lattice.store().addresses()).map(Acct).filter(is_flood).map(|account| lattice.address(account)).collect()
+}
+
+/// The branches that lead to those sends of `floods` that other accounts have claimed, as far as they came before `mark`.
+///
+/// They have at most [`LONGEST_CLAIMED_BRANCH`] blocks in all. A mule can claim too, so each pair of a claimant and a payer
+/// gets an equal share. An earlier bundle may have left out the start of a branch, so each goes whole.
+fn claimed_branches(lattice: &Lattice<impl BlockStore>, floods: &[Address], mark: u32) -> BTreeSet<Ref> {
+    let floods = BTreeSet::from_iter(floods.iter().filter_map(|address| lattice.account(address)));
+    let mut ends = BTreeMap::<(Acct, Acct), BTreeSet<(u32, Ref)>>::new();
+    for &payer in &floods {
+        for (claimant, end) in claimed_ends(lattice, payer, mark) {
+            if !floods.contains(&claimant) {
+                ends.entry((claimant, payer)).or_default().insert(end);
+            }
+        }
+    }
+    let (share, mut kept) = (LONGEST_CLAIMED_BRANCH as usize / ends.len().max(1), BTreeSet::new());
+    for ends in ends.into_values() {
+        let mut left = share;
+        for (_, end) in ends {
+            let is_new = |at: &Ref| lattice.fields(*at).seq > 0 && !lattice.is_anchored(*at) && !kept.contains(at);
+            let branch = Vec::from_iter(lattice.lineage(end).take_while(is_new).take(left + 1));
+            let Some(rest) = left.checked_sub(branch.len()) else { break };
+            left = rest;
+            kept.extend(branch);
+        }
+    }
+    kept
+}
+
+/// For each claimed send of a payer's that is not anchored: its claimant, and the first block from there on that has a
+/// proof, after that block's sequence number.
+fn claimed_ends(lattice: &Lattice<impl BlockStore>, payer: Acct, mark: u32) -> Vec<(Acct, (u32, Ref))> {
+    let blocks = lattice.unanchored(payer).iter().copied().chain(lattice.others(payer));
+    let mut blocks = Vec::from_iter(blocks.filter(|at| at.0 < mark));
+    blocks.sort_unstable();
+    let (mut end_after, mut claimed) = (BTreeMap::<Ref, (u32, Ref)>::new(), Vec::new());
+    // A block arrives after the one before it, so this meets every child before its parent.
+    for at in blocks.into_iter().rev() {
+        let (fields, later) = (lattice.fields(at), end_after.remove(&at));
+        let end = if lattice.stored_proof(at).is_some() { Some((fields.seq, at)) } else { later };
+        let (Some(end), Some(prev)) = (end, fields.prev) else { continue };
+        end_after.entry(prev).and_modify(|other| *other = end.min(*other)).or_insert(end);
+        if let LocalBody::Send { to, .. } = fields.body
+            && lattice.claim(at).is_some()
+        {
+            claimed.push((to, end));
+        }
+    }
+    claimed
 }
 
 fn begin_scanning<S: BlockStore>(cx: &mut Context<S>, order: Order) {
