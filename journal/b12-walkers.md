@@ -30,6 +30,7 @@ The order is exact wherever the wallet has those signatures, up to 512 turns. A 
 room for about 2,600 blocks. Beyond that no order exists: each signed run has a source of the other, and only its signer could cut it.
 Whichever run goes first, the contact may end after it. The walker cannot tell that run from one in which it goes on, and if she sends neither, nothing ever arrives.
 A gateway that fetches such chains by their offers takes one a message, so a contact that ends between two has left a send waiting with 800 blocks too. `no_send_waits_though_accounts…` is expected to fail.
+That case was not tried. A request names only one block that the asker holds, so each answer would have to repeat all the chains, and to withhold the offers would keep them from a full node that is not on her route.
 
 **Tests.** `a_short_contact_delivers_sources_first_though_two_accounts_have_paid_each_other`, and three on money that goes round a ring, in `weeks/journeys.rs`.
 

@@ -48,12 +48,23 @@ Both were suspected from reading, and tests reproduced them. In each she signed 
 
 `a_link_that_comes_up_after_her_first_signature_costs_no_wait` paid the owner of the new, silent link, and so required the first of these bugs. A light wallet there now pays another neighbour, still with no wait.
 
+## A payee behind a relay
+A payment through a light relay was saved, and the stall saw it only when the two met, since she gave her settled blocks only on a link.
+
+**Fix.** If a cut-off node that she has paid answers her query, and its head of her chain is below her leaf, the next page from her wallet log goes with her next query (`device/src/settled_blocks.rs`).
+
+**Tests.** `a_payment_through_a_light_relay_reaches_the_stall`, `so_it_does_within_seconds…` and `a_node_on_her_route_that_she_has_not_paid…`.
+
+**Cost.** Each relay carries those pages, of up to 1,024 blocks. They share the budget for reading the wallet log, so a payee that keeps naming an old head gets at most one in 10 s, until the payment is settled.
+If her route moves between two queries, one page can go to another node. No format has changed.
+
 ## What remains
 The kiosk cannot judge a traveller's provisional payment. If its payee needs that money for a payment of her own, the check fails (`money_from_a_traveller_is_not_risky…`, expected to fail). For a villager that was so before the first fix.
 For a payee who has herself been to town and has bought at the kiosk, it came with that fix: the kiosk used to lack her chain. To excuse every `waiting` from a node that is behind the payer's leaf would cure her case.
 That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.
 
-Only she can give her settled blocks, so a payment that she makes through a light relay is saved, and the stall sees it only when they meet (`a_payment_through_a_light_relay…`, expected to fail).
+Only she can give her settled blocks, and a query cannot name its node. So if her route ends at another node, a payee that is out of her range sees the payment only when they meet
+(`a_payment_reaches_a_stall_at_which_her_route…`, expected to fail).
 
 Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
 is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Block, BlockId, Network, Proof, Run};
-use kestrel_light::{Destination, Item, Want};
+use kestrel_lattice::{Address, Block, BlockId, Network, Proof, Run};
+use kestrel_light::{Destination, Item, SignedConfirmation, Want};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
@@ -40,30 +40,62 @@ impl<D: Disk> Device<D> {
     ///
     /// Any other would hold her receives without their sources, call her later sends `waiting`, and so fail their checks.
     pub(crate) fn give_settled_blocks(&mut self, peer: Peer, want: Want) {
-        let (Item::Chain(id), Some(wallet)) = (want.item, self.light_wallet()) else { return };
-        let Some(known) = want.known else { return };
-        let Some(leaf) = wallet.held().leaves(&self.cx.identity.address()).next().map(|proof| proof.leaf.head) else {
-            return;
-        };
-        if id.account != leaf.account || known.seq >= leaf.seq || !self.cx.is_cut_off_full_node(peer) {
+        let (Item::Chain(id), Some(known)) = (want.item, want.known) else { return };
+        let Some(leaf) = self.own_leaf_after(known) else { return };
+        if id.account != leaf.account || !self.cx.is_cut_off_full_node(peer) {
             return;
         }
-        let payee = self.cx.address_of(peer);
-        let has_paid = self.role.view().payments_from(leaf.seq + 1).iter().any(|(_, to, _)| *to == payee);
-        if !has_paid && !self.cx.neighbour(peer).room.has_refused_order() {
+        if !self.has_paid_since(leaf, self.cx.address_of(peer)) && !self.cx.neighbour(peer).room.has_refused_order() {
             return;
         }
-        let is_repeat = self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq);
-        if is_repeat || !self.log_reads.take(self.cx.clock.now(), ()) {
+        if self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq) {
             return;
         }
-        let entries = match self.read_wallet_log() {
-            Ok(entries) => entries,
-            Err(error) => return self.cx.note_sync(Err(error)),
-        };
+        let Some(entries) = self.read_log_within_budget() else { return };
         self.cx.neighbour(peer).room.given_after = Some(known.seq);
         if let Some(run) = page_between(self.role.network(), entries, known, id) {
             self.cx.send(peer, Message::Keep(Keep { id, evidence: Evidence::of_run(run) }));
+        }
+    }
+
+    /// The same for a payee that is out of her range, and has answered her query. The blocks go with the next one.
+    pub(crate) fn route_settled_blocks(&mut self, signed: &SignedConfirmation) {
+        let (node, confirmation) = (signed.key.address(), &signed.confirmation);
+        let Some(known) = confirmation.head else { return };
+        let Some(leaf) = self.own_leaf_after(known) else { return };
+        let Some(last) = self.role.view().head() else { return };
+        let is_in_range = self.cx.neighbours.values().any(|it| it.address == node);
+        let is_cut_off = confirmation.destination != Destination::Ledger;
+        if is_in_range || !is_cut_off || confirmation.counter > 1 || !self.has_paid_since(leaf, node) {
+            return;
+        }
+        let Some(entries) = self.read_log_within_budget() else { return };
+        let page = page_between(self.role.network(), entries, known, last);
+        if let (Some(run), Some(wallet)) = (page, self.role.wallet_mut()) {
+            wallet.deliver_settled_page(Evidence::of_run(run));
+        }
+    }
+
+    /// The head of a light wallet's own newest leaf, if that is beyond this block.
+    fn own_leaf_after(&self, known: BlockId) -> Option<BlockId> {
+        let leaf = self.light_wallet()?.held().leaves(&self.cx.identity.address()).next()?.leaf.head;
+        if known.seq < leaf.seq { Some(leaf) } else { None }
+    }
+
+    fn has_paid_since(&self, leaf: BlockId, payee: Address) -> bool {
+        self.role.view().payments_from(leaf.seq + 1).iter().any(|(_, to, _)| *to == payee)
+    }
+
+    fn read_log_within_budget(&mut self) -> Option<Vec<LogEntry>> {
+        if !self.log_reads.take(self.cx.clock.now(), ()) {
+            return None;
+        }
+        match self.read_wallet_log() {
+            Ok(entries) => Some(entries),
+            Err(error) => {
+                self.cx.note_sync(Err(error));
+                None
+            }
         }
     }
 }

@@ -376,10 +376,48 @@ fn so_does_money_from_town_while_the_kiosk_awaits_a_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "the stall has not seen it")]
 fn a_payment_through_a_light_relay_reaches_the_stall() {
     let mut mesh = after_town(|mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
     mesh.chain(&[PAYER, FRIEND, STALL]);
+    mesh.wait(10);
+    let send = mesh.pay(PAYER, STALL, 700);
+    mesh.wait(200);
+    assert!(mesh.is_applied(STALL, &send), "the stall has not seen it");
+}
+
+#[test]
+fn so_it_does_within_seconds_through_two_relays_and_after_many_payments_in_town() {
+    for (kinds, payments) in [("LGFlll", 1), ("LGGlll", 1), ("LGFlll", 2500), ("LGGlll", 2500)] {
+        let mut mesh = Mesh::new(kinds);
+        visit_town(&mut mesh, |mesh| (0..payments).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, 1)));
+        mesh.chain(&[PAYER, FRIEND, NEIGHBOUR, STALL]);
+        mesh.wait(10);
+        let send = mesh.pay(PAYER, STALL, 700);
+        assert_accepted(&mut mesh, 10, &send);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(60, |mesh| mesh.is_final(STALL, &send));
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
+fn a_node_on_her_route_that_she_has_not_paid_gets_no_settled_blocks() {
+    let mut mesh = Mesh::new("LGGll");
+    let mut settled = None;
+    visit_town(&mut mesh, |mesh| settled = Some(mesh.pay(PAYER, GATEWAY, 300)));
+    mesh.chain(&[PAYER, FRIEND, STALL]);
+    mesh.wait(10);
+    mesh.pay(PAYER, FRIEND, 700);
+    mesh.throughout(60, |mesh| mesh[STALL].lattice().find(&settled.unwrap()).is_none());
+}
+
+/// Her queries end at a certified node, which has no link to the stall.
+#[test]
+#[should_panic(expected = "the stall has not seen it")]
+fn a_payment_reaches_a_stall_at_which_her_route_does_not_end() {
+    let mut mesh = Mesh::new("LGFllG");
+    visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+    mesh.chain(&[NEIGHBOUR, PAYER, FRIEND, STALL]);
     mesh.wait(10);
     let send = mesh.pay(PAYER, STALL, 700);
     mesh.wait(200);
