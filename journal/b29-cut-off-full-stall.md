@@ -5,7 +5,7 @@ in range the payer's page said "Paid". The stall did not hear of it until its ro
 
 **Cause.** The wallet holds a leaf in place of its settled blocks. A lattice can do nothing with a leaf, and takes no block without those before it.
 
-**Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge, unless the payee is silent.
+**Fix.** The invariant is that a payer in range of her payee signs only what that payee can judge.
 - When a full node with no route to the ledger asks for her chain from below her leaf, she gives it the blocks from her wallet log (`device/src/settled_blocks.rs`). The stall then sees the payment, and judges it by the money that it knows of.
 - Before she signs, she asks such a payee the question that she asks a light one about room (`device/src/room.rs`). It says no if it lacks the blocks that her proof starts from, or the settled sends that her chain claims. She then lets it fetch
   her chain, and asks again. If the answer stays no, the order is refused with 503 `payee-behind`.
@@ -16,7 +16,7 @@ We did not start a stand-in for this. Any payer could then turn the stall into a
 
 **Tests.** `device/tests/light/cut_off_stall.rs`.
 
-**Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip, or 1.5 s if the node is silent. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
+**Cost.** A light wallet's payment to a cut-off full node in its range takes one more round trip. The first after a journey takes two more, and about 2 s for each further 1,024 blocks,
 for which the order is refused meanwhile. The wallet reads its whole wallet log for each such page: four times at once, and then at most once in 10 s.
 
 ## What was tried against the fix
@@ -25,11 +25,46 @@ A second tester found two things, on real processes.
   She now gives them only to a node whose owner she is paying (`a_kiosk_that_only_witnesses…`).
 - The stall's yes was used again for a second payment of the same amount within 10 s. It is now dropped once she has paid (`the_stall_s_yes_is_not_used…`).
 
-## What remains
-Once she has bought at such a kiosk, her payments to light stalls in its reach are still Risky if they need money from town (`nor_does_one_at_which_she_has_bought`, expected to fail). That came with this fix, and was found late.
-The check would have to tell that `waiting` from the one of a node whose backlog is arriving, which must not be accepted.
+## A kiosk at which she has bought
+The same tester found that such a kiosk still failed the checks of her payments to light stalls, since she had to give it her blocks. The stall could not tell that `waiting` from the one of a node whose backlog is arriving,
+or of one that has yet to get a source which was spent twice. Neither of those may be accepted.
 
-Only she can give her settled blocks, so a payment that she makes through a light relay is saved, and the stall sees it only when they meet (`a_payment_through_a_light_relay…`, expected to fail).
+**Fix.** The invariant is that a node's `waiting` is no opinion only if the payment needs no provisional money that the node has not found clean.
+- In the `head` of its standing, which was empty for a block that it holds, a cut-off node names the payer's last waiting receive (`light/src/server/subscription.rs`). It does not if it awaits a backlog, if the payer is a cheat or is capped,
+  or if a later receive is not applied and clean. A waiting send moves nothing, so `is_risky` says none of that.
+- The stall takes that as no opinion if settled money covers the payment, or if every receive up to the named one is settled (`light/src/wallet/view.rs`). The payment is then `unchecked`, as it is beside a kiosk that lacks her chain.
+  Such an answer does not replace another cut-off node's.
+
+**Tests.** `nor_does_one_at_which_she_has_bought` and the three after it. Four more hold the check to failing: `provisional_money_that_the_kiosk_has_not_judged…`, and three `so_does_money…`.
+
+**Cost.** Such a standing has one more block id, and the node reads up to 1,024 blocks for it. The check takes its 5 s. No format has changed, and if either end is of an earlier build the check fails as before.
+
+## Two ways round the question
+Both were suspected from reading, and tests reproduced them. In each she signed money from town over to a stall that could not judge it.
+- An order that was made as the link came up was not asked about, since the payee was not yet known to be a full node. A payee is now asked unless it is known to be light or to have a route (`an_order_that_is_made_as_the_link_comes_up…`).
+- A no that took over 1.5 s counted as silence. She now waits for the answer while the link lasts, and asks on the newest link (`a_slow_no_is_not_taken_for_silence`, `a_silent_stall_holds_up_only…`).
+
+**Cost.** An order on a new link takes one more round trip. If a full payee's phone has just died, orders to it get 503 `not-ready` until its link times out. A light payee's silence still ends after 1.5 s.
+
+`a_link_that_comes_up_after_her_first_signature_costs_no_wait` paid the owner of the new, silent link, and so required the first of these bugs. A light wallet there now pays another neighbour, still with no wait.
+
+## A payee behind a relay
+A payment through a light relay was saved, and the stall saw it only when the two met, since she gave her settled blocks only on a link.
+
+**Fix.** If a cut-off node that she has paid answers her query, and its head of her chain is below her leaf, the next page from her wallet log goes with her next query (`device/src/settled_blocks.rs`).
+
+**Tests.** `a_payment_through_a_light_relay_reaches_the_stall`, `so_it_does_within_seconds…` and `a_node_on_her_route_that_she_has_not_paid…`.
+
+**Cost.** Each relay carries those pages, of up to 1,024 blocks. They share the budget for reading the wallet log, so a payee that keeps naming an old head gets at most one in 10 s, until the payment is settled.
+If her route moves between two queries, one page can go to another node. No format has changed.
+
+## What remains
+The kiosk cannot judge a traveller's provisional payment. If its payee needs that money for a payment of her own, the check fails (`money_from_a_traveller_is_not_risky…`, expected to fail). For a villager that was so before the first fix.
+For a payee who has herself been to town and has bought at the kiosk, it came with that fix: the kiosk used to lack her chain. To excuse every `waiting` from a node that is behind the payer's leaf would cure her case.
+That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.
+
+Only she can give her settled blocks, and a query cannot name its node. So if her route ends at another node, a payee that is out of her range sees the payment only when they meet
+(`a_payment_reaches_a_stall_at_which_her_route…`, expected to fail).
 
 Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
 is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.
