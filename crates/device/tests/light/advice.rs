@@ -447,9 +447,8 @@ fn a_link_to_the_ledger_does_not_show_that_its_address_is_enrolled() {
 const BUSY_PAYER: usize = 3;
 const RELAY: usize = 4;
 
-/// A payer makes a burst of saved payments to the stall, which she reaches through the wallets `between`. Her phone then
-/// dies. Returns the last payment.
-fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId) {
+/// A payer makes a burst of saved payments to the stall, which she reaches through the wallets `between`. Returns the last.
+fn pay_in_a_burst(payments: usize, between: &[usize]) -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGllll");
     mesh.chain(&[&[LEDGER, GATEWAY, RELAY, STALL], between, &[BUSY_PAYER]].concat());
     mesh.delay(STALL, RELAY, Duration::from_millis(500));
@@ -465,13 +464,24 @@ fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId)
     }
     let last = sends[payments - 1];
     mesh.within(5, |mesh| mesh.is_saved(BUSY_PAYER, &last) && mesh.is_applied(STALL, &last));
+    (mesh, last)
+}
+
+fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId) {
+    let (mut mesh, last) = pay_in_a_burst(payments, between);
     mesh.cut_off(BUSY_PAYER);
     (mesh, last)
 }
 
-/// For how many seconds the last of a burst of saved payments is risky, if its payer's phone then dies.
-fn seconds_risky_after_payer_dies(payments: usize) -> usize {
-    let (mut mesh, last) = pay_in_a_burst_and_die(payments, &[]);
+/// Her link stays up, so the stall goes on leaving the run to her, although she is its witness.
+fn pay_in_a_burst_and_hang(payments: usize) -> (Mesh, BlockId) {
+    let (mut mesh, last) = pay_in_a_burst(payments, &[]);
+    mesh.meddle(|from, _, message| if from == BUSY_PAYER { Vec::new() } else { vec![message] });
+    (mesh, last)
+}
+
+/// For how many seconds the last of a burst of saved payments is risky.
+fn seconds_risky((mut mesh, last): (Mesh, BlockId)) -> usize {
     let mut risky = 0;
     for _ in 0..150 {
         mesh.wait(1);
@@ -485,9 +495,10 @@ fn seconds_risky_after_payer_dies(payments: usize) -> usize {
 /// The stall leaves a long run to its owner, and used to take the gateway's lack of it for a failed check.
 #[test]
 fn a_payment_is_not_risky_for_long_because_its_payer_has_died_after_a_long_run() {
-    assert_eq!(seconds_risky_after_payer_dies(20), 0, "the control");
-    let seconds = seconds_risky_after_payer_dies(300);
-    assert!(seconds <= 30, "an honest payment was risky for {seconds} s");
+    assert_eq!(seconds_risky(pay_in_a_burst_and_die(20, &[])), 0, "the control");
+    for seconds in [pay_in_a_burst_and_die(300, &[]), pay_in_a_burst_and_hang(300)].map(seconds_risky) {
+        assert!(seconds <= 30, "an honest payment was risky for {seconds} s");
+    }
 }
 
 /// A kiosk has passed the payment. A gateway then comes into reach, and answers before it has been given the payer's money.
@@ -529,9 +540,10 @@ fn a_stall_waits_until_she_has_delivered_a_dead_payer_s_long_run_herself() {
 
 #[test]
 fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_check_within_60_s() {
-    let (mut mesh, last) = pay_in_a_burst_and_die(300, &[]);
+    let (mut mesh, last) = pay_in_a_burst_and_hang(300);
     mesh.throughout(10, |mesh| mesh.check(STALL, &last) == Check::Pending);
-    mesh.meddle(|_, to, message| match &message {
+    mesh.meddle(|from, to, message| match &message {
+        _ if from == BUSY_PAYER => Vec::new(),
         Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
         Message::Light(Light::Offer(_) | Light::Supply(..)) if to == GATEWAY => Vec::new(),
         _ => vec![message],
@@ -540,11 +552,17 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }
 
+/// The stall is their witness, so she delivers them as soon as the payer's link is down.
+#[test]
+fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
+    assert_eq!(seconds_risky(pay_in_a_burst_and_die(1500, &[])), 0);
+}
+
 /// She asks about 64 payments a round trip, and must ask about each three times to see that its payer has stalled.
 #[test]
 #[should_panic(expected = "an honest payment was risky")]
-fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
-    let seconds = seconds_risky_after_payer_dies(1500);
+fn nor_is_the_last_of_1500_from_a_payer_who_stays_linked_and_delivers_none() {
+    let seconds = seconds_risky(pay_in_a_burst_and_hang(1500));
     assert!(seconds == 0, "an honest payment was risky for {seconds} s");
 }
 
