@@ -100,7 +100,8 @@ A payee also delivers the run herself once its payer has delivered none of it fo
 
 **Cost.** The stall is told to wait until she has delivered the run. A payer who stalls for 15 s has her run sent by each of her payees.
 
-**Open.** The stall judges each payment's progress apart, and asks about 64 a round trip. With 1,500 payments that outlasts the 60 s, and `nor_is_the_last_of_a_dead_payer_s_1500…` is expected to fail. Judging it once for each payer was not tried.
+**Open.** The stall judges each payment's progress apart, and asks about 64 a round trip. With 1,500 payments that outlasts the 60 s, and `nor_is_the_last_of_1500_from_a_payer…` is expected to fail. Judging it once for each payer was not tried.
+That now takes a payer who stays linked, or a stall that is not her witness, since [a witness delivers at once when she has gone](b03-light-witness.md#an-owner-who-started-long-ago).
 
 ## Three fresh seeds at 369bbeb6
 Release build, one run at a time, on an otherwise idle machine with 32 cores. These are all the runs; none was repeated.

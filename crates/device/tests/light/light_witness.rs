@@ -150,9 +150,119 @@ fn a_long_run_stops_an_owner_who_has_lately_started() {
 }
 
 #[test]
-#[should_panic(expected = "she has signed over her saved payment")]
 fn a_long_run_stops_an_owner_who_started_over_two_minutes_ago() {
     heal_after_her_start(LONG_RUN, 150);
+}
+
+#[test]
+fn so_it_does_on_any_road_and_either_disk() {
+    for (road, payments, seconds) in [("l", 300, 115), ("llll", LONG_RUN, 600), ("Fl", LONG_RUN, 150)] {
+        for is_old in [false, true] {
+            println!("{payments} payments behind {road}, healed after {seconds} s, old disk: {is_old}");
+            let (mut mesh, old) = village(road);
+            let saved = pay_beside_kiosk(&mut mesh, payments);
+            come_back(&mut mesh, if is_old { old } else { MemoryDisk::default() });
+            mesh.wait(seconds);
+            heal(&mut mesh, RELAY + road.len() - 1);
+            mesh.wait(10);
+            assert_next_payment_follows(&mut mesh, saved);
+        }
+    }
+}
+
+#[test]
+fn a_witness_leaves_a_long_run_to_its_owner_only_while_she_is_its_neighbour() {
+    let (mut mesh, _) = village("l");
+    drop_payer_s_queries(&mut mesh);
+    let saved = pay(&mut mesh, GATEWAY, LONG_RUN);
+    mesh.throughout(10, |mesh| mesh[GATEWAY].lattice().find(&saved).is_none());
+    mesh.cut_off(PAYER);
+    mesh.within(2, |mesh| mesh[GATEWAY].lattice().find(&saved).is_some());
+}
+
+/// The gateway confirms the payments, and never uploads them. The witness has a longer road to the other gateway.
+#[test]
+fn a_payer_does_not_sign_over_what_a_gateway_has_confirmed_and_failed_to_upload() {
+    for (payments, seconds_before_failure, seconds_after_start) in
+        [(1, 5, 0), (1, 40, 0), (1, 200, 0), (LONG_RUN, 5, 0), (LONG_RUN, 40, 0), (1, 0, 150), (LONG_RUN, 0, 150)]
+    {
+        for (fork, is_dead) in [(WITNESS, true), (WITNESS, false), (RELAY, true), (RELAY, false)] {
+            println!("{payments} payments, {seconds_before_failure} + {seconds_after_start} s, at {fork}, {is_dead}");
+            let mut mesh = Mesh::new("LGGllGllll");
+            mesh.chain(&[PAYER, WITNESS, RELAY, GATEWAY, LEDGER, OTHER_GATEWAY]);
+            mesh.chain(&[fork, 7, 8, 9, OTHER_GATEWAY]);
+            mesh.wait(10);
+            pay(&mut mesh, GATEWAY, 1);
+            mesh.wait(60);
+            mesh[PAYER].sync().unwrap();
+            let old = mesh.backup(PAYER);
+            mesh.meddle(|from, to, message| match message {
+                Message::Gossip(_) | Message::Session(_) if from == GATEWAY && to == LEDGER => Vec::new(),
+                message => vec![message],
+            });
+            let saved = pay(&mut mesh, KIOSK, payments);
+            mesh.wait(4);
+            assert!(mesh[GATEWAY].lattice().find(&saved).is_some() && mesh[LEDGER].lattice().find(&saved).is_none());
+            mesh.wait(seconds_before_failure);
+            mesh.start_from(PAYER, old);
+            mesh.join(PAYER, OTHER_GATEWAY);
+            mesh.wait(seconds_after_start);
+            if is_dead {
+                mesh.cut_off(GATEWAY);
+            } else {
+                mesh.cut(GATEWAY, LEDGER);
+            }
+            mesh.wait(5);
+            assert_next_payment_follows(&mut mesh, saved);
+        }
+    }
+}
+
+/// The witness's open query names only a few of its blocks, so a new gateway does not speak of the rest unasked.
+#[test]
+fn nor_does_any_of_a_crowd_whose_blocks_that_gateway_has_lost() {
+    const PAYERS: std::ops::Range<usize> = 10..24;
+    for seconds_before_failure in [4, 9, 12, 15, 19, 24, 40] {
+        println!("after {seconds_before_failure} s");
+        let mut mesh = Mesh::new(&format!("LGGllGllll{}", "l".repeat(PAYERS.len())));
+        mesh.chain(&[WITNESS, RELAY, GATEWAY, LEDGER, OTHER_GATEWAY]);
+        mesh.chain(&[RELAY, 7, 8, 9, OTHER_GATEWAY]);
+        PAYERS.for_each(|payer| mesh.join(payer, WITNESS));
+        mesh.wait(60);
+        PAYERS.for_each(|payer| mesh[payer].sync().unwrap());
+        let disks = Vec::from_iter(PAYERS.map(|payer| mesh.backup(payer)));
+        mesh.meddle(|from, to, message| match message {
+            Message::Gossip(_) | Message::Session(_) if from == GATEWAY && to == LEDGER => Vec::new(),
+            message => vec![message],
+        });
+        let saved = Vec::from_iter(PAYERS.map(|payer| mesh.pay(payer, KIOSK, 5)));
+        mesh.within(2, |mesh| PAYERS.zip(&saved).all(|(payer, id)| mesh.is_saved(payer, id)));
+        mesh.wait(seconds_before_failure);
+        mesh.cut_off(GATEWAY);
+        PAYERS.zip(disks).for_each(|(payer, disk)| mesh.start_from(payer, disk));
+        PAYERS.for_each(|payer| mesh.join(payer, OTHER_GATEWAY));
+        mesh.within(125, |mesh| {
+            for (payer, id) in PAYERS.zip(&saved) {
+                let has_block = mesh[payer].view().is_some_and(|view| view.holds(id));
+                assert!(has_block || !mesh[payer].may_sign(), "she may sign over her saved payment");
+            }
+            PAYERS.into_iter().all(|payer| mesh[payer].may_sign())
+        });
+    }
+}
+
+/// Her one wait for hearsay is over, so only the block itself can stop her.
+#[test]
+#[should_panic(expected = "she has signed over her saved payment")]
+fn a_block_that_is_still_on_a_slow_road_stops_an_owner_who_started_over_two_minutes_ago() {
+    let (mut mesh, old) = village("l");
+    let saved = pay_beside_kiosk(&mut mesh, 1);
+    come_back(&mut mesh, old);
+    mesh.wait(150);
+    mesh.delay(RELAY, GATEWAY, Duration::from_secs(8));
+    heal(&mut mesh, RELAY);
+    mesh.wait(10);
+    assert_next_payment_follows(&mut mesh, saved);
 }
 
 #[test]

@@ -223,11 +223,11 @@ impl LightWallet {
 
     /// How long to wait before a block that has just been reported on is due again.
     pub(super) fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
-        // The owner is waiting for this payment, and its payer's phone may have died.
-        if self.open_entry(id).is_some() && self.is_left_to_owner(clock, id, watch) {
-            return Timer::StalledPayer.period() + self.queries.congestion();
-        }
         if self.is_being_delivered(clock, id, watch) {
+            // The owner is waiting for this payment, and its payer's phone may have died.
+            if self.open_entry(id).is_some() && self.is_left_to_owner(clock, id, watch) {
+                return Timer::StalledPayer.period() + self.queries.congestion();
+            }
             return Timer::LongestBatch.period();
         }
         if self.wants(clock, id, watch).is_empty() && !self.must_deliver(clock, id, watch) {
@@ -285,8 +285,12 @@ impl LightWallet {
     ///
     /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. But if
     /// the wallet has come to a new neighbour since, it may have walked out of the partition itself. A witnessed block
-    /// that is held back here is [announced](Self::waiting_accounts) meanwhile.
+    /// is held back only while its owner is a neighbour. It is [announced](Self::waiting_accounts) meanwhile, since she may
+    /// have started elsewhere before her link is seen to be down.
     pub(super) fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
+        if self.is_witnessed_for_absent_owner(id) {
+            return false;
+        }
         let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
         let is_left_to_node = has_stayed && watch.is_lacking() && watch.repeats == 0;
         is_left_to_node && !self.is_cheap_to_deliver_as_witness(id, watch) || self.is_left_to_owner(clock, id, watch)

@@ -7,7 +7,7 @@ use kestrel_wallet::Keeping;
 
 use super::watches::Watch;
 use super::{LightWallet, Record};
-use crate::{AccountFilter, Destination};
+use crate::{AccountFilter, Destination, Route, Router};
 
 /// A block is no longer announced after so many answers in a row that change nothing, which take longer than its owner waits.
 const MOST_REPEATS: u32 = 9;
@@ -60,6 +60,43 @@ impl LightWallet {
             return true;
         }
         clock.expired(Timer::LateBlock, watch.witnessed_at.max(self.route_changed_at))
+    }
+
+    /// Whether this is a witnessed block whose owner is not a neighbour. She may have lost it, and cannot ask this wallet.
+    pub(super) fn is_witnessed_for_absent_owner(&self, id: &BlockId) -> bool {
+        self.holdings.is_witnessed(id) && !self.neighbours.contains(&id.account)
+    }
+
+    /// A witnessed block that the node lacks is due as soon as its owner has gone.
+    pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Router) {
+        if router.neighbours().eq(&self.neighbours) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.neighbours, router.neighbours().copied().collect());
+        for id in self.holdings.witnessed() {
+            let has_gone = before.contains(&id.account) && !self.neighbours.contains(&id.account);
+            if has_gone && self.watches.get(id).is_some_and(|watch| watch.is_lacking() && watch.repeats == 0) {
+                self.watches.add(*id, clock.now(), false);
+            }
+        }
+    }
+
+    /// The last gateway may have failed before it uploaded what it had confirmed, so a new one is asked about that at once.
+    pub(super) fn follow_gateway(&mut self, clock: &Clock, router: &Router) {
+        let gateway = router.route().and_then(Route::gateway);
+        let is_new = gateway.is_some() && gateway != self.gateway;
+        self.gateway = gateway;
+        if !is_new {
+            return;
+        }
+        for id in self.holdings.witnessed() {
+            if let Some(mut watch) = self.watches.get(id).copied()
+                && watch.is_at_gateway
+            {
+                watch.is_at_gateway = false;
+                self.watches.set(*id, watch, clock.now());
+            }
+        }
     }
 
     /// The signed runs of each witnessed chain that has lost its base.
