@@ -57,8 +57,29 @@ A liar can name everybody, and each start in the mesh then takes 120 s in place 
 
 The protocol's version is the same. The announcement is the first optional message, and the flag is in a field that a head query's answer left empty. An older build skips both, so it neither passes the announcement on nor waits for it.
 
+## A witness whose way to the ledger is new
+**How it showed.** Two of these were found by reading, and the others while reproducing those. In each, a payer on an old disk signed over her saved payment while its full witness had a route to the ledger.
+
+| The witness | Cause | Test |
+|---|---|---|
+| got its route over 45 s after the receipt, behind a busy circuit | The block had expired from the queue, and waited for a batch. | `…gets_a_route_minutes_after_its_receipt` |
+| was still opening its circuit | It sent nothing, and announced nothing. | `…is_still_opening_its_circuit` |
+| had sent the block to a node that then died | It sent each block once. | `…has_to_change_its_road` |
+| had restarted | The queue is in memory. | `…has_restarted` |
+
+**Invariant.** Each block in the queue goes along each new way to the ledger until it is anchored, and is announced while it cannot go.
+
+**Fix** (`device/src/delivery.rs`). A block stays in the queue when it has gone or expired. When the next full node on a route to the ledger changes, all that are not anchored are queued again.
+While the circuit is opening they are announced, and full neighbours are told to send theirs ahead. A full node has no record of its receipts, so a start fills the queue with the newest blocks that have their own signatures and are not anchored.
+The tests are in `device/tests/light/delivery.rs`, and all four failed before.
+
+**Cost.** No format or message changed. After a heal, a restart or a change of circuit, a full node behind a circuit sends up to 256 signed blocks ahead again, at the same 16 a second.
+Their owners wait up to 20 s longer than that takes, or than the circuit takes to open, if they start meanwhile. Where no circuit can open, they wait their 120 s until their blocks are anchored. `road` was not run with this change.
+
 ## What remains
-These follow from reading the code, and have no test.
 - The announcement must reach the ledger within her 6 s, as the block had to. It shares a circuit's stream with the blocks that were sent ahead before it.
-- A gateway that has over 16 head queries at once answers the rest itself, and knows only of the announcements that have passed through it.
-- She waits for at most 120 s, so a block that has overflowed the queue, and then waits for three batches or more, can still come too late.
+- She waits for at most 120 s, so a block that has overflowed the queue, and then waits for three batches or more, can still come too late. That is [the limit of all hearsay](b03-light-witness.md#what-remains).
+- The queue has 256 accounts. Those that are pushed out while the witness has no route, or that a start does not find, are neither sent ahead nor announced. That follows from reading, and has no test.
+- A gateway that has over 16 head queries at once answers the rest itself, and knows only of the announcements that have passed through it. `nor_does_a_payer_who_starts_with_many_others…` is expected to fail.
+  If it passed every query on, any key could fill its uplink. So the ledger would have to pass announcements down to its gateways. The present message cannot do that: a released build would send it back up, and no account would ever expire.
+  It needs a second optional message.

@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::Message;
+use kestrel_lattice::BlockId;
 use kestrel_light::{AccountFilter, Destination, Message as Light};
+use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
 
 use crate::rig::{LEDGER, Mesh};
@@ -15,6 +17,8 @@ const TRADER: usize = 3;
 const WITNESS: usize = 4;
 /// In the meshes that have no trader.
 const OTHER_GATEWAY: usize = 3;
+/// In the meshes whose witness is not on the trader's road.
+const FAR_TRADER: usize = 5;
 
 /// The witness is at the end of a road of these kinds of device, and trade has used up the early sessions of its circuits.
 fn busy_road(owner: char, road: &str) -> Mesh {
@@ -175,6 +179,132 @@ fn nor_does_a_payer_behind_a_crowd_and_two_circuits() {
 #[test]
 fn nor_does_a_payer_whom_the_crowd_has_pushed_out_of_the_queue() {
     pay_in_crowd('F', "ll", 24, 264);
+}
+
+/// A full witness with no links but to the owner, and a busy road of these kinds of device from a trader to the first gateway.
+/// The owner makes so many payments. Returns her disk from before them, and the last.
+fn pay_beside_cut_off_witness(road: &str, payments: usize) -> (Mesh, MemoryDisk, BlockId) {
+    let mut mesh = Mesh::new(&format!("LGFGFF{road}"));
+    mesh.chain(&Vec::from_iter((FAR_TRADER..=FAR_TRADER + road.len()).chain([GATEWAY, LEDGER, OTHER_GATEWAY])));
+    mesh.join(OWNER, WITNESS);
+    mesh.wait(20);
+    mesh[OWNER].sync().unwrap();
+    let disk = mesh.backup(OWNER);
+    let paid = (0..payments).map(|_| mesh.pay(OWNER, GATEWAY, 5)).last().unwrap();
+    mesh.within(2, |mesh| mesh.is_saved(OWNER, &paid));
+    mesh.cut_off(OWNER);
+    (mesh, disk, paid)
+}
+
+/// Uses up the early sessions of the circuits on the trader's road. A batch has just left.
+fn trade(mesh: &mut Mesh) {
+    let (mut last, nobody) = (None, mesh.town.heads.len() - 1);
+    for _ in 0..80 {
+        last = Some(mesh.pay(FAR_TRADER, nobody, 1));
+        mesh.wait(2);
+    }
+    mesh.within(120, |mesh| mesh[LEDGER].lattice().find(&last.unwrap()).is_some());
+}
+
+#[track_caller]
+fn assert_next_payment_follows(mesh: &mut Mesh, paid: BlockId) {
+    mesh.within(125, |mesh| mesh[OWNER].may_sign());
+    assert_eq!(mesh.pay(OWNER, GATEWAY, 7).seq, paid.seq + 1, "she has signed over her saved payment");
+}
+
+/// The witness then joins the road at the trader, or opens a circuit to a full node that has a circuit of its own.
+#[test]
+fn nor_does_a_payer_whose_witness_gets_a_route_minutes_after_its_receipt() {
+    for (road, joined, payments) in [("ll", 0, 1), ("ll", 0, 50), ("lFl", 0, 3), ("lFl", 1, 3)] {
+        for has_long_run in [false, true] {
+            println!("{payments} payments, joining {road} at {joined}, she started long before: {has_long_run}");
+            let (mut mesh, disk, paid) = pay_beside_cut_off_witness(road, payments);
+            mesh.start_from(OWNER, disk);
+            if has_long_run {
+                mesh.join(OWNER, OTHER_GATEWAY);
+            }
+            trade(&mut mesh);
+            mesh.join(WITNESS, FAR_TRADER + joined);
+            if has_long_run {
+                mesh.wait(6);
+            } else {
+                mesh.join(OWNER, OTHER_GATEWAY);
+            }
+            assert_next_payment_follows(&mut mesh, paid);
+        }
+    }
+}
+
+/// The witness's circuit takes 20 s to open, while all else on its road is prompt.
+#[test]
+fn nor_does_a_payer_whose_witness_is_still_opening_its_circuit() {
+    let (mut mesh, disk, paid) = pay_beside_cut_off_witness("ll", 1);
+    let is_open = Rc::new(Cell::new(false));
+    let passes = is_open.clone();
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Circuit(..)) if from == WITNESS && !passes.get() => Vec::new(),
+        message => vec![message],
+    });
+    mesh.join(WITNESS, FAR_TRADER + 1);
+    mesh.start_from(OWNER, disk);
+    mesh.join(OWNER, OTHER_GATEWAY);
+    mesh.wait(20);
+    is_open.set(true);
+    assert_next_payment_follows(&mut mesh, paid);
+}
+
+/// The block has been sent ahead to a full node that then dies.
+#[test]
+fn nor_does_a_payer_whose_witness_has_to_change_its_road() {
+    const DOOMED: usize = FAR_TRADER + 3;
+    let mut mesh = Mesh::new("LGFGFFllFl");
+    mesh.chain(&[FAR_TRADER, FAR_TRADER + 1, FAR_TRADER + 2, GATEWAY, LEDGER, OTHER_GATEWAY]);
+    mesh.chain(&[OWNER, WITNESS, DOOMED, DOOMED + 1, GATEWAY]);
+    mesh.wait(20);
+    trade(&mut mesh);
+    mesh[OWNER].sync().unwrap();
+    let disk = mesh.backup(OWNER);
+    mesh.meddle(|from, to, message| if (from, to) == (DOOMED, DOOMED + 1) { Vec::new() } else { vec![message] });
+    let paid = mesh.pay(OWNER, GATEWAY, 5);
+    mesh.wait(2);
+    assert!(mesh.is_saved(OWNER, &paid));
+    mesh.cut_off(DOOMED);
+    mesh.join(WITNESS, FAR_TRADER);
+    mesh.start_from(OWNER, disk);
+    mesh.join(OWNER, OTHER_GATEWAY);
+    assert_next_payment_follows(&mut mesh, paid);
+}
+
+#[test]
+fn nor_does_a_payer_whose_witness_has_restarted() {
+    let (mut mesh, disk, paid) = pay_beside_cut_off_witness("lFl", 1);
+    mesh.cut_power(WITNESS);
+    trade(&mut mesh);
+    mesh.join(WITNESS, FAR_TRADER);
+    mesh.start_from(OWNER, disk);
+    mesh.join(OWNER, OTHER_GATEWAY);
+    assert_next_payment_follows(&mut mesh, paid);
+}
+
+/// Her gateway answers her itself, since it has passed on all the head queries that it may.
+#[test]
+#[should_panic(expected = "she has signed over her saved payment")]
+fn nor_does_a_payer_who_starts_with_many_others_at_another_gateway() {
+    const STARTERS: usize = 24;
+    let (mut mesh, mut crowd) = crowded_road('F', "ll", 200 + STARTERS);
+    let starters = Vec::from_iter(crowd.by_ref().take(STARTERS));
+    starters.iter().for_each(|phone| mesh.cut_power(*phone));
+    mesh[OWNER].sync().unwrap();
+    let (disk, nobody) = (mesh.backup(OWNER), mesh.town.heads.len() - 1);
+    let earlier = Vec::from_iter(crowd.map(|payer| (payer, mesh.pay(payer, nobody, 1))));
+    mesh.within(2, |mesh| earlier.iter().all(|(payer, id)| mesh.is_saved(*payer, id)));
+    let paid = mesh.pay(OWNER, WITNESS, 500);
+    mesh.within(1, |mesh| mesh.is_saved(OWNER, &paid));
+    mesh.start_from(OWNER, disk);
+    starters.iter().for_each(|phone| mesh.join(*phone, OTHER_GATEWAY));
+    (0..10).for_each(|_| mesh.step());
+    mesh.join(OWNER, OTHER_GATEWAY);
+    assert_next_payment_follows(&mut mesh, paid);
 }
 
 /// Runs until the owner may sign. Meanwhile a full node tells the gateway, for so many seconds, that these accounts' blocks wait.
