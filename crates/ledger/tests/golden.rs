@@ -1,10 +1,12 @@
-//! The bytes of an entry. If they change, `FORMAT` in `src/database/mod.rs` must too.
+//! The bytes of an entry. If their encoding changes, `FORMAT` in `src/database/mod.rs` must too.
+//!
+//! `entries.txt` has those that the first release of this format wrote, and never changes. `written.txt` has this build's.
 
 mod rig;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, Body, StoredProof};
-use kestrel_ledger::Sqlite;
+use kestrel_ledger::{Database, Sqlite};
 use rig::*;
 
 /// Every kind of block, a loser as evidence, and a late credit.
@@ -35,5 +37,16 @@ fn golden_entries() {
     let mut select = connection.prepare("SELECT lower(hex(entry)) FROM checkpoints ORDER BY number").unwrap();
     let entries: Vec<String> = select.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect();
     let text = format!("format {}\n{}\n", count("PRAGMA user_version"), entries.join("\n"));
-    expect_test::expect_file!["golden/entries.txt"].assert_eq(&text);
+    expect_test::expect_file!["golden/written.txt"].assert_eq(&text);
+
+    let mut released = include_str!("golden/entries.txt").lines();
+    assert_eq!(released.next(), text.lines().next());
+    assert_eq!(released.clone().count(), entries.len());
+    connection.execute_batch("DROP TRIGGER checkpoints_never_change").unwrap();
+    for (number, hex) in (1..).zip(released) {
+        connection.execute_batch(&format!("UPDATE checkpoints SET entry = x'{hex}' WHERE number = {number}")).unwrap();
+        // An entry is read only if it encodes again to the bytes that were signed.
+        database.entry(number).unwrap();
+    }
+    audit(&mut database, &process.lattice);
 }
