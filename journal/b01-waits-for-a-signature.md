@@ -45,9 +45,27 @@ Test: `an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route`.
 **Cost.** Such a phone waits 15 s more: 16 and 20 s in all in two runs. One whose signature nobody has floods a query after a minute, and then after twice as long each time up to 16 minutes, until its owner overrules.
 A relay of an earlier build passes back only the first of the two answers, and so does any relay if a certified node lies that it has the signature.
 
-## What remains
-The database and its backups have no signatures. So a ledger that is rebuilt or restored from them has none, and nor has one whose blocks an earlier build had archived or copied.
-An old disk then needs its owner's overrule, unless a neighbour or a certified node in reach has the signature. `an_old_disk_needs_no_person_after_the_ledger_is_rebuilt` is expected to fail.
-The cure is to keep each account's last proof in the database. That changes its format, and was not tried.
+The simulation's allowance for an overrule now needs every ledger process to lack the signature, and not just one. It still applies if only a certified node beyond her range has it.
 
-The simulation's allowance for this now needs every ledger process to lack the signature, and not just one. It still applies if only a certified node beyond her range has it.
+## The database had no signatures
+**How it showed.** The tester found it with the others. A ledger that was rebuilt from its database, or restored from a backup, had no signatures, so an old disk needed an overrule once its gateway had gone too.
+
+**Cause.** An entry kept proofs only for its evidence, and not for the blocks that it anchors.
+
+**Fix.** An entry's evidence now also has the last block that it anchors of each account, with its owner's signature (`gather::last_signatures`). A reader inserts the block with that.
+
+**Tests.** `old_disk_needs_a_person_after_the_ledger_is_rebuilt` in `regressions/disks.py`, on real processes, and `a_ledger_that_is_rebuilt_from_its_database_or_a_backup…` in `ledger/tests/settlement.rs`.
+
+**Cost.** The encoding and the tables are the same, so the database's format is still 3. By reading, an earlier build skips the second copy of a block, as it does any that it holds.
+An entry grows by a block and 65 bytes for each account in its checkpoint. The golden entries grew by 50%. The effect on the ledger's speed was not measured.
+The golden test now has two files: it requires that the released entries are still read, and fixes the bytes of the new ones.
+
+## What remains
+A rebuilt ledger still lacks a last signature in three cases. An old disk then needs its owner's overrule, unless a neighbour or a certified node in reach has it.
+`an_old_disk_needs_no_person_after_the_ledger_is_rebuilt` has such a ledger, and is expected to fail.
+
+| The block | What a cure needs |
+|---|---|
+| came in a bundle, under an aggregate of 4 to 9 KB | An entry that has each aggregate once, and not once for each account. That is a new encoding, and was not built. |
+| is newer than the backup, and a gateway brought it back settled | Checkpoints that travel with their heads' signatures. That is a new protocol, and was not built. |
+| was settled by an earlier build | None is possible once no device has the signature: the block then [looks like a forgery](b01-replaced-ledger-key.md#what-remains). |

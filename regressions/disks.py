@@ -396,6 +396,32 @@ def wait_for_neighbours_runs_out_while_alone(binary, trigger):
 
 
 @case
+def old_disk_needs_a_person_after_the_ledger_is_rebuilt(binary, trigger):
+    """Her last payment is settled, and its gateway has gone. Trigger: the ledger loses its block log, and reads its database."""
+    with Mesh(binary) as mesh:
+        ledger = mesh.ledger()
+        gateway = mesh.node(1, "all").start(ledger)
+        wallet = mesh.node(3).start(gateway, light=True)
+        wallet.await_final(wallet.pay(mesh.stranger, 1, "before"))
+        wallet.back_up()
+        wallet.await_final(first := wallet.start(gateway, light=True).pay(mesh.stranger, 2, "forgotten"))
+        wallet.lose_disk(to_backup=True)
+        gateway.kill(), ledger.stop()
+        if trigger:
+            for path in list(ledger.data.iterdir()):
+                if not path.name.startswith("ledger.sqlite"):
+                    shutil.rmtree(path) if path.is_dir() else path.unlink()
+        other = mesh.node(2, "all").start(ledger.start())
+        other.await_final(first)
+        wallet.start(other, light=True)
+        deadline = time.monotonic() + 60
+        rig.wait_for(lambda: (wallet.status() or {}).get("may_sign") or time.monotonic() > deadline, 90, "status")
+        if not wallet.status()["may_sign"]:
+            return f"she still waits for {wallet.status()['waits_for']}"
+        return fork(other, first, wallet.pay(mesh.stranger, 3, "new"))
+
+
+@case
 def old_disk_waits_only_for_its_old_neighbours(binary, trigger):
     """Two neighbours are in range from the start. Trigger: the one that knows less was there when the copy was made."""
     with Mesh(binary) as mesh:

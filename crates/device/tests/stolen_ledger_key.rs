@@ -784,7 +784,7 @@ fn restore_without_a_signature(mesh: &mut Mesh) {
     mesh.wait(5);
 }
 
-/// The town settles a payment of the phone's owner. These nodes get it as the ledger's database has it, with no signature.
+/// The town settles a payment of the phone's owner. These nodes get it with no signature, as the ledger's database may have it.
 fn settle_without_a_signature(mesh: &mut Mesh, nodes: &[usize]) -> BlockId {
     let paid = mesh.town.send(PHONE, VICTIM, 7);
     mesh.town.anchor();
@@ -1001,7 +1001,8 @@ fn an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route() {
     }
 }
 
-/// The ledger has been rebuilt from its database, and her gateway got the block when it was settled.
+/// The ledger has been rebuilt from an entry that lacks her signature, as it does if her block came in a bundle. Her gateway
+/// got the block when it was settled.
 #[test]
 #[should_panic(expected = "she needs an overrule")]
 fn an_old_disk_needs_no_person_after_the_ledger_is_rebuilt() {

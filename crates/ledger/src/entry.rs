@@ -1,5 +1,7 @@
 //! What the database keeps for one checkpoint: enough to post it, and to make it count on an empty device.
 
+use std::collections::BTreeMap;
+
 use kestrel_lattice::{
     Block, BlockStore, Body, Checkpoint, Domain, Hash, LateCredit, Lattice, Network, Posting, Proof, SecretKey,
     Signature,
@@ -23,7 +25,7 @@ pub(crate) struct Content {
     /// The blocks that it anchors, in the order applied.
     pub anchored: Vec<Anchored>,
     /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
-    /// that prove them. Parents come first.
+    /// that prove them. Parents come first. Then the last anchored block of each account once more, with its signature.
     pub evidence: Vec<(Block, Option<Proof>)>,
     /// The evidence in entries before this number has no loser that could still win once this checkpoint counts.
     pub evidence_from: u64,
@@ -102,11 +104,18 @@ impl Entry {
     /// block that only an earlier entry has.
     pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>) {
         let is_counted = self.checkpoint().number <= lattice.last_checkpoint().0;
-        let anchored = self.content.anchored.iter().filter(|_| !is_counted).map(|anchored| (&anchored.block, None));
-        let evidence = self.content.evidence.iter().map(|(block, proof)| (block, proof.as_ref()));
-        for (block, proof) in anchored.chain(evidence) {
+        let anchored = self.content.anchored.iter().filter(|_| !is_counted).map(|anchored| &anchored.block);
+        // A block that is held never gains a proof, so an anchored one must go in with the proof from the evidence.
+        let mut proofs = BTreeMap::new();
+        for (block, proof) in &self.content.evidence {
+            if let Some(proof) = proof {
+                proofs.insert(lattice.network().id(block), proof);
+            }
+        }
+        for block in anchored.chain(self.evidence()) {
             if block.prev_id().is_none_or(|prev| lattice.find(&prev).is_some()) {
-                lattice.insert_with_proof(&lattice.network().id(block), block, proof);
+                let id = lattice.network().id(block);
+                lattice.insert_with_proof(&id, block, proofs.get(&id).copied());
             }
         }
     }

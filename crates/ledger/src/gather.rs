@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdict};
+use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Posting, Proof, Ref, Signed, Verdict};
 
 use crate::entry::{Anchored, Content, Late};
 
@@ -65,18 +65,24 @@ pub fn gather<S: BlockStore>(
     evidence.extend(past.keys());
     let mut parents_first: Vec<Ref> = evidence.into_iter().collect();
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
+    let mut evidence = Vec::from_iter(parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))));
+    evidence.extend(last_signatures(lattice, postings));
     let anchored = |(at, posting): &(Ref, Posting)| Anchored {
         block: lattice.block(*at),
         change: posting.change,
         late: posting.late.map(|late| Late { forfeited: late.forfeited }),
     };
-    let content = Content {
-        checkpoint,
-        anchored: postings.iter().map(anchored).collect(),
-        evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))).collect(),
-        evidence_from: 1,
-    };
+    let content = Content { checkpoint, anchored: postings.iter().map(anchored).collect(), evidence, evidence_from: 1 };
     (content, past)
+}
+
+/// The last block that is anchored of each account, with its signature. An owner who has forgotten that block signs after it only
+/// once she has seen the signature. An aggregate is left out, since each of the blocks that it names would need a copy. So is
+/// the BLS signature, which only serves to make aggregates.
+fn last_signatures<S: BlockStore>(lattice: &Lattice<S>, postings: &[(Ref, Posting)]) -> Vec<(Block, Option<Proof>)> {
+    let last: BTreeMap<_, Ref> = postings.iter().map(|(at, posting)| (posting.id.account, *at)).collect();
+    let signed = last.into_values().filter_map(|at| Some((at, lattice.signed(at)?)));
+    signed.map(|(at, signed)| (lattice.block(at), Some(Proof::Signed(Signed { bls: None, ..signed })))).collect()
 }
 
 /// An entry that is written afterwards may find that a later checkpoint has anchored the rival, which has given up its

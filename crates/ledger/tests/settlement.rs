@@ -115,6 +115,30 @@ fn settled(economy: &mut Economy, database: &mut dyn Database) -> Process {
     process
 }
 
+/// An owner on an old disk needs the signature of her last block.
+#[test]
+fn a_ledger_that_is_rebuilt_from_its_database_or_a_backup_has_each_last_signature() {
+    let last_signatures = |lattice: &Lattice<MemoryStore>| {
+        let last = |(_, account)| lattice.winners(account).take(lattice.anchored(account)).last();
+        let heads = lattice.accounts_in(0..=u64::MAX).filter_map(last);
+        BTreeMap::from_iter(heads.filter_map(|at| Some((lattice.id(at), lattice.signed(at)?.signature))))
+    };
+    for seed in 0..8 {
+        for place in Place::all(&Fixture::new(1).network) {
+            let (mut economy, mut database) = (Economy::new(seed), place.connect());
+            let signed = last_signatures(&settled(&mut economy, &mut *database).lattice);
+            assert!(!signed.is_empty());
+            let dir = tempfile::tempdir().unwrap();
+            back_up(&mut *database, dir.path()).unwrap();
+            for mut source in [database, Box::new(Sqlite::in_folder(dir.path()).unwrap())] {
+                let mut rebuilt = Process::new(&economy.fixture);
+                rebuilt.finish(&mut *source);
+                assert_eq!(last_signatures(&rebuilt.lattice), signed, "seed {seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its_database() {
     for seed in 0..4 {
