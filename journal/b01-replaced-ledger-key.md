@@ -95,12 +95,20 @@ the archive's signatures and the certified node's copy were each switched off in
 ## What remains
 A phone that has lost its wallet log still takes the ledger's word, until it has signed or has seen the signature of its head. `a_victim_whose_disk_is_lost…` is expected to fail. Take two runs.
 
-1. She pays, the ledger anchors that, and is then rebuilt from its database, which has no signatures. She loses her phone, and the block comes back under the ledger's checkpoint.
+1. She pays, the ledger anchors that, and is then rebuilt from a database that lacks the signature. She loses her phone, and the block comes back under the ledger's checkpoint.
 2. She never paid, and loses her phone. The thief sends her the same block under the same checkpoint, and gives the same answers.
 
 Her device has the same bytes in both. The rule above would stop her in both, by dropping one condition. But lost phones are common in a flood, and after one rebuild of the ledger a restore would need a person
-wherever the gateway had changed too. To close this, the database, its backups and the checkpoints that a ledger gets back from its gateways must all keep each account's last signature. That was not built.
+wherever the gateway had changed too. The database and its backups [now keep most last signatures](b01-waits-for-a-signature.md#the-database-had-no-signatures), but not an aggregate, nor that of a block that a gateway brings back.
 Accounts whose signatures are already gone would need a person once in any case.
+
+**What was tried.** A prototype dropped that condition (`!self.is_empty()` in `Authorship::doubts`). It needs no new format, table or message, and `a_victim_whose_disk_is_lost…` then passes. So a cure is possible. It was left out for what it breaks:
+8 other tests failed, of the 504 that were run in `stolen_ledger_key`, `own_chain` and `light`.
+- In seven, a wiped phone no longer signs or finishes its restore in time. Three of those follow a ledger that has been restored or has lost checkpoints, or a process that cannot read its database. Not all were traced, but the rule makes any wiped phone
+  wait for its owner's overrule where no node in reach has her last signature. She would then be asked about every such restore, and a thief's payment would become hers if she said yes.
+- In the eighth, a wiped phone is sent an aggregate again, which [once made sixteen phones wait 71 to 85 s](b01-waits-for-a-signature.md#wiped-phones-were-sent-aggregates) in place of 12.
+
+To have the cure without the first cost, entries must keep aggregates, which is a new format of the database, and checkpoints must travel with their heads' signatures, which is a new protocol. Neither was built.
 
 An owner who overrules is shown only her last payment, and a thief may have forged several. A forged block also stops her from paying until her phone hears of the new key.
 

@@ -82,4 +82,5 @@ Their owners wait up to 20 s longer than that takes, or than the circuit takes t
 - The queue has 256 accounts. Those that are pushed out while the witness has no route, or that a start does not find, are neither sent ahead nor announced. That follows from reading, and has no test.
 - A gateway that has over 16 head queries at once answers the rest itself, and knows only of the announcements that have passed through it. `nor_does_a_payer_who_starts_with_many_others…` is expected to fail.
   If it passed every query on, any key could fill its uplink. So the ledger would have to pass announcements down to its gateways. The present message cannot do that: a released build would send it back up, and no account would ever expire.
-  It needs a second optional message.
+  A prototype of about 25 lines added a second optional message, with the same filter, which the ledger sends at most twice a second and a gateway only remembers. That test then passed, and so did the two with a liar. Nothing else was run.
+  It was left out because it adds to a released protocol. It changes no format or table, and an older gateway would skip it.
