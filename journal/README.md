@@ -192,11 +192,14 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B32 | [A test of a long dead branch failed in half its runs](b32-stubs.md) |
 | B32 | [A test of a start's cost failed on a busy machine](b32-start-cost-timing.md) |
 | B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
+| | [A payment that counted just as the last link went was accepted with no wait](check-as-the-last-link-goes.md) |
+| | [A payer's newer leaf undid a failed check](check-undone-by-a-newer-leaf.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
 | | [The promises, checked a third time](promise-check-3.md) |
 | | [The promises, checked a fourth time](promise-check-4.md) |
 | | [The promises, checked a fifth time](promise-check-5.md) |
+| | [The promises, checked a sixth time](promise-check-6.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
