@@ -6,7 +6,7 @@
 **Cause.** The search for an honest circuit is random, and its worst recorded run took 6,335 s. That is a fault of the product (B26).
 
 **Fix.** The limit is one hour again. That test passes, but only because of the salts that it happens to draw. So
-`such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn` repeats it for 300 other starts, and is expected to fail until B26 is fixed.
+`such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn` repeats it for 300 other starts, and was expected to fail until B26 was fixed.
 Both are in `crates/device/tests/light/circuits.rs`.
 
 The attacks that still work were `#[ignore]`d, so nothing noticed if they rotted. They now run, as expected failures.

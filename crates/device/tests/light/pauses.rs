@@ -101,7 +101,8 @@ fn a_payment_whose_check_a_restart_has_cut_short_is_no_loss() {
     show_payment(&mut mesh, &send);
     mesh[STALL].sync().unwrap();
     mesh.cut_power(STALL);
-    mesh.throughout(1, |mesh| mesh[STALL].review_history() || true);
+    mesh.wait(1);
+    while !mesh[STALL].review_history() {}
     mesh.join(RELAY, STALL);
     mesh.wait(20);
     assert!(is_wary(&mut mesh, &send));

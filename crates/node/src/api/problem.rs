@@ -22,6 +22,7 @@ pub struct Problem {
     detail: String,
     /// For programs, where one status has several causes: `not-ready`, `checking-payee`, `waiting`, `storage-full`,
     /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
+    /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     #[serde(skip_serializing_if = "Option::is_none")]
