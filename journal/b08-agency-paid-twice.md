@@ -3,7 +3,7 @@
 ## The invariants
 1. One programme pays an account once for each reference, and one name mints once.
 2. A victim is paid no more than she has lost, over all cheats and forfeits.
-3. Without a signed decision, no more is paid for one cheat than his cap, or than was lost to him.
+3. Without a signed decision, no more is paid for one cheat than his cap, or than was lost to him. [A later entry](b08-paid-loss-that-moves-on.md) holds each loss to that, and not only their sum.
 
 ## How it showed, and why
 | Seen | Cause | Fix |

@@ -33,3 +33,5 @@ A paid grant is taken off the rows of those who now bear that send's loss, and c
 **Cost.** One loss search for each such file. The grant is refused even if the export explains only part of the shortfall, or does not pay it yet.
 What is above the cap then needs a decision, and what is unexplained needs a grant with another reference, which is not counted if its money comes later.
 The search runs once for each call, so a cause that comes to light while a file is being paid does not stop that file's grants.
+
+A tester broke this fix too. [Its replacement](b08-paid-loss-that-moves-on.md) pays a grant for the unexplained part.

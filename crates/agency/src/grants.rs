@@ -45,8 +45,8 @@ pub struct RequestKeys {
     pub current: Hash,
     /// The keys that earlier versions may have signed it under.
     pub earlier: Vec<Hash>,
-    /// Whether it is a grant whose reference is a send.
-    pub is_for_send: bool,
+    /// The send that a grant makes good, if its reference is one.
+    pub send: Option<BlockId>,
 }
 
 /// Why a row is not paid.
@@ -85,14 +85,30 @@ pub enum Fault {
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
-    /// The loss was paid when an earlier file gave it another victim or another cause, or by a grant for its send.
+    /// The payee, or somebody who passed the loss on, has been paid more than they now bear.
     #[error(
-        "this loss has been paid already, to somebody who held it earlier or under another cheat, forfeit or grant"
+        "this loss may have been paid already, to somebody who held it earlier or under another cheat, forfeit or \
+         grant: if this account is still short, see `kestrel approve-loss`, or pay a grant with another reference"
     )]
     OverLoss,
-    /// It is a grant for a send whose shortfall a cheat or a forfeit now explains.
-    #[error("that send's loss is in the export now, and may have been paid: export again, and pay those files instead")]
+    /// It is a grant for a send, and includes some of the shortfall that a cheat or a forfeit now explains.
+    #[error(
+        "some or all of that send's loss is in the export now, and may have been paid: export again, pay those \
+         files, and grant only what they do not explain"
+    )]
     InExport,
+    /// It is a grant for a send that was made to another account.
+    #[error("that send was made to another account: give as the reference the send that this account was paid by")]
+    NotPayee,
+    /// It is a grant for a send that has arrived, and has moved its money or still may.
+    #[error("that send has arrived, and has not fallen short by that much for good: look it up on the console")]
+    NotShort,
+    /// It is a grant for a send whose payee has spent some of the money that never came.
+    #[error(
+        "this account has passed some of that send's loss on: grant it only what it has kept, and grant each of its \
+         payees the rest, with the send to that payee as the reference"
+    )]
+    PassedOn,
     /// The paying node knows of later payments than the file does, or has yet to hear of some.
     #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
     Moved,
@@ -125,7 +141,11 @@ impl Fault {
             Self::OverCap => "over-cap",
             Self::OverLoss => "over-loss",
             Self::Moved => "moved",
-            Self::Unconfirmed | Self::InExport => "unconfirmed",
+            Self::Unconfirmed => "unconfirmed",
+            Self::InExport => "in-export",
+            Self::NotPayee => "not-payee",
+            Self::NotShort => "not-short",
+            Self::PassedOn => "passed-on",
             Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }
@@ -222,7 +242,7 @@ impl Row<'_> {
             if let Ok(send) = self.text("reference").parse::<BlockId>() {
                 keys.earlier.push(keys.current);
                 keys.current = payout::grant_for_send(&send, &to);
-                keys.is_for_send = true;
+                keys.send = Some(send);
             }
             Purpose::Programme(keys)
         };
@@ -307,7 +327,7 @@ impl RequestKeys {
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
         let earlier = name.earlier.iter().map(|(context, name)| key(*context, name)).collect();
-        Self { is_for_send: false, current: key(SECOND_FORM, &name.folded), earlier }
+        Self { send: None, current: key(SECOND_FORM, &name.folded), earlier }
     }
 }
 

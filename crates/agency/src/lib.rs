@@ -25,6 +25,7 @@ mod money;
 pub mod payout;
 mod postings;
 mod search;
+mod trail;
 
 pub use evidence::Evidence;
 pub use forfeits::{Forfeit, forfeits_csv};

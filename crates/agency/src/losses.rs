@@ -28,6 +28,8 @@ pub struct Losses {
     pub forfeits: Vec<Forfeit>,
     /// For each of those, the flow of its send and those of the payments that fell short with it.
     pub(crate) forfeit_flows: Vec<Vec<Flow>>,
+    /// The same for each forced send whose money is still missing. No export lists these.
+    pub(crate) unexplained_flows: Vec<Vec<Flow>>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -92,6 +94,11 @@ impl DoubleSpend {
 impl Flow {
     pub(crate) fn exposed_to(self, exposed: u64) -> Self {
         Self { exposed, fate: if exposed > 0 { Fate::Unclaimed } else { Fate::Uncovered }, ..self }
+    }
+
+    /// How much of `exposed` its payee has not sent on, whether or not she has claimed it.
+    pub(crate) fn kept(&self) -> u64 {
+        if self.fate == Fate::Taken { self.lost - self.sent_on } else { self.exposed }
     }
 
     /// How much of an unfunded send's shortfall no forfeit explains.
@@ -185,14 +192,15 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, 
     }
 
     let mut double_spends = replay.spends;
-    double_spends.truncate(explained_count);
+    let unexplained_flows = double_spends.split_off(explained_count).into_iter().map(|spend| spend.flows).collect();
     let forfeit_flows = Vec::from_iter(double_spends.split_off(fork_count).into_iter().map(|spend| spend.flows));
     let forfeits = forfeit_flows.iter().map(|flows| Forfeit::of(flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps, method), double_spends, forfeits, forfeit_flows }
+    let claims = compensation::share_out(&double_spends, &caps, method);
+    Losses { claims, double_spends, forfeits, forfeit_flows, unexplained_flows }
 }
 
 impl Replay {

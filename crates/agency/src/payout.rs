@@ -4,20 +4,23 @@
 //! files, and not only in each:
 //!
 //! 1. A victim is paid no more for one cause than her row says, and no more for all causes than she has lost.
-//! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
+//! 2. Without a decision, no more is paid for one cause than its cap, and no loss is paid twice: what an account has been
+//!    paid above what it now bears counts as paid to those to whom it passed the loss on, and to nobody else.
 //! 3. Nobody is paid for a loss that the paying node knows her to have passed on, however old the file is.
 //! 4. Without a decision, the caps and the losses are those that the paying node finds itself, whatever the file says.
-//! 5. An ordinary grant whose reference is a send counts as paid for whatever made that send fall short, against the
-//!    rows of those who now bear that loss and their shares of the cap. Once the cause is known, no such grant is signed.
+//! 5. An ordinary grant whose reference is a send is signed only for what its payee bears of a shortfall that nothing
+//!    explains. It counts against that part first, and the rest of it as paid for whatever made the send fall short.
+//! 6. A decision is reduced only by what its own victim has been paid.
 //!
 //! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
 //! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Amount, BlockId, Hash};
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody};
 
 use crate::grants::{Fault, Grant, Purpose};
+use crate::trail::{Holder, Tracer, Trail};
 use crate::{Fate, Flow, Losses};
 
 const CAPPED_BYTE: usize = 12;
@@ -28,6 +31,8 @@ const VICTIM_BYTES: std::ops::Range<usize> = 13..24;
 pub struct Cause([u8; 12]);
 
 impl Cause {
+    pub(crate) const FIRST: Self = Self([0; 12]);
+
     /// All the double spends of this account.
     pub fn cheat(account: &Address) -> Self {
         Self::of(&blake3::derive_key("kestrel 2027 compensation", &account.0))
@@ -36,6 +41,11 @@ impl Cause {
     /// The forfeit of this send.
     pub fn forfeit(send: &BlockId) -> Self {
         Self::of(&blake3::derive_key("kestrel 2027 forfeit", &send.hash.0))
+    }
+
+    /// The money that this forced send still lacks. It is in no file, and in no idempotency key.
+    fn unexplained(send: &BlockId) -> Self {
+        Self::of(&blake3::derive_key("kestrel 2027 unexplained shortfall", &send.hash.0))
     }
 
     fn of(bytes: &[u8; 32]) -> Self {
@@ -66,21 +76,35 @@ pub(crate) fn grant_for_send(send: &BlockId, to: &Address) -> Hash {
     Hash(blake3::derive_key("kestrel 2027 grant for a send", &[send.hash.0, to.0].concat()))
 }
 
-/// Cents, added up by victim and by cause.
+/// The losses that the paying node finds, in cents.
 #[derive(Debug, Default)]
 pub struct Totals {
     by_victim: Sums<Address>,
-    by_cause: Sums<Cause>,
     /// The rows that ask for a loss which their victim has passed on.
     moved: BTreeSet<(Cause, Address)>,
     /// What an export from this node would pay.
     payable: Sums<(Cause, Address)>,
     /// The caps that it would give.
     caps: BTreeMap<Cause, u64>,
-    /// The payments that each cause made fall short.
-    flows: Vec<(Cause, Vec<Flow>)>,
-    /// Where each send is in `flows`, by the key of a grant that would make that send good.
-    shortfalls: BTreeMap<Hash, Vec<(usize, usize)>>,
+    trail: Trail,
+    /// Why each send fell short, by the key of a grant that would make that send good.
+    shortfalls: BTreeMap<Hash, Shortfall>,
+}
+
+/// The parts of what one send failed to move.
+#[derive(Debug, Default)]
+struct Shortfall {
+    cents: u64,
+    /// Those that are due to a forfeit or a cheat.
+    explained: Vec<(Cause, Flow)>,
+    /// Those that are due to a forced send whose money is still missing, each with that send.
+    unexplained: Vec<(BlockId, Flow)>,
+}
+
+impl Shortfall {
+    fn explained_cents(&self) -> u64 {
+        self.explained.iter().fold(0, |sum, (_, flow)| sum.saturating_add(flow.exposed))
+    }
 }
 
 impl Totals {
@@ -94,28 +118,33 @@ impl Totals {
         }
         for loss in &losses.claims {
             let cause = Cause::cheat(&loss.cheat);
-            known.add(loss.victim, cause, loss.lost);
+            known.by_victim.add(loss.victim, loss.lost);
             known.payable.add((cause, loss.victim), loss.payable);
             known.caps.insert(cause, loss.cap);
         }
         for forfeit in &losses.forfeits {
             let cause = Cause::forfeit(&forfeit.send);
             for (account, cents) in forfeit.owed() {
-                known.add(account, cause, cents);
+                known.by_victim.add(account, cents);
                 if forfeit.is_final {
                     known.payable.add((cause, account), cents);
                 }
             }
             known.caps.insert(cause, forfeit.cents);
         }
-        let cheats = losses.double_spends.iter().map(|spend| (Cause::cheat(&spend.account), &spend.flows));
-        let forfeits = losses.forfeit_flows.iter().map(|flows| (Cause::forfeit(&flows[0].id), flows));
-        for (cause, flows) in forfeits.chain(cheats) {
-            for (index, flow) in flows.iter().enumerate().filter(|(_, flow)| flow.exposed > 0) {
-                let places = known.shortfalls.entry(grant_for_send(&flow.id, &flow.to)).or_default();
-                places.push((known.flows.len(), index));
-            }
-            known.flows.push((cause, flows.clone()));
+        for flows in &losses.forfeit_flows {
+            let cause = Cause::forfeit(&flows[0].id);
+            known.trail.add(cause, flows, false);
+            flows.iter().for_each(|flow| known.shortfall(flow).explained.push((cause, *flow)));
+        }
+        for spend in &losses.double_spends {
+            let cause = Cause::cheat(&spend.account);
+            known.trail.add(cause, &spend.flows, true);
+            spend.flows.iter().for_each(|flow| known.shortfall(flow).explained.push((cause, *flow)));
+        }
+        for flows in &losses.unexplained_flows {
+            known.trail.add(Cause::unexplained(&flows[0].id), flows, false);
+            flows.iter().for_each(|flow| known.shortfall(flow).unexplained.push((flows[0].id, *flow)));
         }
         known.by_victim.raise_to(decided);
         known.moved = moved_rows(rows, losses);
@@ -127,14 +156,10 @@ impl Totals {
         self.shortfalls.contains_key(request)
     }
 
-    /// Refuses a new grant for a send whose loss an export pays, or has paid already.
-    pub fn check_grant(&self, request: &Hash) -> Result<(), Fault> {
-        if self.is_made_good_by(request) { Err(Fault::InExport) } else { Ok(()) }
-    }
-
-    fn add(&mut self, victim: Address, cause: Cause, cents: u64) {
-        self.by_victim.add(victim, cents);
-        self.by_cause.add(cause, cents);
+    fn shortfall(&mut self, flow: &Flow) -> &mut Shortfall {
+        let shortfall = self.shortfalls.entry(grant_for_send(&flow.id, &flow.to)).or_default();
+        shortfall.cents = flow.cents - flow.recovered;
+        shortfall
     }
 }
 
@@ -178,11 +203,15 @@ fn moved_rows(rows: &[Grant], losses: &Losses) -> BTreeSet<(Cause, Address)> {
 /// All the compensation that the agency has signed.
 #[derive(Debug, Default)]
 pub struct Payouts {
-    all: Totals,
+    by_victim: Sums<Address>,
     from_cap: Sums<Cause>,
     by_loss: Sums<(Cause, Address)>,
-    /// What ordinary grants have paid, by who bears the loss now. It is not in `by_loss`, which goes into the keys.
+    /// What ordinary grants have paid. It is not in `by_loss`, which goes into the keys.
     granted: Sums<(Cause, Address)>,
+    /// What was paid to an earlier holder of a loss, or under another cause. See [`Payouts::trace`].
+    inherited: Sums<Holder>,
+    /// The part of that which ordinary grants paid.
+    inherited_grants: Sums<Holder>,
     /// The part of `by_loss` that never reached the victim.
     rejected: Sums<(Cause, Address)>,
     /// Why it did not.
@@ -198,7 +227,7 @@ impl Payouts {
     /// Counts a payment of compensation, with the reason if it was rejected.
     pub fn add(&mut self, request: &Hash, to: Address, amount: Amount, rejection: Option<Fault>) {
         let (cause, cents) = (Cause::of(&request.0), amount.cents());
-        self.all.add(to, cause, cents);
+        self.by_victim.add(to, cents);
         self.by_loss.add((cause, to), cents);
         if request.0[CAPPED_BYTE] == 1 {
             self.from_cap.add(cause, cents);
@@ -209,33 +238,119 @@ impl Payouts {
         }
     }
 
-    /// Counts an ordinary grant, as far as a cheat or a forfeit explains the send that it was for.
+    /// Counts an ordinary grant for a send. Only what the unexplained part of the shortfall cannot hold counts against rows.
     pub fn add_grant(&mut self, request: &Hash, to: Address, amount: Amount, lost: &Totals) {
-        let mut left = amount.cents();
-        for &(list, first) in lost.shortfalls.get(request).into_iter().flatten() {
-            let (cause, flows) = &lost.flows[list];
-            let mut cents = left.min(flows[first].exposed);
-            self.all.add(to, *cause, cents);
-            left -= cents;
-            // The loss may have moved on with the money, and is not paid again to whoever holds that.
-            let mut reached = BTreeSet::new();
-            for (index, flow) in flows.iter().enumerate().skip(first) {
-                if index == first || flow.parent.is_some_and(|parent| reached.contains(&parent)) {
-                    reached.insert(index);
-                    let part = cents.min(flow.lost);
-                    self.granted.add((*cause, flow.to), part);
-                    cents -= part;
-                }
+        let Some(shortfall) = lost.shortfalls.get(request) else { return };
+        let mut left = amount.cents().min(shortfall.cents.saturating_sub(shortfall.explained_cents()));
+        let mut excess = amount.cents() - left;
+        for (forced, flow) in &shortfall.unexplained {
+            let part = left.min(flow.exposed);
+            self.granted.add((Cause::unexplained(forced), to), part);
+            left -= part;
+        }
+        for (cause, flow) in &shortfall.explained {
+            let part = excess.min(flow.exposed);
+            self.granted.add((*cause, to), part);
+            self.by_victim.add(to, part);
+            excess -= part;
+        }
+    }
+
+    /// Works out who bears the paid losses now. Call it once all that is signed has been added, and before any row.
+    pub fn trace(&mut self, lost: &Totals) {
+        (self.inherited, self.inherited_grants) = (Sums::default(), Sums::default());
+        let trail = &lost.trail;
+        let mut paid = BTreeSet::from_iter(self.by_loss.0.keys().chain(self.granted.0.keys()).map(|at| (at.1, at.0)));
+
+        // More than an account has ever taken of a cause's money was paid for a loss that has another cause now.
+        for holder in paid.clone() {
+            let mut excess = self.paid_to(&holder).saturating_sub(trail.taken(&holder));
+            for other in trail.holders(holder.0) {
+                let part = excess.min(trail.taken(&other).saturating_sub(self.covered(&other)));
+                self.inherited.add(other, part);
+                paid.insert(other);
+                excess -= part;
+            }
+        }
+
+        let surplus = |holder: Holder| (holder, self.covered(&holder).saturating_sub(trail.borne(&holder)));
+        let mut tracer = Tracer::new(trail);
+        for (holder, mut surplus) in Vec::from_iter(paid.into_iter().map(surplus)) {
+            let mut granted = self.granted.of(&(holder.1, holder.0));
+            while surplus > 0 {
+                let Some((bearer, part)) = tracer.pass_on(holder, surplus, |at| self.unpaid(at, lost)) else { break };
+                self.inherited.add(bearer, part);
+                self.inherited_grants.add(bearer, part.min(granted));
+                granted = granted.saturating_sub(part);
+                surplus -= part;
             }
         }
     }
 
+    /// What has reached this account itself for this cause.
+    fn paid_to(&self, &(account, cause): &Holder) -> u64 {
+        let loss = (cause, account);
+        (self.by_loss.of(&loss) - self.rejected.of(&loss)).saturating_add(self.granted.of(&loss))
+    }
+
+    fn covered(&self, holder: &Holder) -> u64 {
+        self.paid_to(holder).saturating_add(self.inherited.of(holder))
+    }
+
+    /// What this account bears of a cause's losses, and nobody has been paid for.
+    fn unpaid(&self, holder: &Holder, lost: &Totals) -> u64 {
+        lost.trail.borne(holder).saturating_sub(self.covered(holder))
+    }
+
+    /// How much of this account's losses has been paid, and may turn out to have left in a forced send.
+    fn paid_and_set_aside(&self, account: Address, lost: &Totals) -> u64 {
+        let part = |at: Holder| self.covered(&at).min(lost.trail.borne(&at)).saturating_sub(lost.trail.kept(&at));
+        lost.trail.holders(account).map(part).fold(0, u64::saturating_add)
+    }
+
     /// How much of a cap is used. A grant takes no more than its bearer's share, so that the others keep theirs.
     fn cap_used(&self, cause: Cause, lost: &Totals) -> u64 {
-        let grants = self.granted.0.iter().filter(|(loss, _)| loss.0 == cause);
-        let shares =
-            grants.map(|(loss, cents)| lost.payable.of(loss).saturating_sub(self.by_loss.of(loss)).min(*cents));
+        let mut grants = Sums::default();
+        for (&(_, account), cents) in self.granted.0.iter().filter(|(loss, _)| loss.0 == cause) {
+            grants.add((cause, account), *cents);
+        }
+        for (&(account, _), cents) in self.inherited_grants.0.iter().filter(|(holder, _)| holder.1 == cause) {
+            grants.add((cause, account), *cents);
+        }
+        let shares = grants
+            .0
+            .iter()
+            .map(|(loss, cents)| lost.payable.of(loss).saturating_sub(self.by_loss.of(loss)).min(*cents));
         shares.fold(self.from_cap.of(&cause), u64::saturating_add)
+    }
+
+    /// Refuses a new grant for a send, unless the send is missing, or its payee bears that much of a shortfall that no
+    /// export explains and that nobody has been paid for.
+    pub fn check_grant(
+        &self,
+        send: &BlockId,
+        to: Address,
+        amount: Amount,
+        lost: &Totals,
+        lattice: &Lattice<impl BlockStore>,
+    ) -> Result<(), Fault> {
+        let Some(at) = lattice.find(send) else { return Ok(()) };
+        let sent = match lattice.record(at).body {
+            LocalBody::Send { to: payee, amount, .. } if lattice.address(payee) == to => amount.cents(),
+            _ => return Err(Fault::NotPayee),
+        };
+        // How much of the shortfall is not asked for. Each part that a grant may not pay has to fit into that.
+        let spare = sent.saturating_sub(lattice.moved(at)).checked_sub(amount.cents());
+        let (true, Some(mut spare)) = (lattice.status(at).is_final, spare) else { return Err(Fault::NotShort) };
+        let Some(shortfall) = lost.shortfalls.get(&grant_for_send(send, &to)) else { return Ok(()) };
+        spare = spare.checked_sub(shortfall.explained_cents()).ok_or(Fault::InExport)?;
+        for (forced, flow) in &shortfall.unexplained {
+            spare = spare.checked_sub(flow.exposed - flow.kept()).ok_or(Fault::PassedOn)?;
+            let unpaid = self.unpaid(&(to, Cause::unexplained(forced)), lost);
+            let sure = unpaid.min(flow.kept()).saturating_sub(self.paid_and_set_aside(forced.account, lost));
+            spare = spare.checked_sub(flow.kept() - sure).ok_or(Fault::OverLoss)?;
+        }
+        Ok(())
     }
 
     /// The key and the amount of the payment that brings a victim up to `total`. None if she has had that.
@@ -259,16 +374,17 @@ impl Payouts {
         if row.cap.is_some() && total.cents() > lost.payable.of(&(row.cause, victim)) {
             return Err(Fault::Unconfirmed);
         }
-        let still_short = lost.by_victim.of(&victim).saturating_sub(self.all.by_victim.of(&victim));
-        let unpaid = (total.cents() - signed).saturating_sub(self.granted.of(&(row.cause, victim)));
+        let still_short = lost.by_victim.of(&victim).saturating_sub(self.by_victim.of(&victim));
+        let holder = (victim, row.cause);
+        let unpaid = total.cents().saturating_sub(match row.cap {
+            Some(_) => self.covered(&holder),
+            None => self.paid_to(&holder),
+        });
         let amount = Amount::try_from(still_short.min(unpaid)).map_err(|_| Fault::OverLoss)?;
         if let Some(cap) = row.cap {
             let cap = cap.min(lost.caps.get(&row.cause).copied().unwrap_or(0));
             if amount.cents() > cap.saturating_sub(self.cap_used(row.cause, lost)) {
                 return Err(Fault::OverCap);
-            }
-            if amount.cents() > lost.by_cause.of(&row.cause).saturating_sub(self.all.by_cause.of(&row.cause)) {
-                return Err(Fault::OverLoss);
             }
         }
         Ok(Some((row.request(&victim, signed), amount)))

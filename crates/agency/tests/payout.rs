@@ -7,12 +7,15 @@ use kestrel_agency::payout::{Payouts, Totals};
 use kestrel_agency::{LossSearch, forfeits_csv};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Amount, Block, Body, Hash};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Hash};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// The agency's record of what it has paid.
 #[derive(Default)]
 struct Agency {
-    payouts: Payouts,
+    /// Each payment's key, payee and amount, as in its wallet log.
+    signed: Vec<(Hash, Address, Amount)>,
 }
 
 impl Agency {
@@ -21,14 +24,16 @@ impl Agency {
         let rows = GrantFile::read(&town.fixture.network, "losses", file.as_bytes()).unwrap();
         assert_eq!(rows.faults, []);
         let (lost, mut outcomes) = (Totals::lost(&rows.grants, &LossSearch::whole(&town.lattice)), Vec::new());
+        let mut payouts = self.payouts(&lost);
         for grant in rows.grants {
             let Purpose::Compensation(row) = grant.purpose else { panic!("it was read as an ordinary grant") };
             let payee = town.heads.iter().position(|head| head.account == grant.to).unwrap();
-            match self.payouts.due(&row, grant.to, grant.amount, &lost) {
+            match payouts.due(&row, grant.to, grant.amount, &lost) {
                 Ok(None) => {}
                 Ok(Some((request, amount))) => {
                     assert!(Payouts::is_compensation(&request, &grant.to));
-                    self.payouts.add(&request, grant.to, amount, None);
+                    payouts.add(&request, grant.to, amount, None);
+                    self.signed.push((request, grant.to, amount));
                     outcomes.push((payee, Ok(amount.cents())));
                 }
                 Err(fault) => outcomes.push((payee, Err(fault))),
@@ -36,6 +41,37 @@ impl Agency {
         }
         outcomes.sort_by_key(|(payee, _)| *payee);
         outcomes
+    }
+
+    /// Pays a grant whose reference is a send, unless it has been paid.
+    fn grant(&mut self, town: &Town, send: BlockId, payee: usize, cents: u64) -> Result<(), Fault> {
+        let file = format!("address,cents,reference\n{},{cents},{send}\n", town.heads[payee].account);
+        let grant = GrantFile::read(&town.fixture.network, "any name", file.as_bytes()).unwrap().grants.remove(0);
+        let Purpose::Programme(keys) = grant.purpose else { panic!("it was read as compensation") };
+        if self.signed.iter().all(|(request, ..)| *request != keys.current) {
+            let lost = totals(town);
+            self.payouts(&lost).check_grant(&keys.send.unwrap(), grant.to, grant.amount, &lost, &town.lattice)?;
+            self.signed.push((keys.current, grant.to, grant.amount));
+        }
+        Ok(())
+    }
+
+    fn payouts(&self, lost: &Totals) -> Payouts {
+        let mut payouts = Payouts::default();
+        for (request, to, amount) in &self.signed {
+            if Payouts::is_compensation(request, to) {
+                payouts.add(request, *to, *amount, None);
+            } else {
+                payouts.add_grant(request, *to, *amount, lost);
+            }
+        }
+        payouts.trace(lost);
+        payouts
+    }
+
+    fn paid_to(&self, town: &Town, account: usize) -> u64 {
+        let payments = self.signed.iter().filter(|(_, to, _)| *to == town.heads[account].account);
+        payments.map(|(.., amount)| amount.cents()).sum()
     }
 
     fn pay_losses(&mut self, town: &Town) -> Vec<(usize, Result<u64, Fault>)> {
@@ -156,7 +192,7 @@ fn a_forfeit_is_paid_out_once_as_it_grows_and_moves_on() {
     assert_eq!(agency.pay_forfeits(&town), []);
     town.pay(4, 5, 50);
     town.anchor();
-    assert_eq!(agency.pay_forfeits(&town), [(5, Err(Fault::OverCap))]);
+    assert_eq!(agency.pay_forfeits(&town), [(5, Err(Fault::OverLoss))]);
 }
 
 #[test]
@@ -470,7 +506,7 @@ fn a_grant_for_a_forced_send_is_not_paid_again_when_its_money_comes() {
         town.anchor();
         let lost = Totals::lost(&[], &LossSearch::whole(&town.lattice));
         assert!(lost.is_made_good_by(&keys.current));
-        agency.payouts.add_grant(&keys.current, stall, grant.amount, &lost);
+        agency.signed.push((keys.current, stall, grant.amount));
         assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (4, from_cap)]);
         assert_eq!(agency.pay_forfeits(&town), [(4, from_forfeit)]);
     }
@@ -496,7 +532,7 @@ fn grant_for_last_send(town: &Town, cents: u64) -> (Hash, Amount) {
     let file = format!("address,cents,reference\n{},{cents},{}\n", town.heads[4].account, town.heads[3]);
     let grant = GrantFile::read(&town.fixture.network, "any name", file.as_bytes()).unwrap().grants.remove(0);
     let Purpose::Programme(keys) = grant.purpose else { panic!("it was read as compensation") };
-    assert!(keys.is_for_send);
+    assert_eq!(keys.send, Some(town.heads[3]));
     (keys.current, grant.amount)
 }
 
@@ -507,13 +543,16 @@ fn totals(town: &Town) -> Totals {
 #[test]
 fn a_grant_for_a_send_is_refused_once_its_loss_is_in_the_export() {
     let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
-    let (request, _) = grant_for_last_send(&town, 70);
-    assert_eq!(totals(&town).check_grant(&request), Ok(()));
+    let (send, stall, amount) = (town.heads[3], town.heads[4].account, grant_for_last_send(&town, 70).1);
+    assert_eq!(agency.payouts(&totals(&town)).check_grant(&send, stall, amount, &totals(&town), &town.lattice), Ok(()));
     town.sign(2, late);
     town.anchor();
     assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (4, Ok(50))]);
     assert_eq!(agency.pay_forfeits(&town), [(4, Ok(20))]);
-    assert_eq!(totals(&town).check_grant(&request), Err(Fault::InExport));
+    assert_eq!(
+        agency.payouts(&totals(&town)).check_grant(&send, stall, amount, &totals(&town), &town.lattice),
+        Err(Fault::InExport)
+    );
 }
 
 /// Accounts 3 and 5 each lose 100 under a cap of 100. Account 3's 120 to account 4 is forced, and then its late 20 comes.
@@ -542,7 +581,7 @@ fn a_grant_for_a_send_counts_against_the_share_of_whoever_bears_its_loss() {
                 town.pay(4, 6, 120);
                 town.anchor();
             }
-            agency.payouts.add_grant(&request, town.heads[4].account, amount, &totals(&town));
+            agency.signed.push((request, town.heads[4].account, amount));
             let mut expected = [(bearer, rest), (5, Ok(50))];
             expected.sort_by_key(|(payee, _)| *payee);
             assert_eq!(agency.pay_losses(&town), expected, "{granted} granted");
@@ -553,10 +592,310 @@ fn a_grant_for_a_send_counts_against_the_share_of_whoever_bears_its_loss() {
 #[test]
 fn a_grant_for_a_send_counts_against_the_cap() {
     let ((mut town, (request, amount)), mut agency) = (two_victims_and_a_grant(70), Agency::default());
-    agency.payouts.add_grant(&request, town.heads[4].account, amount, &totals(&town));
+    agency.signed.push((request, town.heads[4].account, amount));
     assert_eq!(agency.pay_losses(&town), [(4, Err(Fault::OverLoss)), (5, Ok(50))]);
     // Account 5 passes on half of a loss that has been paid, so there are three shares of a cap that is used up.
     town.pay(5, 6, 50);
     town.anchor();
     assert_eq!(agency.pay_losses(&town), [(4, Err(Fault::OverLoss)), (6, Err(Fault::OverCap))]);
+}
+
+#[test]
+fn a_new_victim_is_paid_and_a_loss_that_has_moved_on_is_not_paid_in_her_place() {
+    for is_decided in [false, true] {
+        let (mut town, mut agency) = (Town::new(&[1000, 0, 0, 0]), Agency::default());
+        let before = town.heads[1];
+        cheat(&mut town, 1, 2, 100);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town), [(2, Ok(100))]);
+        town.pay(2, 3, 100);
+        town.anchor();
+        let mut expected = vec![(3, Err(Fault::OverLoss))];
+        assert_eq!(agency.pay_losses(&town), expected);
+        if is_decided {
+            assert_eq!(agency.pay(&town, &decision(&town, 3, 1, 100, 0)), [(3, Ok(100))]);
+            expected.clear();
+        }
+        town.heads[1] = before;
+        town.pay(1, 4, 150);
+        town.anchor();
+        expected.push((4, Ok(150)));
+        assert_eq!(agency.pay_losses(&town), expected);
+    }
+}
+
+#[test]
+fn whoever_takes_over_a_paid_loss_is_still_paid_for_her_own() {
+    let (mut town, mut agency) = (Town::new(&[1000, 0, 0]), Agency::default());
+    let before = town.heads[1];
+    cheat(&mut town, 1, 2, 100);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(2, Ok(100))]);
+    town.pay(2, 3, 60);
+    town.heads[1] = before;
+    town.pay(1, 3, 30);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(30))]);
+    assert_eq!(agency.pay_losses(&town), [(3, Err(Fault::OverLoss))]);
+    assert_eq!(agency.pay(&town, &decision(&town, 3, 1, 90, 0)), [(3, Ok(60))]);
+}
+
+#[test]
+fn a_grant_for_a_send_goes_only_to_its_payee_and_only_for_what_she_has_kept() {
+    let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+    let (forced, onward) = (town.heads[3], town.pay(4, 5, 60));
+    town.anchor();
+    assert_eq!(agency.grant(&town, forced, 5, 60), Err(Fault::NotPayee));
+    assert_eq!(agency.grant(&town, forced, 4, 70), Err(Fault::PassedOn));
+    assert_eq!(agency.grant(&town, forced, 4, 10), Ok(()));
+    assert_eq!(agency.grant(&town, onward, 5, 60), Ok(()));
+    town.sign(2, late);
+    town.anchor();
+    agency.pay_losses(&town);
+    agency.pay_forfeits(&town);
+    assert_eq!([3, 4, 5].map(|account| agency.paid_to(&town, account)), [50, 10, 60]);
+}
+
+#[test]
+fn a_grant_to_an_earlier_holder_stops_another_grant_and_the_rows_but_not_a_decision() {
+    let ((mut town, late), mut agency) = (forced_after_a_loss(20, true), Agency::default());
+    assert_eq!(agency.grant(&town, town.heads[3], 4, 70), Ok(()));
+    let onward = town.pay(4, 5, 70);
+    town.anchor();
+    assert_eq!(agency.grant(&town, onward, 5, 70), Err(Fault::OverLoss));
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(50)), (5, Err(Fault::OverLoss))]);
+    assert_eq!(agency.pay_forfeits(&town), [(5, Err(Fault::OverLoss))]);
+    assert_eq!(agency.pay(&town, &decision(&town, 5, 1, 50, 0)), [(5, Ok(50))]);
+}
+
+#[test]
+fn a_grant_for_a_forced_send_is_refused_if_it_may_have_spent_a_loss_that_was_paid() {
+    let (mut town, mut agency) = (Town::new(&[100, 20, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(100))]);
+    claim_early(&mut town, 3, 2, 20);
+    let forced = town.pay(3, 4, 120);
+    town.anchor();
+    assert_eq!(agency.grant(&town, forced, 4, 120), Err(Fault::OverLoss));
+    assert_eq!(agency.grant(&town, forced, 4, 20), Ok(()));
+}
+
+#[test]
+fn a_grant_for_a_send_that_has_arrived_is_refused_unless_it_fell_short_for_good() {
+    let (mut town, mut agency) = (Town::new(&[50, 50, 0, 0]), Agency::default());
+    let late = claim_early(&mut town, 3, 1, 50);
+    let applied = town.sign(1, late);
+    assert_eq!(agency.grant(&town, applied, 3, 50), Err(Fault::NotShort));
+    town.anchor();
+    assert_eq!(agency.grant(&town, applied, 3, 1), Err(Fault::NotShort));
+    claim_early(&mut town, 3, 2, 50);
+    let waiting = town.pay(3, 4, 100);
+    assert_eq!(agency.grant(&town, waiting, 4, 50), Err(Fault::NotShort));
+    town.anchor();
+    assert_eq!(agency.grant(&town, waiting, 4, 51), Err(Fault::NotShort));
+    assert_eq!(agency.grant(&town, waiting, 4, 50), Ok(()));
+}
+
+/// When the agency pays, this run and one in which the send never comes have the same blocks.
+#[test]
+#[should_panic(expected = "has the grant and the send")]
+fn a_missing_send_that_comes_after_its_grant_is_not_had_twice() {
+    let (mut town, mut agency) = (Town::new(&[50, 0]), Agency::default());
+    let late = claim_early(&mut town, 2, 1, 50);
+    let missing = town.fixture.network.id(&Block::after(&town.heads[1], late.clone()));
+    assert_eq!(agency.grant(&town, missing, 2, 50), Ok(()));
+    town.sign(1, late);
+    town.anchor();
+    let has = town.lattice.balance(town.account(2)) + agency.paid_to(&town, 2);
+    assert_eq!(has, 50, "the payee has the grant and the send");
+}
+
+#[test]
+fn a_forced_send_whose_money_comes_in_part_is_made_good_in_either_order() {
+    for is_grant_first in [true, false] {
+        let (mut town, mut agency) = (Town::new(&[20, 100, 0, 0]), Agency::default());
+        let late = claim_early(&mut town, 3, 1, 20);
+        claim_early(&mut town, 3, 2, 100);
+        let forced = town.pay(3, 4, 120);
+        town.anchor();
+        if is_grant_first {
+            assert_eq!(agency.grant(&town, forced, 4, 100), Ok(()));
+        }
+        town.sign(1, late);
+        town.anchor();
+        assert_eq!(agency.pay_forfeits(&town), [(4, Ok(20))]);
+        if !is_grant_first {
+            assert_eq!(agency.grant(&town, forced, 4, 101), Err(Fault::InExport));
+            assert_eq!(agency.grant(&town, forced, 4, 100), Ok(()));
+        }
+        assert_eq!(agency.paid_to(&town, 4), 120);
+    }
+}
+
+/// The residents of a [`Flood`]. Accounts 1 and 2 cheat, and each of the accounts after these makes one late payment.
+const RESIDENTS: std::ops::Range<usize> = 3..8;
+const LATE_PAYERS: std::ops::Range<usize> = 8..12;
+
+/// A random history in which every payment to a resident is bad or late. It keeps its own books, from the sends alone.
+struct Flood {
+    town: Town,
+    agency: Agency,
+    random: ChaCha8Rng,
+    /// Each cheat's head before the send that won.
+    forks: Vec<BlockId>,
+    /// What each account's phone shows.
+    believed: Vec<u64>,
+    /// The payer, the payee and the cents of every payment to a resident.
+    payments: Vec<(usize, usize, u64)>,
+    /// Those that the agency holds.
+    sends: Vec<(BlockId, usize, u64)>,
+    unclaimed: Vec<(BlockId, usize, u64)>,
+    unused_payers: std::ops::Range<usize>,
+    late: Vec<(usize, Body)>,
+    files: Vec<String>,
+}
+
+impl Flood {
+    fn new(seed: u64) -> Self {
+        let mut town = Town::new(&[10_000, 10_000, 0, 0, 0, 0, 0, 100, 100, 100, 100]);
+        let forks = town.heads.clone();
+        town.pay(1, 0, 10_000);
+        town.pay(2, 0, 10_000);
+        town.anchor();
+        Self {
+            town,
+            agency: Agency::default(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            forks,
+            believed: vec![0; LATE_PAYERS.end],
+            payments: Vec::new(),
+            sends: Vec::new(),
+            unclaimed: Vec::new(),
+            unused_payers: LATE_PAYERS,
+            late: Vec::new(),
+            files: Vec::new(),
+        }
+    }
+
+    fn step(&mut self) {
+        let (resident, cents) = (self.random.random_range(RESIDENTS), 10 * self.random.random_range(1..=10));
+        match self.random.random_range(0..12) {
+            0 | 1 => {
+                let cheat = self.random.random_range(1..=2);
+                self.town.heads[cheat] = self.forks[cheat];
+                self.send(cheat, resident, cents);
+            }
+            2..=4 => self.spend(resident, cents.min(self.believed[resident])),
+            5 => {
+                let Some(payer) = self.unused_payers.next() else { return };
+                self.late.push((payer, claim_early(&mut self.town, resident, payer, cents)));
+                self.payments.push((payer, resident, cents));
+                self.believed[resident] += cents;
+                let spent = self.random.random_range(cents..=self.believed[resident]);
+                self.spend(resident, spent);
+            }
+            6 if !self.late.is_empty() => {
+                let (payer, body) = self.late.remove(self.random.random_range(0..self.late.len()));
+                self.town.sign(payer, body);
+            }
+            7 => self.claim(),
+            8 | 9 if !self.sends.is_empty() => {
+                let (send, payee, sent) = self.sends[self.random.random_range(0..self.sends.len())];
+                let (payee, cents) = if self.random.random() { (payee, sent) } else { (resident, cents) };
+                _ = self.agency.grant(&self.town, send, payee, cents);
+            }
+            _ => {
+                let losses = LossSearch::whole(&self.town.lattice);
+                self.files.extend([losses_csv(&losses.claims), forfeits_csv(&losses.forfeits)]);
+                for _ in 0..2 {
+                    let age = self.random.random_range(1..=self.files.len().min(4));
+                    self.agency.pay(&self.town, &self.files[self.files.len() - age]);
+                }
+            }
+        }
+        self.town.anchor();
+    }
+
+    fn spend(&mut self, payer: usize, cents: u64) {
+        let payee = self.random.random_range(RESIDENTS);
+        if cents > 0 && payee != payer {
+            self.believed[payer] -= cents;
+            self.send(payer, payee, cents);
+        }
+    }
+
+    fn send(&mut self, payer: usize, payee: usize, cents: u64) {
+        let send = self.town.send(payer, payee, cents);
+        // A cheat who signs the same payment again has signed one block.
+        if self.sends.iter().all(|(known, ..)| *known != send) {
+            self.payments.push((payer, payee, cents));
+            self.sends.push((send, payee, cents));
+            self.unclaimed.push((send, payee, cents));
+        }
+        if self.random.random_ratio(4, 5) {
+            self.claim();
+        }
+    }
+
+    fn claim(&mut self) {
+        if let Some((source, payee, cents)) = self.unclaimed.pop() {
+            self.town.sign(payee, Body::Receive { source });
+            self.believed[payee] += cents;
+        }
+    }
+
+    /// A loss that was paid twice is one for which some group of residents has had more than was paid to it from outside.
+    fn assert_nothing_is_paid_twice(&self, seed: u64) {
+        let paid = Vec::from_iter((0..RESIDENTS.end).map(|account| self.agency.paid_to(&self.town, account)));
+        for group in 1..1u32 << RESIDENTS.len() {
+            let has = |account: usize| (group << RESIDENTS.start) >> account & 1 == 1;
+            let entered = self.payments.iter().filter(|(payer, payee, _)| !has(*payer) && has(*payee));
+            let entered: u64 = entered.map(|(.., cents)| cents).sum();
+            let paid: u64 = RESIDENTS.filter(|account| has(*account)).map(|account| paid[account]).sum();
+            assert!(paid <= entered, "seed {seed}: {paid} paid for {entered} to {group:b} after {:?}", self.payments);
+        }
+    }
+
+    /// Whether this account has been paid, or anybody whose money can have reached it.
+    fn may_have_been_paid(&self, account: usize) -> bool {
+        let mut upstream = vec![account];
+        while let Some((payer, ..)) =
+            self.payments.iter().find(|(payer, payee, _)| upstream.contains(payee) && !upstream.contains(payer))
+        {
+            upstream.push(*payer);
+        }
+        upstream.iter().any(|account| self.agency.paid_to(&self.town, *account) > 0)
+    }
+}
+
+#[test]
+fn in_any_order_no_loss_is_paid_twice_no_refusal_is_untrue_and_a_decision_pays_the_rest() {
+    let seeds = std::env::var("KESTREL_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut flood = Flood::new(seed);
+        for _ in 0..10 + seed % 30 {
+            flood.step();
+            flood.assert_nothing_is_paid_twice(seed);
+        }
+        let mut outcomes = flood.agency.pay_losses(&flood.town);
+        outcomes.extend(flood.agency.pay_forfeits(&flood.town));
+        flood.assert_nothing_is_paid_twice(seed);
+        for (account, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
+            assert!(flood.may_have_been_paid(*account), "seed {seed}: {outcomes:?}");
+        }
+
+        let Flood { town, mut agency, .. } = flood;
+        let number = |address| town.heads.iter().position(|head| head.account == address).unwrap();
+        let (claims, mut owed) = (LossSearch::whole(&town.lattice).claims, [0; RESIDENTS.end]);
+        for loss in claims.iter().filter(|loss| loss.kept > 0) {
+            agency.pay(&town, &decision(&town, number(loss.victim), number(loss.cheat), loss.kept, 0));
+            owed[number(loss.victim)] += loss.kept;
+        }
+        for account in RESIDENTS {
+            assert!(agency.paid_to(&town, account) >= owed[account], "seed {seed}: account {account} stays short");
+        }
+    }
 }

@@ -177,6 +177,23 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
 }
 
 #[test]
+fn a_grant_for_a_send_that_has_moved_its_money_is_refused() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+    let accounts = machine.read("net/accounts.csv");
+    let payee = accounts.lines().nth(2).unwrap().split_once(',').unwrap().1;
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 1000 --name appeal --data net/all");
+    let order = serde_json::json!({ "to": payee, "amount": 50 });
+    let request = machine.request("net/all", "POST", "payments").header("Idempotency-Key", "rice").json(&order);
+    let send: Value = request.send().unwrap().json().unwrap();
+    machine.write("grant.csv", &format!("address,cents,reference\n{payee},50,{}\n", send["id"].as_str().unwrap()));
+    machine.refuses("kestrel grants grant.csv --programme missing --data net/all --pay", "that send has arrived");
+}
+
+#[test]
 fn a_double_spend_is_exported_audited_and_made_good_once() {
     let mut machine = Machine::new();
     let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";

@@ -63,7 +63,8 @@ struct Total {
 struct BadRow {
     line: u64,
     /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `unfunded`,
-    /// `over-cap`, `over-loss`, `moved`, `unconfirmed`, `unapproved` or `doubtful`.
+    /// `over-cap`, `over-loss`, `moved`, `unconfirmed`, `in-export`, `not-payee`, `not-short`, `passed-on`,
+    /// `unapproved` or `doubtful`.
     code: &'static str,
     detail: String,
     /// For a duplicate, the line that it repeats.

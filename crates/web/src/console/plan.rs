@@ -48,7 +48,7 @@ impl Plan {
         let rows = super::aside(move || GrantFile::read(&network, &programme, &file)).await?;
         let rows = rows.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
         let mut lost = Totals::default();
-        if rows.grants.iter().any(|grant| !matches!(&grant.purpose, Purpose::Programme(keys) if !keys.is_for_send)) {
+        if rows.grants.iter().any(|grant| !matches!(&grant.purpose, Purpose::Programme(keys) if keys.send.is_none())) {
             lost = Totals::lost(&rows.grants, &*console.search(true).await?);
         }
         let rules = Rules { even_if_doubtful, forged_blocks: console.forged_blocks, lost: Arc::new(lost) };
@@ -67,8 +67,12 @@ impl Plan {
                 Ok(None) => self.paid.push(grant.amount),
                 Ok(Some(_)) if self.is_doubtful(device, grant)? => self.faults.push((grant.line, Fault::Doubtful)),
                 Ok(Some(order)) => {
-                    if let (Purpose::Compensation(_), Some(payouts)) = (&grant.purpose, &mut self.payouts) {
-                        payouts.add(&order.request, order.to, order.amount, None);
+                    if let Some(payouts) = &mut self.payouts {
+                        let Order { request, to, amount, .. } = order;
+                        match grant.purpose {
+                            Purpose::Compensation(_) => payouts.add(&request, to, amount, None),
+                            Purpose::Programme(_) => payouts.add_grant(&request, to, amount, &self.rules.lost),
+                        }
                     }
                     self.due.push((grant.clone(), order));
                 }
@@ -83,10 +87,14 @@ impl Plan {
         let order = match &grant.purpose {
             Purpose::Programme(keys) => {
                 let order = order_for(device, keys, grant.to, grant.amount);
-                match device.already_paid(&order).map_err(|_| Fault::Changed)? {
-                    Some(id) => return rejection(device, &id).map_or(Ok(None), Err),
-                    None => self.rules.lost.check_grant(&keys.current).map(|()| order)?,
+                if let Some(id) = device.already_paid(&order).map_err(|_| Fault::Changed)? {
+                    return rejection(device, &id).map_or(Ok(None), Err);
                 }
+                if let Some(send) = &keys.send {
+                    let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device, &self.rules.lost));
+                    payouts.check_grant(send, grant.to, grant.amount, &self.rules.lost, device.lattice())?;
+                }
+                order
             }
             Purpose::Compensation(row) => {
                 let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device, &self.rules.lost));
@@ -128,6 +136,7 @@ fn signed_payouts(device: &Device<Folder>, lost: &Totals) -> Payouts {
             payouts.add_grant(request, *to, *amount, lost);
         }
     }
+    payouts.trace(lost);
     payouts
 }
 
