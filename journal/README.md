@@ -144,6 +144,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [What was set aside for a forced send was paid to another victim](b18-share-of-what-is-set-aside.md) |
 | B18 | [A victim was paid for bad money that she had spent in a waiting send](b18-waiting-send-and-an-old-loss.md) |
 | B18 | [The advice on a loss that is set aside led to a wrong payment](b18-advice-on-what-is-set-aside.md) |
+| B18 | [The guide's commands ran ahead of its nodes](b18-guide-ran-ahead-of-its-nodes.md) |
 | B18 | [An earlier build's true export failed the audit](b18-earlier-exports.md) |
 | B18 | [The audit passed a folder with parts missing or repeated](b18-audit-of-a-folder-with-parts-missing.md) |
 | B18 | [A forfeit that was all set aside was in no file](b18-forfeit-set-aside.md) |

@@ -51,11 +51,17 @@ impl Machine {
         assert!(said.contains(because), "`{line}`: {said}");
     }
 
-    /// Starts a node, and waits until it answers. It is known by its data folder.
+    /// Starts a node, and waits until it answers.
     fn start(&mut self, line: &str) {
+        let data = self.start_without_waiting(line);
+        PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+    }
+
+    /// Returns the node's data folder, by which it is known.
+    fn start_without_waiting<'a>(&mut self, line: &'a str) -> &'a str {
         let data = line.split_whitespace().skip_while(|word| *word != "--data").nth(1).unwrap();
         self.running.insert(data.into(), Process::start(&mut self.shell(&format!("exec {line}"))));
-        PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+        data
     }
 
     fn kill(&mut self, data: &str) {
@@ -90,13 +96,16 @@ const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.k
 fn the_operators_guide_works_as_it_is_written() {
     let (mut machine, guide) = (Machine::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
     for line in guide.split("```sh\n").skip(1).flat_map(|block| block.split("```").next().unwrap().lines()) {
-        match line.strip_suffix(" &") {
-            Some(node) => machine.start(node),
-            // A script types faster than a new account travels from the kiosk to the agency.
-            None if line.starts_with("kestrel grants") => PATIENCE.until(|| machine.attempt(line).is_ok()),
-            None => _ = machine.run(line),
+        if let Some(node) = line.strip_suffix(" &") {
+            machine.start_without_waiting(node);
+        } else if let Some(awaited) = line.strip_prefix("until ") {
+            // The guide's own loop, with a limit.
+            PATIENCE.until(|| machine.attempt(awaited.strip_suffix("; do sleep 1; done").unwrap()).is_ok());
+        } else {
+            machine.run(line);
         }
     }
+    PATIENCE.until(|| machine.attempt("kestrel status --data phone").is_ok());
     PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["settled"] == 5000);
     PATIENCE.until(|| machine.get("phone", "wallet")["money"]["final"] == 5000);
     assert!(machine.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
