@@ -96,6 +96,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
 | B8 | [What was paid for a loss did not stay with that loss](b08-paid-loss-that-moves-on.md) |
+| B8 | [After a roll back, the same command minted and paid again](b08-roll-back-paid-again.md) |
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
 | B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |

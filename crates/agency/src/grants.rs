@@ -47,6 +47,8 @@ pub struct RequestKeys {
     pub earlier: Vec<Hash>,
     /// The send that a grant makes good, if its reference is one.
     pub send: Option<BlockId>,
+    /// Whether an earlier build that reads the same folder would not look up `current` for the same command.
+    pub is_new_form: bool,
 }
 
 /// Why a row is not paid.
@@ -243,6 +245,7 @@ impl Row<'_> {
                 keys.earlier.push(keys.current);
                 keys.current = payout::grant_for_send(&send, &to);
                 keys.send = Some(send);
+                keys.is_new_form = true;
             }
             Purpose::Programme(keys)
         };
@@ -327,7 +330,7 @@ impl RequestKeys {
             Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
         };
         let earlier = name.earlier.iter().map(|(context, name)| key(*context, name)).collect();
-        Self { send: None, current: key(SECOND_FORM, &name.folded), earlier }
+        Self { send: None, is_new_form: name.is_new_form, current: key(SECOND_FORM, &name.folded), earlier }
     }
 }
 
@@ -338,6 +341,8 @@ const SECOND_FORM: &str = "kestrel 2027 agency request, second form";
 /// The name of a programme or a mint. If it is typed again with other capitals or spaces, it must not pay everybody again.
 struct Name {
     folded: String,
+    /// Whether that is not just the name in lower case.
+    is_new_form: bool,
     /// What earlier versions may have made of it, each with its form of key. They only put it in lower case.
     earlier: BTreeSet<(&'static str, String)>,
 }
@@ -360,7 +365,7 @@ impl Name {
             }
         }
         earlier.remove(&(SECOND_FORM, folded.clone()));
-        Self { folded, earlier }
+        Self { is_new_form: folded != join_words(typed).to_lowercase(), folded, earlier }
     }
 }
 

@@ -29,6 +29,11 @@ impl<D: Disk> Device<D> {
         outcome
     }
 
+    /// See [`kestrel_store::mark_new_keys`].
+    pub fn mark_new_keys(&mut self) -> std::io::Result<()> {
+        kestrel_store::mark_new_keys(&mut self.cx.disk)
+    }
+
     /// See [`kestrel_wallet::Owner::has_unrecorded_payment`].
     pub fn has_unrecorded_payment(&mut self, payee: Option<Address>, seq: u32) -> Result<bool, Refusal> {
         self.account.as_mut().ok_or(Refusal::NotReady)?.owner.has_unrecorded_payment(&*self.role.view(), payee, seq)

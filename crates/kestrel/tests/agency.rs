@@ -203,6 +203,35 @@ fn a_grant_for_a_send_that_has_moved_its_money_is_refused() {
 }
 
 #[test]
+fn a_key_that_an_earlier_build_would_not_find_makes_that_build_refuse_the_folder() {
+    for command in [
+        "mint 5 --name 'Große Flut'",
+        "grants a.csv --programme 'Mayıs gıda' --pay",
+        "grants b.csv --programme May --pay",
+    ] {
+        let mut machine = Machine::new();
+        machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+        machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+        let accounts = machine.read("net/accounts.csv");
+        let payee = accounts.lines().nth(2).unwrap().split_once(',').unwrap().1;
+        machine.write("a.csv", &format!("address,cents\n{payee},5\n"));
+        machine.write("b.csv", &format!("address,cents,reference\n{payee},5,{payee}.9.{}\n", "ab".repeat(32)));
+        machine.start(LEDGER);
+        machine.start(AGENCY);
+        machine.run("kestrel mint 1000 --name 'First appeal' --data net/all");
+        machine.run("kestrel grants a.csv --programme 'Aide février' --data net/all --pay");
+        let marker = machine.dir.path().join("net/all/wallet-keys.log");
+        assert!(!marker.exists(), "an earlier build finds these");
+
+        machine.run(&format!("kestrel {command} --data net/all"));
+        // A wallet log's record: its mark, length and CRC, and then the version.
+        assert!(fs::read(marker).is_ok_and(|record| record[8] == 8), "`{command}` would be signed again");
+        machine.kill("net/all");
+        machine.start(AGENCY);
+    }
+}
+
+#[test]
 fn a_double_spend_is_exported_audited_and_made_good_once() {
     let mut machine = Machine::new();
     let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";

@@ -10,7 +10,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use kestrel_agency::grants::{Fault, Grant};
+use kestrel_agency::grants::{Fault, Grant, Purpose};
 use kestrel_lattice::Amount;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle};
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Console;
-use super::plan::{Plan, Rules};
+use super::plan::{Plan, Rules, prevent_downgrade};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
@@ -199,6 +199,11 @@ fn pay_batch(device: &mut Device<Folder>, rules: Rules, batch: &[Grant]) -> Resu
             return Err(Refusal::TooLittle { balance: reserve }.into());
         }
     }
+    let keys = batch.iter().filter_map(|grant| match &grant.purpose {
+        Purpose::Programme(keys) => Some(keys),
+        Purpose::Compensation(_) => None,
+    });
+    prevent_downgrade(device, keys)?;
     device.grant(&orders)?;
     Ok(orders.len())
 }

@@ -61,6 +61,7 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
             let why = "money has been minted before, and this data folder has no record of under what name";
             return Err(refuse(why, "doubtful"));
         }
+        plan::prevent_downgrade(device, std::iter::once(&keys))?;
         Ok((device.mint(&order)?, is_new))
     });
     let (id, new) = signed.await??;

@@ -147,6 +147,18 @@ pub(super) fn order_for(device: &Device<Folder>, keys: &RequestKeys, to: Address
     earlier.find(|order| device.already_paid(order) != Ok(None)).unwrap_or_else(|| order(keys.current))
 }
 
+/// Call this before signing under these keys. An earlier build that would not find them must refuse the folder, and not pay again.
+pub(super) fn prevent_downgrade<'a>(
+    device: &mut Device<Folder>,
+    mut keys: impl Iterator<Item = &'a RequestKeys>,
+) -> Result<(), Problem> {
+    if keys.any(|keys| keys.is_new_form) {
+        let refusal = |error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, format!("the disk failed: {error}"));
+        device.mark_new_keys().map_err(refusal)?;
+    }
+    Ok(())
+}
+
 /// Why one of the agency's own blocks was rejected, if it was.
 pub(super) fn rejection(device: &Device<Folder>, id: &BlockId) -> Option<Fault> {
     let lattice = device.lattice();
