@@ -21,17 +21,19 @@ A tester found each of these on real processes, in plain use.
 The sum for each cheat is gone, and so is the separate walk for grants. One rule serves compensation and grants, cheats, forfeits and money that is still
 missing: what an account has been paid above what it now bears moves along the payments by which it passed the loss on (`crates/agency/src/trail.rs`).
 A grant for a send that the node holds is signed only for what its payee bears for good, nothing explains, and nobody can have been paid for.
+A missing send and a forced send that awaits it are one loss, so only one of the two grants is signed.
 Where the blocks leave that open, the row is refused, and the refusal names the way to decide. No key and no export has changed.
 
 ## Tests
 In `crates/agency/tests/payout.rs`, from `a_new_victim_is_paid…` on. The last, `in_any_order_no_loss_is_paid_twice…`, draws double spends, onward payments, late claims,
-forced sends, late money, old and new files, and right and wrong grants, and checks the three rules against its own list of the payments. Its caps are never reached, and it grants no missing send.
+forced sends, late money, old and new files, and right and wrong grants, and checks the three rules against its own list of the payments. Its caps are never reached, and a missing send that it has made good never comes.
 `a_grant_for_a_send_that_has_moved_its_money_is_refused` in `crates/kestrel/tests/agency.rs` goes through the console.
 
 ## Cost
 - A forfeit that has moved on since it was paid is now reported as `over-loss`, and not `over-cap`. There are four new codes.
 - Some true losses need a person: a grant for a forced send whose payer has been paid for bad money that it may have spent, and a further loss to the same cheat of somebody
   whom a decision has paid for a loss that had moved. A forfeit has no signed decision, so there a person pays a grant with another reference, which is not counted.
+- The node does not know a missing send's amount. So if a forced send has spent part of it, the rest needs a grant with another reference.
 - A payment whose loss turns out to have another cause counts under that cause. It still uses up the cap that it was paid from.
 - A grant that an earlier build paid to somebody other than the send's payee is not counted.
 

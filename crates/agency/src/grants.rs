@@ -107,8 +107,8 @@ pub enum Fault {
     NotShort,
     /// It is a grant for a send whose payee has spent some of the money that never came.
     #[error(
-        "this account has passed some of that send's loss on: grant it only what it has kept, and grant each of its \
-         payees the rest, with the send to that payee as the reference"
+        "this account has passed some of that send's loss on: grant each of its payees their part, with the send to \
+         that payee as the reference, and this account only the rest, under another reference if its send is missing"
     )]
     PassedOn,
     /// The paying node knows of later payments than the file does, or has yet to hear of some.

@@ -30,6 +30,8 @@ pub struct Losses {
     pub(crate) forfeit_flows: Vec<Vec<Flow>>,
     /// The same for each forced send whose money is still missing. No export lists these.
     pub(crate) unexplained_flows: Vec<Vec<Flow>>,
+    /// The sends that those forced sends still await, each with the account that claimed it.
+    pub(crate) awaited: BTreeSet<(BlockId, Address)>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -132,7 +134,7 @@ pub(crate) enum Method {
     Earlier,
 }
 
-pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, method: Method) -> Losses {
+pub(crate) fn follow(Found { forks, forfeits, mut steps, awaited, caps, agency }: Found, method: Method) -> Losses {
     if method == Method::Earlier {
         for steps in steps.values_mut() {
             steps.retain(|step| !matches!(step, Step::Waiting(_)));
@@ -200,7 +202,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, 
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
     let claims = compensation::share_out(&double_spends, &caps, method);
-    Losses { claims, double_spends, forfeits, forfeit_flows, unexplained_flows }
+    Losses { claims, double_spends, forfeits, forfeit_flows, unexplained_flows, awaited }
 }
 
 impl Replay {

@@ -89,6 +89,8 @@ pub struct Totals {
     trail: Trail,
     /// Why each send fell short, by the key of a grant that would make that send good.
     shortfalls: BTreeMap<Hash, Shortfall>,
+    /// The keys of grants for the sends that a forced send still awaits. Their payees have passed that loss on.
+    awaited: BTreeSet<Hash>,
 }
 
 /// The parts of what one send failed to move.
@@ -146,14 +148,15 @@ impl Totals {
             known.trail.add(Cause::unexplained(&flows[0].id), flows, false);
             flows.iter().for_each(|flow| known.shortfall(flow).unexplained.push((flows[0].id, *flow)));
         }
+        known.awaited = losses.awaited.iter().map(|(send, payee)| grant_for_send(send, payee)).collect();
         known.by_victim.raise_to(decided);
         known.moved = moved_rows(rows, losses);
         known
     }
 
-    /// Whether a grant with this idempotency key was for a send that is now known to have fallen short.
+    /// Whether a grant with this idempotency key was for a send that is now known to have fallen short, or that a forced send awaits.
     pub fn is_made_good_by(&self, request: &Hash) -> bool {
-        self.shortfalls.contains_key(request)
+        self.shortfalls.contains_key(request) || self.awaited.contains(request)
     }
 
     fn shortfall(&mut self, flow: &Flow) -> &mut Shortfall {
@@ -208,6 +211,8 @@ pub struct Payouts {
     by_loss: Sums<(Cause, Address)>,
     /// What ordinary grants have paid. It is not in `by_loss`, which goes into the keys.
     granted: Sums<(Cause, Address)>,
+    /// What they have paid for missing sends, to payees who have spent that money in a forced send.
+    granted_for_awaited: Sums<Address>,
     /// What was paid to an earlier holder of a loss, or under another cause. See [`Payouts::trace`].
     inherited: Sums<Holder>,
     /// The part of that which ordinary grants paid.
@@ -240,6 +245,9 @@ impl Payouts {
 
     /// Counts an ordinary grant for a send. Only what the unexplained part of the shortfall cannot hold counts against rows.
     pub fn add_grant(&mut self, request: &Hash, to: Address, amount: Amount, lost: &Totals) {
+        if lost.awaited.contains(request) {
+            self.granted_for_awaited.add(to, amount.cents());
+        }
         let Some(shortfall) = lost.shortfalls.get(request) else { return };
         let mut left = amount.cents().min(shortfall.cents.saturating_sub(shortfall.explained_cents()));
         let mut excess = amount.cents() - left;
@@ -305,7 +313,7 @@ impl Payouts {
     /// How much of this account's losses has been paid, and may turn out to have left in a forced send.
     fn paid_and_set_aside(&self, account: Address, lost: &Totals) -> u64 {
         let part = |at: Holder| self.covered(&at).min(lost.trail.borne(&at)).saturating_sub(lost.trail.kept(&at));
-        lost.trail.holders(account).map(part).fold(0, u64::saturating_add)
+        lost.trail.holders(account).map(part).fold(self.granted_for_awaited.of(&account), u64::saturating_add)
     }
 
     /// How much of a cap is used. A grant takes no more than its bearer's share, so that the others keep theirs.
@@ -324,8 +332,8 @@ impl Payouts {
         shares.fold(self.from_cap.of(&cause), u64::saturating_add)
     }
 
-    /// Refuses a new grant for a send, unless the send is missing, or its payee bears that much of a shortfall that no
-    /// export explains and that nobody has been paid for.
+    /// Refuses a new grant for a send, unless its payee bears that much of a shortfall that no export explains and that
+    /// nobody has been paid for. The amount of a missing send is unknown, so any is allowed if no forced send awaits it.
     pub fn check_grant(
         &self,
         send: &BlockId,
@@ -334,7 +342,10 @@ impl Payouts {
         lost: &Totals,
         lattice: &Lattice<impl BlockStore>,
     ) -> Result<(), Fault> {
-        let Some(at) = lattice.find(send) else { return Ok(()) };
+        let request = grant_for_send(send, &to);
+        let Some(at) = lattice.find(send) else {
+            return if lost.awaited.contains(&request) { Err(Fault::PassedOn) } else { Ok(()) };
+        };
         let sent = match lattice.record(at).body {
             LocalBody::Send { to: payee, amount, .. } if lattice.address(payee) == to => amount.cents(),
             _ => return Err(Fault::NotPayee),
@@ -342,7 +353,7 @@ impl Payouts {
         // How much of the shortfall is not asked for. Each part that a grant may not pay has to fit into that.
         let spare = sent.saturating_sub(lattice.moved(at)).checked_sub(amount.cents());
         let (true, Some(mut spare)) = (lattice.status(at).is_final, spare) else { return Err(Fault::NotShort) };
-        let Some(shortfall) = lost.shortfalls.get(&grant_for_send(send, &to)) else { return Ok(()) };
+        let Some(shortfall) = lost.shortfalls.get(&request) else { return Ok(()) };
         spare = spare.checked_sub(shortfall.explained_cents()).ok_or(Fault::InExport)?;
         for (forced, flow) in &shortfall.unexplained {
             spare = spare.checked_sub(flow.exposed - flow.kept()).ok_or(Fault::PassedOn)?;

@@ -35,6 +35,8 @@ pub(crate) struct Found {
     pub forfeits: BTreeMap<BlockId, Flow>,
     /// Each account's rejected winners, its waiting sends, and its receives of the agency's money, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
+    /// The sends that an account had claimed and still awaited when a send of its own was forced, each with that account.
+    pub awaited: BTreeSet<(BlockId, Address)>,
     /// Every cheat, with his cap.
     pub caps: BTreeMap<Address, u64>,
     pub agency: Address,
@@ -69,6 +71,8 @@ struct Walk {
     income: Vec<Ref>,
     /// Whether one of the winners so far is a receive that is not final.
     awaits_money: bool,
+    /// The sources of those receives, since the last forced send.
+    awaited: Vec<BlockId>,
 }
 
 /// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
@@ -191,6 +195,7 @@ impl LossSearch {
             },
             // A cheat's missing source is most likely invented, and must not keep his payees from being compensated.
             Verdict::Unfunded if status.is_final && self.walk.awaits_money && !lattice.is_cheat(record.account) => {
+                self.found.awaited.extend(self.walk.awaited.drain(..).map(|source| (source, account)));
                 self.read_unfunded(lattice, at).map(Step::Forced)
             }
             Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),
@@ -206,6 +211,7 @@ impl LossSearch {
             self.walk.settle(lattice, at, &record);
         } else if matches!(record.body, LocalBody::Receive { .. }) {
             self.walk.awaits_money = true;
+            self.walk.awaited.extend(lattice.block(at).source_id());
         }
     }
 

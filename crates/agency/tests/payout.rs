@@ -699,6 +699,25 @@ fn a_grant_for_a_send_that_has_arrived_is_refused_unless_it_fell_short_for_good(
     assert_eq!(agency.grant(&town, waiting, 4, 50), Ok(()));
 }
 
+#[test]
+fn a_missing_send_and_the_forced_send_that_spent_it_are_not_both_granted() {
+    for is_grant_first in [true, false] {
+        let (mut town, mut agency) = (Town::new(&[50, 0, 0]), Agency::default());
+        let late = claim_early(&mut town, 2, 1, 50);
+        let missing = town.fixture.network.id(&Block::after(&town.heads[1], late));
+        let forced = town.pay(2, 3, 50);
+        if is_grant_first {
+            assert_eq!(agency.grant(&town, missing, 2, 50), Ok(()));
+            town.anchor();
+            assert_eq!(agency.grant(&town, forced, 3, 50), Err(Fault::OverLoss));
+        } else {
+            town.anchor();
+            assert_eq!(agency.grant(&town, missing, 2, 50), Err(Fault::PassedOn));
+            assert_eq!(agency.grant(&town, forced, 3, 50), Ok(()));
+        }
+    }
+}
+
 /// When the agency pays, this run and one in which the send never comes have the same blocks.
 #[test]
 #[should_panic(expected = "has the grant and the send")]
@@ -794,6 +813,11 @@ impl Flood {
                 self.late.push((payer, claim_early(&mut self.town, resident, payer, cents)));
                 self.payments.push((payer, resident, cents));
                 self.believed[resident] += cents;
+                let missing = Block::after(&self.town.heads[payer], self.late[self.late.len() - 1].1.clone());
+                let missing = self.town.fixture.network.id(&missing);
+                if self.random.random_ratio(1, 4) && self.agency.grant(&self.town, missing, resident, cents).is_ok() {
+                    self.late.pop();
+                }
                 let spent = self.random.random_range(cents..=self.believed[resident]);
                 self.spend(resident, spent);
             }
