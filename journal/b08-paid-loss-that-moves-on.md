@@ -21,7 +21,7 @@ A tester found each of these on real processes, in plain use.
 The sum for each cheat is gone, and so is the separate walk for grants. One rule serves compensation and grants, cheats, forfeits and money that is still
 missing: what an account has been paid above what it now bears moves along the payments by which it passed the loss on (`crates/agency/src/trail.rs`).
 A grant for a send that the node holds is signed only for what its payee bears for good, nothing explains, and nobody can have been paid for.
-A missing send and a forced send that awaits it are one loss, so only one of the two grants is signed.
+A missing send and a forced send that awaits it are one loss, so only one of the two grants is signed. The random test found that this must hold along a chain of forced sends too (seed 444).
 Where the blocks leave that open, the row is refused, and the refusal names the way to decide. No key and no export has changed.
 
 ## Tests

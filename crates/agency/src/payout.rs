@@ -89,6 +89,8 @@ pub struct Totals {
     trail: Trail,
     /// Why each send fell short, by the key of a grant that would make that send good.
     shortfalls: BTreeMap<Hash, Shortfall>,
+    /// Each forced send that still lacks money, with its payer. It comes after those whose money it can have spent.
+    forced: Vec<(Cause, Address)>,
     /// The keys of grants for the sends that a forced send still awaits. Their payees have passed that loss on.
     awaited: BTreeSet<Hash>,
 }
@@ -99,8 +101,8 @@ struct Shortfall {
     cents: u64,
     /// Those that are due to a forfeit or a cheat.
     explained: Vec<(Cause, Flow)>,
-    /// Those that are due to a forced send whose money is still missing, each with that send.
-    unexplained: Vec<(BlockId, Flow)>,
+    /// Those that are due to a forced send whose money is still missing.
+    unexplained: Vec<(Cause, Flow)>,
 }
 
 impl Shortfall {
@@ -145,8 +147,10 @@ impl Totals {
             spend.flows.iter().for_each(|flow| known.shortfall(flow).explained.push((cause, *flow)));
         }
         for flows in &losses.unexplained_flows {
-            known.trail.add(Cause::unexplained(&flows[0].id), flows, false);
-            flows.iter().for_each(|flow| known.shortfall(flow).unexplained.push((flows[0].id, *flow)));
+            let cause = Cause::unexplained(&flows[0].id);
+            known.forced.push((cause, flows[0].id.account));
+            known.trail.add(cause, flows, false);
+            flows.iter().for_each(|flow| known.shortfall(flow).unexplained.push((cause, *flow)));
         }
         known.awaited = losses.awaited.iter().map(|(send, payee)| grant_for_send(send, payee)).collect();
         known.by_victim.raise_to(decided);
@@ -217,6 +221,8 @@ pub struct Payouts {
     inherited: Sums<Holder>,
     /// The part of that which ordinary grants paid.
     inherited_grants: Sums<Holder>,
+    /// How much of each forced send's unexplained shortfall may turn out to be a loss that has been paid.
+    perhaps_paid: Sums<Cause>,
     /// The part of `by_loss` that never reached the victim.
     rejected: Sums<(Cause, Address)>,
     /// Why it did not.
@@ -251,9 +257,9 @@ impl Payouts {
         let Some(shortfall) = lost.shortfalls.get(request) else { return };
         let mut left = amount.cents().min(shortfall.cents.saturating_sub(shortfall.explained_cents()));
         let mut excess = amount.cents() - left;
-        for (forced, flow) in &shortfall.unexplained {
+        for (cause, flow) in &shortfall.unexplained {
             let part = left.min(flow.exposed);
-            self.granted.add((Cause::unexplained(forced), to), part);
+            self.granted.add((*cause, to), part);
             left -= part;
         }
         for (cause, flow) in &shortfall.explained {
@@ -266,7 +272,7 @@ impl Payouts {
 
     /// Works out who bears the paid losses now. Call it once all that is signed has been added, and before any row.
     pub fn trace(&mut self, lost: &Totals) {
-        (self.inherited, self.inherited_grants) = (Sums::default(), Sums::default());
+        (self.inherited, self.inherited_grants, self.perhaps_paid) = Default::default();
         let trail = &lost.trail;
         let mut paid = BTreeSet::from_iter(self.by_loss.0.keys().chain(self.granted.0.keys()).map(|at| (at.1, at.0)));
 
@@ -293,6 +299,10 @@ impl Payouts {
                 surplus -= part;
             }
         }
+
+        for &(cause, payer) in &lost.forced {
+            self.perhaps_paid.add(cause, self.paid_and_set_aside(payer, lost));
+        }
     }
 
     /// What has reached this account itself for this cause.
@@ -312,7 +322,10 @@ impl Payouts {
 
     /// How much of this account's losses has been paid, and may turn out to have left in a forced send.
     fn paid_and_set_aside(&self, account: Address, lost: &Totals) -> u64 {
-        let part = |at: Holder| self.covered(&at).min(lost.trail.borne(&at)).saturating_sub(lost.trail.kept(&at));
+        let part = |at: Holder| {
+            let paid = self.covered(&at).saturating_add(self.perhaps_paid.of(&at.1));
+            paid.min(lost.trail.borne(&at)).saturating_sub(lost.trail.kept(&at))
+        };
         lost.trail.holders(account).map(part).fold(self.granted_for_awaited.of(&account), u64::saturating_add)
     }
 
@@ -355,10 +368,10 @@ impl Payouts {
         let (true, Some(mut spare)) = (lattice.status(at).is_final, spare) else { return Err(Fault::NotShort) };
         let Some(shortfall) = lost.shortfalls.get(&request) else { return Ok(()) };
         spare = spare.checked_sub(shortfall.explained_cents()).ok_or(Fault::InExport)?;
-        for (forced, flow) in &shortfall.unexplained {
+        for (cause, flow) in &shortfall.unexplained {
             spare = spare.checked_sub(flow.exposed - flow.kept()).ok_or(Fault::PassedOn)?;
-            let unpaid = self.unpaid(&(to, Cause::unexplained(forced)), lost);
-            let sure = unpaid.min(flow.kept()).saturating_sub(self.paid_and_set_aside(forced.account, lost));
+            let unpaid = self.unpaid(&(to, *cause), lost);
+            let sure = unpaid.min(flow.kept()).saturating_sub(self.perhaps_paid.of(cause));
             spare = spare.checked_sub(flow.kept() - sure).ok_or(Fault::OverLoss)?;
         }
         Ok(())

@@ -718,6 +718,20 @@ fn a_missing_send_and_the_forced_send_that_spent_it_are_not_both_granted() {
     }
 }
 
+#[test]
+fn nor_is_a_second_forced_send_that_spent_the_firsts_money() {
+    let (mut town, mut agency) = (Town::new(&[50, 10, 0, 0, 0]), Agency::default());
+    let late = claim_early(&mut town, 3, 1, 50);
+    let missing = town.fixture.network.id(&Block::after(&town.heads[1], late));
+    assert_eq!(agency.grant(&town, missing, 3, 50), Ok(()));
+    town.pay(3, 4, 50);
+    claim_early(&mut town, 4, 2, 10);
+    let second = town.pay(4, 5, 60);
+    town.anchor();
+    assert_eq!(agency.grant(&town, second, 5, 60), Err(Fault::OverLoss));
+    assert_eq!(agency.grant(&town, second, 5, 10), Ok(()));
+}
+
 /// When the agency pays, this run and one in which the send never comes have the same blocks.
 #[test]
 #[should_panic(expected = "has the grant and the send")]
@@ -897,7 +911,7 @@ impl Flood {
 
 #[test]
 fn in_any_order_no_loss_is_paid_twice_no_refusal_is_untrue_and_a_decision_pays_the_rest() {
-    let seeds = std::env::var("KESTREL_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("KESTREL_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let mut flood = Flood::new(seed);
         for _ in 0..10 + seed % 30 {
