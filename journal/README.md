@@ -96,6 +96,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
+| B8 | [What was paid for a loss did not stay with that loss](b08-paid-loss-that-moves-on.md) |
+| B8 | [After a roll back, the same command minted and paid again](b08-roll-back-paid-again.md) |
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
 | B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |
@@ -147,6 +149,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [What was set aside for a forced send was paid to another victim](b18-share-of-what-is-set-aside.md) |
 | B18 | [A victim was paid for bad money that she had spent in a waiting send](b18-waiting-send-and-an-old-loss.md) |
 | B18 | [The advice on a loss that is set aside led to a wrong payment](b18-advice-on-what-is-set-aside.md) |
+| B18 | [The guide's commands ran ahead of its nodes](b18-guide-ran-ahead-of-its-nodes.md) |
 | B18 | [An earlier build's true export failed the audit](b18-earlier-exports.md) |
 | B18 | [The audit passed a folder with parts missing or repeated](b18-audit-of-a-folder-with-parts-missing.md) |
 | B18 | [A forfeit that was all set aside was in no file](b18-forfeit-set-aside.md) |

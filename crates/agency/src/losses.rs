@@ -28,6 +28,10 @@ pub struct Losses {
     pub forfeits: Vec<Forfeit>,
     /// For each of those, the flow of its send and those of the payments that fell short with it.
     pub(crate) forfeit_flows: Vec<Vec<Flow>>,
+    /// The same for each forced send whose money is still missing. No export lists these.
+    pub(crate) unexplained_flows: Vec<Vec<Flow>>,
+    /// The sends that those forced sends still await, each with the account that claimed it.
+    pub(crate) awaited: BTreeSet<(BlockId, Address)>,
 }
 
 /// One place where an account signed twice, and all the payments that fell with it.
@@ -94,6 +98,11 @@ impl Flow {
         Self { exposed, fate: if exposed > 0 { Fate::Unclaimed } else { Fate::Uncovered }, ..self }
     }
 
+    /// How much of `exposed` its payee has not sent on, whether or not she has claimed it.
+    pub(crate) fn kept(&self) -> u64 {
+        if self.fate == Fate::Taken { self.lost - self.sent_on } else { self.exposed }
+    }
+
     /// How much of an unfunded send's shortfall no forfeit explains.
     fn unexplained(&self) -> u64 {
         self.cents - self.recovered - self.exposed
@@ -125,7 +134,7 @@ pub(crate) enum Method {
     Earlier,
 }
 
-pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, method: Method) -> Losses {
+pub(crate) fn follow(Found { forks, forfeits, mut steps, awaited, caps, agency }: Found, method: Method) -> Losses {
     if method == Method::Earlier {
         for steps in steps.values_mut() {
             steps.retain(|step| !matches!(step, Step::Waiting(_)));
@@ -185,14 +194,15 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found, 
     }
 
     let mut double_spends = replay.spends;
-    double_spends.truncate(explained_count);
+    let unexplained_flows = double_spends.split_off(explained_count).into_iter().map(|spend| spend.flows).collect();
     let forfeit_flows = Vec::from_iter(double_spends.split_off(fork_count).into_iter().map(|spend| spend.flows));
     let forfeits = forfeit_flows.iter().map(|flows| Forfeit::of(flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps, method), double_spends, forfeits, forfeit_flows }
+    let claims = compensation::share_out(&double_spends, &caps, method);
+    Losses { claims, double_spends, forfeits, forfeit_flows, unexplained_flows, awaited }
 }
 
 impl Replay {

@@ -51,11 +51,17 @@ impl Machine {
         assert!(said.contains(because), "`{line}`: {said}");
     }
 
-    /// Starts a node, and waits until it answers. It is known by its data folder.
+    /// Starts a node, and waits until it answers.
     fn start(&mut self, line: &str) {
+        let data = self.start_without_waiting(line);
+        PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+    }
+
+    /// Returns the node's data folder, by which it is known.
+    fn start_without_waiting<'a>(&mut self, line: &'a str) -> &'a str {
         let data = line.split_whitespace().skip_while(|word| *word != "--data").nth(1).unwrap();
         self.running.insert(data.into(), Process::start(&mut self.shell(&format!("exec {line}"))));
-        PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+        data
     }
 
     fn kill(&mut self, data: &str) {
@@ -90,13 +96,16 @@ const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.k
 fn the_operators_guide_works_as_it_is_written() {
     let (mut machine, guide) = (Machine::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
     for line in guide.split("```sh\n").skip(1).flat_map(|block| block.split("```").next().unwrap().lines()) {
-        match line.strip_suffix(" &") {
-            Some(node) => machine.start(node),
-            // A script types faster than a new account travels from the kiosk to the agency.
-            None if line.starts_with("kestrel grants") => PATIENCE.until(|| machine.attempt(line).is_ok()),
-            None => _ = machine.run(line),
+        if let Some(node) = line.strip_suffix(" &") {
+            machine.start_without_waiting(node);
+        } else if let Some(awaited) = line.strip_prefix("until ") {
+            // The guide's own loop, with a limit.
+            PATIENCE.until(|| machine.attempt(awaited.strip_suffix("; do sleep 1; done").unwrap()).is_ok());
+        } else {
+            machine.run(line);
         }
     }
+    PATIENCE.until(|| machine.attempt("kestrel status --data phone").is_ok());
     PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["settled"] == 5000);
     PATIENCE.until(|| machine.get("phone", "wallet")["money"]["final"] == 5000);
     assert!(machine.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
@@ -174,6 +183,52 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
     machine.refuses(&format!("kestrel mint {} --name appeal --data net/all", 2 * total), "no record");
     assert!(machine.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
     assert_eq!(machine.get("net/all", "console")["money"]["unclaimed"], total);
+}
+
+#[test]
+fn a_grant_for_a_send_that_has_moved_its_money_is_refused() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+    let accounts = machine.read("net/accounts.csv");
+    let payee = accounts.lines().nth(2).unwrap().split_once(',').unwrap().1;
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 1000 --name appeal --data net/all");
+    let order = serde_json::json!({ "to": payee, "amount": 50 });
+    let request = machine.request("net/all", "POST", "payments").header("Idempotency-Key", "rice").json(&order);
+    let send: Value = request.send().unwrap().json().unwrap();
+    machine.write("grant.csv", &format!("address,cents,reference\n{payee},50,{}\n", send["id"].as_str().unwrap()));
+    machine.refuses("kestrel grants grant.csv --programme missing --data net/all --pay", "that send has arrived");
+}
+
+#[test]
+fn a_key_that_an_earlier_build_would_not_find_makes_that_build_refuse_the_folder() {
+    for command in [
+        "mint 5 --name 'Große Flut'",
+        "grants a.csv --programme 'Mayıs gıda' --pay",
+        "grants b.csv --programme May --pay",
+    ] {
+        let mut machine = Machine::new();
+        machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+        machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+        let accounts = machine.read("net/accounts.csv");
+        let payee = accounts.lines().nth(2).unwrap().split_once(',').unwrap().1;
+        machine.write("a.csv", &format!("address,cents\n{payee},5\n"));
+        machine.write("b.csv", &format!("address,cents,reference\n{payee},5,{payee}.9.{}\n", "ab".repeat(32)));
+        machine.start(LEDGER);
+        machine.start(AGENCY);
+        machine.run("kestrel mint 1000 --name 'First appeal' --data net/all");
+        machine.run("kestrel grants a.csv --programme 'Aide février' --data net/all --pay");
+        let marker = machine.dir.path().join("net/all/wallet-keys.log");
+        assert!(!marker.exists(), "an earlier build finds these");
+
+        machine.run(&format!("kestrel {command} --data net/all"));
+        // A wallet log's record: its mark, length and CRC, and then the version.
+        assert!(fs::read(marker).is_ok_and(|record| record[8] == 8), "`{command}` would be signed again");
+        machine.kill("net/all");
+        machine.start(AGENCY);
+    }
 }
 
 #[test]
