@@ -138,14 +138,16 @@ impl<D: Disk> Device<D> {
         self.poll_claimed_checkpoints();
         let (last_repeat, was_withholding) = (self.last_repeat(), self.lacks_earlier_finality());
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
-        earlier.at_ready = at_ready;
         if !owner.has_signed()
             && let (Some(head), Some(at_start)) = (self.role.view().head(), earlier.head_at_start)
             && head.seq > at_start.seq
         {
             (earlier.is_old_disk, earlier.head_at_start) = (true, Some(head));
             earlier.awaits_income = Some(returned_claims::Wait::default());
+            // She may have been ready already. What has come back is no new payment, and no verdict so far was about it.
+            (at_ready, earlier.has_verdicts) = (None, false);
         }
+        earlier.at_ready = at_ready;
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
         let awaited = self.root_of_first_verdicts(earlier);
         let Some(Account { earlier_finality: earlier, .. }) = &mut self.account else { return };

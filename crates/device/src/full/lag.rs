@@ -11,7 +11,7 @@ use std::time::Duration;
 use kestrel_lattice::Ref;
 use kestrel_light::Destination;
 use kestrel_store::Disk;
-use kestrel_sync::{Clock, Timer};
+use kestrel_sync::{Clock, Relinking, Timer};
 use kestrel_wallet::full::Lag;
 
 use super::Full;
@@ -30,6 +30,8 @@ pub(super) struct LagWatch {
     download: Wait,
     /// The wait for a neighbour's claim to have that root's checkpoint, or for a bundle that no root speaks for.
     hearsay: Wait,
+    /// A pause ends the links on which the backlog was coming, and that must not end the wait for it.
+    relinking: Relinking,
 }
 
 /// A wait that may be interrupted, and whose parts add up.
@@ -86,6 +88,8 @@ impl<D: Disk> Full<D> {
             || cx.neighbours.keys().any(|peer| self.gossip.tip(*peer) > Some(counted));
         let watch = &mut self.lag_watch;
         watch.follow(clock, counted, signed);
+        watch.relinking.poll(clock, watch.lag.waits_from.is_some());
+        let is_offered = is_offered || watch.relinking.is_running(clock);
 
         // In a busy mesh some checkpoint is always on its way, and over a circuit they come in batches.
         let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| peer.is_circuit());

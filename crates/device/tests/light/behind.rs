@@ -142,6 +142,28 @@ fn nor_does_one_that_has_been_paused_for_the_length_of_that_wait() {
 }
 
 #[test]
+fn nor_does_a_pause_that_ends_its_links_end_the_wait_of_a_payment() {
+    for is_downloading in [true, false] {
+        println!("downloading: {is_downloading}");
+        let mut mesh = if is_downloading { village_with_backlog('F', spend_all) } else { village('F', spend_all) };
+        if !is_downloading {
+            meet_without_blocks(&mut mesh);
+        }
+        let send = mesh.pay(PAYER, NODE, 49);
+        mesh.wait(15);
+        for _ in 0..2 {
+            mesh.pause(NODE, 40);
+            mesh.throughout(8, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
+        }
+        finish_download(&mut mesh);
+        mesh.within(90, |mesh| {
+            assert!(!is_accepted(mesh, NODE, &send));
+            advice(mesh, NODE, &send) == Some(Advice::Refuse)
+        });
+    }
+}
+
+#[test]
 fn nor_does_one_whose_backlog_has_no_checkpoint() {
     let mut mesh = village('F', |_| {});
     mesh.join(TOWN, NODE);

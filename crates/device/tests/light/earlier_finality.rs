@@ -112,15 +112,19 @@ fn a_disk_that_is_proved_old_takes_nothing_back_once_it_holds_a_newer_root() {
 #[test]
 fn nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root() {
     const KIOSK: usize = RELAY;
-    for kinds in ["LGGFl", "LGGll"] {
-        println!("{kinds}");
+    /// It has never heard of the payment. If she meets it first, she is ready before she learns that her disk is old.
+    const OTHER_KIOSK: usize = 5;
+    for (kinds, is_ready_first) in [("LGGFlG", false), ("LGGllG", false), ("LGGFlG", true), ("LGGllG", true)] {
+        println!("{kinds}, ready first: {is_ready_first}");
         let mut mesh = Mesh::new(kinds);
         mesh.chain(&[LEDGER, GATEWAY, OWNER, KIOSK, STALL, OWNER]);
+        mesh.join(KIOSK, OTHER_KIOSK);
         let first = mesh.pay(OWNER, GATEWAY, 1);
         mesh.within(120, |mesh| mesh.is_final(KIOSK, &first));
         mesh.wait(60);
         mesh[OWNER].sync().unwrap();
         let old = mesh.backup(OWNER);
+        mesh.cut_off(OTHER_KIOSK);
         mesh.is_settling = false;
         let paid = mesh.pay(OWNER, KIOSK, 7);
         mesh.within(10, |mesh| mesh.is_applied(KIOSK, &paid));
@@ -132,7 +136,16 @@ fn nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root() {
 
         mesh.start_from(OWNER, old);
         mesh.wait(12);
-        mesh.chain(&[OWNER, KIOSK, STALL, OWNER]);
+        mesh.join(OWNER, STALL);
+        if is_ready_first {
+            mesh.join(OWNER, OTHER_KIOSK);
+            mesh.within(130, |mesh| mesh[OWNER].may_sign());
+            mesh.wait(10);
+        }
+        mesh.chain(&[OWNER, KIOSK, STALL]);
+        if is_ready_first {
+            mesh.within(10, |mesh| mesh.verdict(OWNER, &paid).is_some());
+        }
         mesh.throughout(300, |mesh| takes_nothing_back(mesh, &paid));
         assert!(mesh[OWNER].may_sign());
 

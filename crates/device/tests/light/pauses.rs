@@ -85,6 +85,28 @@ fn a_payment_that_comes_before_her_route_is_back_waits_for_it() {
     assert_refuses(&mut mesh, &send, 7);
 }
 
+/// She runs too briefly between them for her route to come back.
+fn pause_twice(mesh: &mut Mesh, second: u64) {
+    mesh.pause(STALL, 30);
+    mesh.wait(2);
+    mesh.pause(STALL, second);
+}
+
+#[test]
+fn a_second_pause_does_not_use_up_the_wait_for_her_route() {
+    for second in [9, 30] {
+        let (mut mesh, send) = spent_money();
+        pause_twice(&mut mesh, second);
+        show_payment(&mut mesh, &send);
+        assert_refuses(&mut mesh, &send, 7);
+
+        let mut mesh = road();
+        let nobody = Order { to: mesh.town.fixture.address(99), ..mesh.order(GATEWAY, 7) };
+        pause_twice(&mut mesh, second);
+        mesh.throughout(7, |mesh| mesh[STALL].pay(&nobody).is_err());
+    }
+}
+
 #[test]
 fn a_stall_that_wakes_among_light_wallets_trades_after_ten_seconds() {
     let mut mesh = road();

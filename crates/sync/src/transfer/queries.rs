@@ -126,7 +126,8 @@ impl<D: PieceStore> Transfers<D> {
     pub fn expects_bundle(&self, clock: &Clock) -> bool {
         self.swarms.values().filter(|swarm| swarm.interest == Interest::Fetch).any(|swarm| {
             let has_source = swarm.members.keys().any(|peer| swarm.has_more_at(*peer));
-            swarm.file.is_complete() || has_source || !clock.expired(Timer::SourcelessBundle, swarm.moved_at)
+            let moved_at = clock.listening_since(swarm.moved_at);
+            swarm.file.is_complete() || has_source || !clock.expired(Timer::SourcelessBundle, moved_at)
         })
     }
 
