@@ -818,7 +818,11 @@ fn a_link_that_comes_up_after_her_first_signature_costs_no_wait() {
         // A light wallet first asks a payee on such a link whether it could judge the payment: see `cut_off_stall.rs`.
         let order = mesh.order(KIOSK, 2);
         assert!(mesh[OWNER].may_sign());
-        assert!(mesh[OWNER].light_wallet().is_some() || mesh[OWNER].pay(&order).is_ok());
+        if mesh[OWNER].light_wallet().is_some() {
+            assert_eq!(mesh[OWNER].pay(&order), Err(Refusal::Checking));
+            mesh[OWNER].link_down(silent);
+        }
+        assert!(mesh[OWNER].pay(&order).is_ok());
     });
 }
 
