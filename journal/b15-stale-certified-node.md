@@ -20,3 +20,5 @@
 **Test.** `nor_does_it_on_the_word_of_a_certified_node_that_is_behind_that_root` in `device/tests/light/earlier_finality.rs`.
 
 **Cost.** Such a wallet withholds its balance and its earlier provisional payments until the kiosk has that root, a walker brings her leaf, or she overrules after two minutes. She can trade meanwhile.
+
+**Tried against it.** A second tester had her become ready first, beside a kiosk that had never heard of the payment. When that came back she took it for a new one, and her first verdicts still stood. Both are now taken afresh whenever blocks of hers come back. The same test has that order, on both roles.

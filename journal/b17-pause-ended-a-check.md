@@ -18,4 +18,10 @@ After a start a payment is due to be claimed before any check has begun again, a
 **Cost.** An idle stall that loses its last route makes a payment of the next 10 s wait for up to 10 s, and a look-up then waits 10 s in place of 5. A device that is paused again and again ends no wait until it has run for that wait's whole length.
 A pause that ends less than 4 s after the next wake-up is not noticed. A check has wake-ups each time that its age doubles, so it has then listened for about half its time at least.
 
+**Tried against it.** A second tester found two ways past the fix, on real processes. Both were there before it too.
+- A second pause, after too short a run for the route to come back, used up the 10 s. They now begin again after each pause (`Relinking`), and the device wakes each second while they run, so that it notices one.
+- A pause ended a full stall's links, and with them her reason to wait for a backlog, so she woke to "Hand it over". That wait now outlasts the same 10 s, and a bundle with no source is not given up for a pause.
+
+The tests are `a_second_pause_does_not_use_up…` and `nor_does_a_pause_that_ends_its_links…`. That tester also measured the cost: a cut-off stall that ran for 4 s in every 10 still showed an honest payment as `pending` after 130 s, where it had accepted it after 24.
+
 **Tried first.** A wait of 10 s after every lost route. Seventeen tests require a village that has just been cut off to trade sooner, so it was narrowed.

@@ -4,7 +4,7 @@
 
 **Cause.** The money at risk is at most her balance, and the advice compared only that with the limit.
 
-**Fix.** A provisional payment counts for at least its own amount.
+**Fix.** A provisional payment counts for at least its own amount. A second tester noticed, by reading, that the payment's page then had a green gauge and no reason, so the gauge counts it too. No test covers that.
 
 **Test.** `a_payment_above_the_limit_stays_risky_when_she_has_spent_it` in `device/tests/light/advice.rs`.
 

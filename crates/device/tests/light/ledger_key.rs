@@ -786,3 +786,43 @@ fn a_light_wallet_cannot_give_a_full_node_a_key_that_the_agency_has_not_named() 
     mesh.within(10, |mesh| mesh.is_applied(PAYEE, &send));
     assert!(mesh[PAYEE].network().handover().is_none());
 }
+
+/// A walker who knows the new key visits one phone of a cut-off village, and has no carried bundle yet. Returns whether a
+/// light stall there still sees a light payer's payment.
+fn village_trades_after_a_visit(kind: char, meets_node: bool) -> bool {
+    const NODE: usize = 4;
+    const WALKER: usize = 5;
+    let mut mesh = Mesh::new(&format!("LGll{kind}l"));
+    mesh.chain(&[PAYER, NODE, PAYEE, PAYER]);
+    mesh.wait(10);
+    let first = mesh.pay(PAYER, NODE, 1);
+    mesh.within(20, |mesh| mesh.is_claimed(NODE, &first));
+    mesh.town.send(6, 7, 1);
+    mesh.town.anchor();
+    let_hellos_overtake_handovers(&mut mesh);
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    for stop in [GATEWAY, if meets_node { NODE } else { PAYER }] {
+        mesh.join(WALKER, stop);
+        mesh.wait(40);
+        mesh.cut_off(WALKER);
+        mesh.wait(60);
+    }
+    let order = mesh.order(PAYEE, 7);
+    let Ok(send) = mesh.submit_within(70, PAYER, &order) else { return false };
+    mesh.wait(70);
+    mesh.is_applied(PAYEE, &send)
+}
+
+#[test]
+fn a_village_trades_on_when_a_walker_has_shown_its_full_node_a_new_key() {
+    assert!(village_trades_after_a_visit('G', true));
+    assert!(village_trades_after_a_visit('F', true));
+}
+
+/// B6 in the README's known issues.
+#[test]
+#[should_panic(expected = "the stall does not see the payment")]
+fn so_does_it_when_she_has_shown_it_to_a_light_wallet() {
+    assert!(village_trades_after_a_visit('G', false), "the stall does not see the payment");
+}

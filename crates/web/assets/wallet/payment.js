@@ -69,7 +69,7 @@ function received(payment, request) {
     origin(payment, has),
     replay(payment),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
-    payment.can_flip && has && h("li.bare", {}, gauge(has, limit)),
+    payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, payment.moved) }, limit)),
   ];
   return [
     banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment),
