@@ -46,6 +46,8 @@ impl Offers {
         for item in items {
             if let Item::Chain(id) = item {
                 self.offered.insert((peer, *id));
+                // If the link is restarted before the next check, the offer is owed from then.
+                self.owed.remove(&(peer, *id));
             }
         }
     }
