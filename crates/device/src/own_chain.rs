@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_lattice::BlockId;
 use kestrel_light::Destination;
-use kestrel_proof::{Evidence, Verified};
+use kestrel_proof::{Evidence, Forged, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{HeadReply, Message};
@@ -138,7 +138,15 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.note_own_anchors(self.role.network(), &checkpoints);
         account.owner.look_for_signature(&*self.role.view(), &evidence)?;
-        self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified))
+        // A neighbour who has yet to hear of a new ledger key may show a void leaf. Her own signature needs no leaf.
+        let signed = (!evidence.roots.is_empty()).then(|| evidence.clone().for_full_node());
+        let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
+        if let (Err(Offence::Forged(Forged::Root)), Some(signed)) = (&admitted, signed)
+            && let Ok(verified) = self.role.admit(&mut self.cx, peer, signed)
+        {
+            self.note_own_blocks(&verified);
+        }
+        admitted
     }
 
     /// Shows the owner some evidence that her role has taken. It may have blocks of hers that she has forgotten.

@@ -1,6 +1,6 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
-use kestrel_device::{Lane, Message};
+use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
     Block, BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, StoredProof, Successor,
@@ -410,6 +410,54 @@ fn an_answer_that_was_sent_before_a_link_restarted_still_proves_a_later_block() 
     mesh[PAYER].receive(peer, &Message::from(kestrel_wallet::Message::HeadReply(reply)).encode(), now);
     let later = mesh[PAYER].owner().unwrap().later_block();
     assert!(later == Some(forgotten) || mesh[PAYER].view().unwrap().holds(&forgotten));
+}
+
+/// A neighbour who has yet to hear of the new key answers with a void leaf, and with the block that she signed after it.
+#[test]
+fn an_answer_with_a_void_leaf_still_proves_the_later_block_that_she_has_signed() {
+    for kinds in ["LGlll", "LGFll"] {
+        for is_stale in [true, false] {
+            println!("{kinds}, sent before the link restarted: {is_stale}");
+            let mut mesh = Mesh::new(kinds);
+            let (forgotten, reply) = answer_from_before_a_new_key(&mut mesh);
+            let (mut peer, now) = (tell_new_key(&mut mesh), mesh.uptime(PAYER));
+            if !is_stale {
+                let key = mesh.town.keys[RELAY].public();
+                peer.0 += 1;
+                mesh[PAYER].link_up(peer, key);
+            }
+            mesh[PAYER].receive(peer, &reply.encode(), now);
+            mesh[PAYER].flush(now).unwrap();
+            let later = mesh[PAYER].owner().unwrap().later_block();
+            assert!(later == Some(forgotten) || mesh[PAYER].view().unwrap().holds(&forgotten));
+        }
+    }
+}
+
+/// The payer loses her disk, and the new key voids the checkpoint of her last block but one. Returns her last block, and
+/// what its light payee has answered her.
+fn answer_from_before_a_new_key(mesh: &mut Mesh) -> (BlockId, Message) {
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let earlier = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.wait(3);
+    mesh.cut_off(PAYER);
+    mesh.join(PAYER, RELAY);
+    let forgotten = mesh.pay(PAYER, RELAY, 2);
+    mesh.within(30, |mesh| mesh.is_applied(RELAY, &forgotten));
+    mesh.lose_disk(PAYER);
+
+    let (peer, key, now) = (Peer(1 << 21), mesh.town.keys[PAYER].public(), mesh.uptime(RELAY));
+    mesh[RELAY].link_up(peer, key);
+    mesh[RELAY].receive(peer, &Message::from(kestrel_wallet::Message::HeadRequest(1)).encode(), now);
+    let reply = mesh[RELAY].flush(now).unwrap().into_iter().find_map(|action| match action {
+        Action::Send(_, Message::Owner(kestrel_wallet::Message::HeadReply(reply))) => Some(reply),
+        _ => None,
+    });
+    let reply = reply.unwrap();
+    assert!(reply.head == Some(forgotten) && reply.evidence.roots.iter().any(|root| root.number > 1));
+    replace_ledger(mesh);
+    (forgotten, kestrel_wallet::Message::HeadReply(reply).into())
 }
 
 /// The new key makes the payer read her chain again. Her history still lists the payment, but compaction has dropped its block.
