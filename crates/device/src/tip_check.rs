@@ -134,7 +134,8 @@ impl<D: Disk> Device<D> {
                 self.role.hear_root(peer, root);
             }
             (Some(Message::Gossip(gossip::Message::Tip { number, hash })), Stage::Comparing { tip, .. })
-                if answer == Answer::Silent =>
+                // It may have had that checkpoint from another process of the ledger since it answered.
+                if answer == Answer::Silent || number >= tip && is_own(self.lattice(), number, hash) =>
             {
                 answer = self.compare_tip(peer, tip, number, hash);
             }
@@ -187,7 +188,7 @@ impl<D: Disk> Device<D> {
 
     /// Takes a gateway's word for its last checkpoint. Only the checkpoint itself proves that it is a rival.
     fn compare_tip(&mut self, peer: Peer, tip: u64, number: u64, hash: [u8; 4]) -> Answer {
-        let is_ours = own_hash(self.lattice(), number).is_some_and(|ours| ours.0.starts_with(&hash));
+        let is_ours = is_own(self.lattice(), number, hash);
         if is_ours && number >= tip {
             self.tip_check.stage = Stage::Over;
             return Answer::NoRival;
@@ -251,6 +252,10 @@ impl<D: Disk> Device<D> {
 
 fn own_hash(lattice: &Lattice<impl BlockStore>, number: u64) -> Option<Hash> {
     Some(lattice.checkpoints_numbered(number).next()?.hash(lattice.network()))
+}
+
+fn is_own(lattice: &Lattice<impl BlockStore>, number: u64, prefix: [u8; 4]) -> bool {
+    own_hash(lattice, number).is_some_and(|ours| ours.0.starts_with(&prefix))
 }
 
 fn is_rival(lattice: &Lattice<impl BlockStore>, number: u64, hash: &Hash) -> bool {

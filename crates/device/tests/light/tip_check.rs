@@ -483,6 +483,53 @@ fn and_one_of_either_role_further_down_the_road() {
     }
 }
 
+/// Of two processes of the ledger, only the second has the payer's last payment, which is not anchored. It has just started,
+/// and she and her gateway are on old disks, from before the last checkpoint. Says whether she may sign without that payment.
+fn may_sign_over_a_block_of_the_second_process(kinds: &str) -> bool {
+    let (gateway, payer, second) = (1, 2, 3);
+    let mut mesh = Mesh::new(kinds);
+    let old = [gateway, payer].map(|node| {
+        mesh[node].sync().unwrap();
+        (node, mesh.backup(node))
+    });
+    mesh.start_as(second, 'L', MemoryDisk::default());
+    mesh.town.send(NO_DEVICE, 0, 1);
+    mesh.town.anchor();
+    [LEDGER, second].into_iter().for_each(|process| mesh.publish_to(process));
+    mesh.chain(&[second, gateway, payer]);
+    mesh.wait(5);
+    let paid = mesh.pay(payer, NO_DEVICE, 5);
+    mesh.within(10, |mesh| mesh[second].lattice().find(&paid).is_some());
+    mesh[second].sync().unwrap();
+
+    mesh.cut_power(second);
+    mesh[second].set_settlement(SettlementState::Listening);
+    let report = SettlementReport { is_caught_up: true, ..mesh[second].settlement().unwrap().clone() };
+    mesh[second].set_settlement(report);
+    old.into_iter().for_each(|(node, disk)| mesh.start_from(node, disk));
+    mesh.join(gateway, payer);
+    mesh.wait(1);
+    mesh.join(second, gateway);
+    mesh.wait(1);
+    mesh.join(LEDGER, gateway);
+    mesh.within(130, |mesh| mesh[payer].may_sign());
+    !mesh[payer].view().unwrap().holds(&paid)
+}
+
+/// The gateway gets the last checkpoint from the first process, after the second has asked for it.
+#[test]
+fn a_process_ends_its_check_once_the_other_has_given_a_gateway_its_last_checkpoint() {
+    for kinds in ["LGlF", "LFlF", "LGFF"] {
+        assert!(!may_sign_over_a_block_of_the_second_process(kinds), "{kinds}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "she may sign over a block that the ledger holds")]
+fn a_block_that_only_the_second_process_holds_stops_its_owner_behind_a_light_gateway() {
+    assert!(!may_sign_over_a_block_of_the_second_process("LllF"), "she may sign over a block that the ledger holds");
+}
+
 #[test]
 fn a_ledger_that_cannot_serve_after_its_check_withdraws_its_distance() {
     let (mut mesh, _) = forget_settled_payment(2);
