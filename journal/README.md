@@ -79,6 +79,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
+| B3 | [An owner signed over a block that a neighbour had shown her with a void leaf](b03-answer-with-a-void-leaf.md) |
+| B3 | [An owner signed over a block that only the ledger's second process held](b03-second-ledger-process.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |

@@ -259,7 +259,8 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | b01523a | 2,000 from 9400000 | 0 |
 | aae1817 | 4,000 from 9450000 | 0 |
 | Shortly before cb9be45 | Some | 9942037, [which is fixed](b02-lost-chain.md) |
-| The fixes after cb9be45, each on its own branch | About 13,000 in all | 77120074, which fails at cb9be45 too |
+| The fixes after cb9be45, each on its own branch | About 13,000 in all | [77120074](check-as-the-last-link-goes.md), which fails at cb9be45 too |
+| 7ae947d4 | 26,000 | 6, which are [below](#the-sweep-at-7ae947d4) |
 
 The causes of [32742](b05-loser-anchored.md), [22490](b03-old-disk.md) and [35538](b04-witness-offers-late.md) are fixed.
 
@@ -286,14 +287,10 @@ Twelve seeds had failed on earlier trees.
 
 ## Still open
 - **Stranded wallets.** Faults have destroyed every honest copy of a block in the wallet's own chain, and the forger shows it and
-  withholds it. To sign would be to fork, so the wallet never does. Its own wallet log can no longer strand it (bug 52).
-- A wallet with an old disk waits until its next start if an attacker replays a later block of its own that was never saved.
-  The design accepts that. The check restarts such a wallet, which must then pay.
-- **Long lines with a lying relay** are sometimes still behind after 300 s. See [routes and queries](routes-and-queries.md#getting-round-a-liar).
-- In seed 6700151411 at 855b43f4, a wallet went on asking every neighbour about a payment that it had shown as final.
-- A wallet that hears a certified node's word on its own head, and then a new ledger key, forgets that word. A stale certified node could then restore it. This was found by reading.
-- A payment that a light wallet has forgotten and lists again (bug 83) still stays provisional if its payer's leaf is over 2,000 or so blocks further on,
-  since those blocks must fit in one page.
+  withholds it. To sign would be to fork, so the wallet waits until its owner overrules. Its own wallet log can no longer strand it (bug 52).
+- A wallet with an old disk waits too, across restarts, if an attacker shows it a later block of its own whose past no honest disk holds. The check overrules such a wallet, which must then pay.
+- **Long lines with a lying relay** are sometimes still behind after 300 s. See [routes and queries](routes-and-queries.md#getting-round-a-liar), and seed 5449078041564 [below](#the-sweep-at-7ae947d4).
+- A block that only [the second ledger process](b03-second-ledger-process.md#what-remains) holds does not stop its owner behind a light gateway. No seed has shown that.
 - A ledger's snapshot is put back only while some gateway has the last checkpoint, and that gateway keeps its disk until the ledger has caught up. If the ledger can
   learn of that gateway from nobody, the operator names it. Both are [cases with no cure](../docs/ledger.md#every-start-listens), and both are counted.
 - Not simulated: an equivocation whose sides conflict, a stolen certificate or an honest node's that expires, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
@@ -317,10 +314,23 @@ Twelve seeds had failed on earlier trees.
   requires that only a lost disk loses an idempotency key.
 
 ## A sweep of 18,000 seeds under protocol 2
-Nineteen failed, on builds that changed as the causes were fixed. These six still fail. Any change of the protocol deals the seeds afresh.
+Nineteen failed, on builds that changed as the causes were fixed. These six still failed then, and pass at 7ae947d4. The causes of the last five [were found later](#the-latest-sweep). Any change of the protocol deals the seeds afresh.
 
-| Seeds | What the check says | What is known |
+| Seeds | What the check says | What was known then |
 |---|---|---|
-| 12291 | An owner forks beside the ledger. | It is the first open case in [b03-old-disk.md](b03-old-disk.md). |
+| 12291 | An owner forks beside the ledger. | It was the first open case in [b03-old-disk.md](b03-old-disk.md). |
 | 12323, 17718 | A witness with no route has not offered its block within 4 s. | In the first, the offer leaves in the same moment. The cause has not been found. |
 | 13911, 14123, 16156 | A block has no proof at a start, or is `lost` with no rival. | Each follows a new ledger key. The checks may be reading the record of a void block, but that has not been shown. |
+
+## The sweep at 7ae947d4
+Six of 26,000 fresh seeds failed.
+
+| Seed | What the check said | Cause |
+|---|---|---|
+| 9530686371051 | A wiped gateway forked, though an answer had told it of its block. | [The answer had a void leaf](b03-answer-with-a-void-leaf.md), and was dropped whole. Fixed. |
+| 1839414501475 | A wiped wallet forked within reach of the ledger. | [Only the second process held her block](b03-second-ledger-process.md), and it checked its tip for longer than it had to. Fixed, but not for a light gateway. |
+| 9530686371311, 9530686371765 | A stand-in's settled balance was of a checkpoint that the check did not know. | The check was wrong. It finds the balance before a new ledger key by a replay, which stopped at the first of two new keys. The replay now knows both from the start, and must end at the same hash as the node's chain. Both balances were right. |
+| 5449078041828 | A witness with no route had not offered a block within 4 s. | The check was wrong. The wallet offered it on waking from a pause, and the link was restarted before the next check, which timed the new offer from before the pause. An offer that is sent now ends its wait. |
+| 5449078041564 | A light wallet's settled balance lacked 17 cents after 300 s. | B26, and open. In a line of 29, a lying relay let her answers through after some 40 s each, and then none. A wallet floods after 120 s with no answer, and the run ended 119 s after her last. `a_long_line_with_a_lying_relay…` replays it. |
+
+None of these added an allowance to a check.

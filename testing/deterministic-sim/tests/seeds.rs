@@ -115,3 +115,27 @@ fn a_wiped_wallet_that_was_paused_signs_only_when_the_checks_allow_it() {
 fn a_wiped_wallet_does_not_sign_over_a_block_that_a_light_neighbour_has_shown_it() {
     replay(9942037);
 }
+
+/// Directed: `an_answer_with_a_void_leaf…` in `device/tests/light/ledger_key.rs`.
+#[test]
+fn a_wiped_gateway_does_not_sign_over_a_block_that_came_with_a_void_leaf() {
+    replay(9530686371051);
+}
+
+/// Directed: `a_process_ends_its_check…` in `device/tests/light/tip_check.rs`.
+#[test]
+fn a_wiped_wallet_does_not_sign_over_a_block_that_the_second_ledger_process_holds() {
+    replay(1839414501475);
+}
+
+/// In these the checks were wrong: about a balance before a second ledger key, and about an offer on a restarted link.
+#[test]
+fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
+    [9530686371311, 9530686371765, 5449078041828].into_iter().for_each(replay);
+}
+
+/// B26: in a line of 29 with a lying relay, a light wallet's settled balance is still behind after 300 s.
+#[test]
+fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
+    replay_open(5449078041564, "long after the faults ended");
+}
