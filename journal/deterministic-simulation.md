@@ -334,3 +334,10 @@ Six of 26,000 fresh seeds failed.
 | 5449078041564 | A light wallet's settled balance lacked 17 cents after 300 s. | B26, and open. In a line of 29, a lying relay let her answers through after some 40 s each, and then none. A wallet floods after 120 s with no answer, and the run ended 119 s after her last. `a_long_line_with_a_lying_relay…` replays it. |
 
 None of these added an allowance to a check.
+
+Two of the next 6,000 or so seeds, at 1278783, failed too. Neither has been traced, and neither has a test.
+
+| Seed | What the check said | What is known |
+|---|---|---|
+| 3905102721910 | A retry was answered with `saved`, and no other device had the payment durably. | Its light witness had lost power just after a new ledger key, with no fault of its disk, and still named a later block of the payer's. It may have kept those blocks without the leaf that they rest on, which the check may not count. |
+| 3905102721650 | A cheat's payment went from `unfunded` to `waiting`, both provisional, as a full node changed its owner's store. | It fails at 7ae947d4 too. No money had moved. |
