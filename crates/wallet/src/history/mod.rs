@@ -86,6 +86,8 @@ pub struct Entry {
     pub changed: u64,
     /// The version at which it last went from applied to rejected or back, or 0.
     pub flipped: u64,
+    /// Its last verdict other than `waiting`, if it has had one.
+    decided: Option<Verdict>,
     /// The version at which its turn last changed, or 0, and its turn until then.
     last_move: (u64, u32),
 }
@@ -162,8 +164,8 @@ impl History {
             let (cents, changed) = (payment.amount.cents(), self.version + 1);
             self.unsettled.push(number);
             self.order.insert((turn, number));
-            let entry =
-                Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0, last_move: (0, turn) };
+            let (decided, last_move) = (None, (0, turn));
+            let entry = Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0, decided, last_move };
             self.entries.insert(number, entry);
         }
     }
@@ -292,8 +294,13 @@ impl Entry {
     }
 
     fn update(&mut self, state: State, version: u64) {
-        let counts = |state: State| state.status.verdict == Verdict::Applied;
-        if counts(self.state) != counts(state) && self.state.status.verdict != Verdict::Waiting {
+        let (old, new) = (self.state.status.verdict, state.status.verdict);
+        if old != Verdict::Waiting {
+            self.decided = Some(old);
+        }
+        // It may have waited between two verdicts.
+        let counts = |verdict: Verdict| verdict == Verdict::Applied;
+        if old != new && self.decided.is_some_and(|decided| counts(decided) != counts(new)) {
             self.flipped = version;
         }
         if self.state != state {

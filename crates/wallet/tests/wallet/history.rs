@@ -1,6 +1,6 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor};
+use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor, Verdict};
 use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
@@ -218,4 +218,30 @@ fn a_payment_to_the_owner_stays_saved_if_it_loses_while_her_disk_is_full() {
     look(&town, &mut stall, false);
     let state = stall.owner.history().entries()[&0].state;
     assert_eq!((state.stage(), state.saved), (Stage::Rejected, Some(true)));
+}
+
+/// The payment loses a fork, and the winner loses in its turn when the ledger anchors the first block of the payment's branch.
+#[test]
+fn a_rejected_payment_that_waits_before_it_is_applied_has_flipped() {
+    let mut town = Town::new(&[5, 60, 0]);
+    let mut stall = wallet(&town, 3);
+    let (network, payer) = (town.fixture.network.clone(), town.heads[1].account);
+    let late = Block::after(&town.heads[2], send(payer, 60));
+    let first = town.send(1, 2, 1);
+    town.sign(1, Body::Receive { source: network.id(&late) });
+    town.send(1, 3, 60);
+    let entry = look(&town, &mut stall, true);
+    assert_eq!((entry.state.status.verdict, entry.flipped), (Verdict::Waiting, 0));
+    town.fork(1, &first, true);
+    let lost = look(&town, &mut stall, true);
+    assert_eq!((lost.state.status.verdict, lost.flipped), (Verdict::Lost, 0));
+
+    let (number, prev) = town.lattice.last_checkpoint();
+    town.lattice.insert_checkpoint(&Checkpoint::sign(&network, &town.fixture.ledger, number + 1, prev, vec![first]));
+    town.lattice.update();
+    let entry = look(&town, &mut stall, true);
+    assert_eq!((entry.state.status.verdict, entry.flipped), (Verdict::Waiting, 0));
+    town.sign(2, late.body);
+    let entry = look(&town, &mut stall, true);
+    assert_eq!((entry.state.status.verdict, entry.flipped), (Verdict::Applied, stall.owner.history().version()));
 }
