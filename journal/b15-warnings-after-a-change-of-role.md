@@ -37,3 +37,13 @@ A second test showed that no stand-in was told of a failed check, so a certified
 **Tests.** `a_stand_in_that_resumes_knows_the_cheats_of_the_light_log` and `a_failed_check_stays_failed_on_a_stand_in`.
 
 **Cost.** Such a check stands until the payment is final, as it does on the lattice.
+
+## A light wallet was not told of a stand-in's failed checks
+**How it showed.** A tester noticed it in the code, and a test reproduced it. A payment that counts stops the change of role, but one that is `waiting` and that only the stand-in holds does not.
+Its check had failed there. On the light wallet its source came, a certified node that knew less passed it, and she was told to accept it.
+
+**Fix.** A start as a light wallet saves the stand-in's failed checks with its cheats, and every such start reads both (`Light::heed`).
+
+**Test.** `a_stand_in_s_failed_check_stays_failed_on_a_light_wallet`.
+
+**Cost.** Such a check stands until the payment is final.

@@ -31,7 +31,7 @@ pub(crate) struct OtherRole {
     tried: Option<(u32, Duration)>,
     /// What the owner has claimed and lost for good. That counts against her limit in either role.
     losses: BTreeMap<BlockId, Loss>,
-    /// A light wallet's warnings, until the full node has taken them.
+    /// Its warnings, until this role has taken them.
     pub warnings: Warnings,
     /// A lattice's proofs of its cheats, until the light wallet has taken them.
     pub cheats: Vec<(Address, Evidence)>,
@@ -225,7 +225,7 @@ pub(crate) fn check_block_log(
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
         unsettled.extend(open.map(|(send, _)| *send).filter(|send| send.account != owner));
         other.losses.extend(losses(&stand_in, &owner));
-        known.cheats.extend(stand_in.cheats());
+        known.extend(warnings::of_wallet(&stand_in));
         if stand_in.held().last_root() > other.number {
             other.number = stand_in.held().last_root();
             other.successors = stand_in.held().network().successors().to_vec();
@@ -238,7 +238,7 @@ pub(crate) fn check_block_log(
     if warnings::save(disk, &owner, &known)? && other.number == 0 {
         disk.remove(ROOTS_FILE);
     }
-    other.cheats.extend(known.cheats.into_iter().map(|cheat| (cheat, Evidence::default())));
+    other.warnings = known;
     Ok(other)
 }
 

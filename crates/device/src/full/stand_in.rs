@@ -122,19 +122,9 @@ impl<D: Disk> StandIn<D> {
             return Ok(None);
         }
         let mut stand_in = Self::open(disk, lattice, identity, seed)?;
-        stand_in.heed(warnings);
+        stand_in.light.heed(warnings);
         stand_in.is_serving = true;
         Ok(Some(stand_in))
-    }
-
-    /// Takes what the device's other stores have known against payments.
-    fn heed(&mut self, warnings: &Warnings) {
-        for cheat in &warnings.cheats {
-            self.light.wallet.note_known_cheat(*cheat);
-        }
-        for send in &warnings.failed {
-            self.light.wallet.note_failed_check(*send);
-        }
     }
 
     fn open(
@@ -577,7 +567,7 @@ impl<D: Disk> Device<D> {
         };
         stand_in.light.wallet.set_config(cx.config);
         if let Some(account) = &full.account {
-            stand_in.heed(&account.warnings);
+            stand_in.light.heed(&account.warnings);
         }
         for entry in entries {
             if let LogEntry::Signed { block, signature, .. } = entry {

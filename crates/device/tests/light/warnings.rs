@@ -234,3 +234,59 @@ fn a_failed_check_stays_failed_on_a_stand_in() {
     mesh.within(300, |mesh| mesh[OWNER].has_stand_in());
     assert_stays_risky(&mut mesh, GATEWAY, &send);
 }
+
+/// A payment that counts stops the change of role. This one waits for its source, and only the stand-in holds it.
+#[test]
+fn a_stand_in_s_failed_check_stays_failed_on_a_light_wallet() {
+    use kestrel_device::Message;
+    use kestrel_light::{Item, Message as Light, Report};
+
+    let (shopper, forker) = (5, 6);
+    let mut mesh = Mesh::new("LGFFGl");
+    mesh.join(LEDGER, AWARE);
+    mesh.lose_disk(OWNER);
+    go_over_to_stand_in(&mut mesh);
+    mesh.within(200, crate::catching_up::is_served);
+    mesh.cut_off(LEDGER);
+    let (hidden, network, key) =
+        (mesh.address(forker), mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone());
+    mesh.meddle(move |from, to, mut message| {
+        match &mut message {
+            _ if to != OWNER => {}
+            Message::Light(Light::Supply(Item::Cheat(_), _)) => return Vec::new(),
+            Message::Light(Light::Supply(_, evidence)) => evidence.runs.retain(|run| run.account != hidden),
+            Message::Light(Light::Report(_, report)) if from == GATEWAY => {
+                let Report { signed, .. } = (**report).clone();
+                **report = Report::sign(&network, &key, signed.certificate, signed.confirmation, Default::default());
+            }
+            Message::Light(Light::Query { .. } | Light::FloodedQuery(_) | Light::Circuit(..)) => return Vec::new(),
+            Message::Owner(kestrel_wallet::Message::Keep(keep)) => {
+                keep.evidence.runs.retain(|run| run.account != hidden)
+            }
+            Message::Light(_) | Message::Owner(_) => {}
+            _ => return Vec::new(),
+        }
+        vec![message]
+    });
+    let first = mesh.town.send(forker, GATEWAY, 5);
+    mesh.town.fork(forker, &first, false);
+    mesh.town.heads[forker] = first;
+    let income = mesh.town.send(forker, shopper, 50);
+    mesh.publish_to(GATEWAY);
+    mesh.join(AWARE, shopper);
+    give_branch(&mut mesh, AWARE, &income);
+    mesh.within(200, |mesh| mesh.is_claimed(shopper, &income));
+    mesh.join(shopper, OWNER);
+    mesh.wait(5);
+    let send = mesh.pay(shopper, OWNER, crate::rig::BALANCE + 10);
+    mesh.within(200, |mesh| mesh.verdict(OWNER, &send).is_some());
+    mesh.within(200, |mesh| mesh.check(OWNER, &send) == Check::Failed);
+    assert_eq!(mesh.verdict(OWNER, &send), Some(Verdict::Waiting));
+    assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 0);
+
+    change_role(&mut mesh);
+    mesh.stop_meddling();
+    mesh.cut_off(GATEWAY);
+    mesh.join(shopper, OWNER);
+    assert_stays_risky(&mut mesh, AWARE, &send);
+}
