@@ -47,3 +47,14 @@ The longest wait was 1 s with the ledger in reach, 96 s with only a certified no
 A tester lost the first answer to an order for an address that nobody had. The retry had no `payee_unchecked`, which is how a checked payee looks, and nor had `orders/find`.
 The flag was left out on purpose, since a restart forgets whom the wallet has asked about. Now an `UncheckedPayee` entry goes before the payment's in the wallet log, and every answer about the order reads that.
 The tests are `a_retry_is_told_that_the_payee_was_unchecked_...` and `retry_hides_that_the_payee_is_unchecked` in `promises.py`. The cost is a new kind of entry in format 7, and no more syncs. A payment of an earlier format has no such entry.
+
+## A denial ran out behind the confirm screen
+**How it showed.** A tester noticed it in the code, and a run in a browser reproduced it. A node denied the payee, and went out of reach. After 315 s on the confirm screen she tapped Pay, and paid an address that nobody has, with no warning.
+
+**Cause.** The screen has no warning for a denied payee, since the order would be refused. A denial is forgotten after five minutes, and no event tells the page of that.
+
+**Fix.** If the payee was denied when the screen was drawn, a tap asks again first. A denial that stands is shown, and no order is sent. If the payee is now unchecked, the screen shows that warning and needs another tap.
+
+**Test.** "a denial of the payee that is forgotten behind the confirm screen…" in `last-inch.test.js`. It supplies the denial itself, so as not to wait five minutes.
+
+**Cost.** One more call for such a tap.

@@ -83,10 +83,12 @@ export function confirm({ key }, { watch, left }) {
     history.replaceState(null, "", to("confirm", { key: order.key }));
   };
   let isUnpaid = false;
+  // Whether the screen has no warning of an unchecked payee only because the node would have refused the order.
+  let wasDenied = false;
   const advise = async () => {
     const old = alike().filter(({ time }) => Date.now() - time > RETRY_WITHIN_MS);
     const outcomes = await Promise.all(old.map(outcome));
-    const notes = await warnings(order);
+    const { notes, isDenied } = await warnings(order);
     paidLongAgo = old.map((other, at) => ({ ...other, id: outcomes[at].id })).filter(({ id }) => id);
     joinRetry();
     const known = order.tries > 0 && (await outcome(order).catch(() => ({})));
@@ -94,16 +96,26 @@ export function confirm({ key }, { watch, left }) {
     const values = ({ amount: cents, time }) => ({ amount: money(cents), time: when(time / 1000) });
     // While a tap waits for its answer, its own payment must not be warned of.
     if (waitingFor.has("answer")) return wait("warnings", false);
+    wasDenied = isDenied;
     if (known.id) show(advice, note("care", "warning", t("warn-already-paid", values(order))));
     else if (known) show(advice, note("care", "unknown", t("try-again-safely")), known.isUnpaid && notes);
     else show(advice, paidLongAgo.map((other) => note("care", "warning", t("warn-paid-unanswered", values(other)))), notes);
     wait("warnings", false);
   };
-  watch(oneAtATime(advise, left, (error) => {
+  const refresh = oneAtATime(advise, left, (error) => {
     show(advice, note("care", "wait", explain(error)));
     paidLongAgo = [];
     wait("warnings", true);
-  }));
+  });
+  watch(refresh);
+  const warnFirst = () => {
+    button.hidden = advice.hidden = false;
+    show(complaint);
+    wait("warnings", true);
+    wait("pause", true);
+    wait("answer", false);
+    refresh().then(() => setTimeout(() => wait("pause", false), ARM_MS));
+  };
 
   const pay = async (distinctFrom) => {
     if (waitingFor.has("answer")) return;
@@ -121,6 +133,8 @@ export function confirm({ key }, { watch, left }) {
       }
     };
     try {
+      // The node forgets a denial after some minutes, and no event tells of that.
+      const payee = wasDenied ? await readPayee(order.to) : {};
       // This browser may have lost its orders, so a first try may still be a retry of a payment that she has not seen.
       const isKnownToHer = (id) => wasShown(id) || paidLongAgo.some((other) => other.id === id);
       joinRetry();
@@ -128,6 +142,9 @@ export function confirm({ key }, { watch, left }) {
       joinRetry();
       if (order.tries === 0 && last && !isKnownToHer(last.id)) throw new Problem({ status: 409, earlier: last.id, paidAt: last.time });
       const before = order.tries > 0 && (await outcome(order));
+      const maySign = !before.id && (!before.earlier || distinctFrom);
+      if (maySign && payee.denial) throw payee.denial;
+      if (maySign && payee.payee_checked === false) return warnFirst();
       // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
       const passOver = (error) => (order.tries === 0 && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
       const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
@@ -200,14 +217,16 @@ export function unansweredNotices({ watch, left }) {
   return place;
 }
 
+/** What the node knows of a payee. One that it has a `denial` of is refused when she taps Pay. */
+const readPayee = (payee) =>
+  call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? { denial: error } : Promise.reject(error)));
+
 async function warnings({ to: payee, amount: cents }) {
-  // A payee that is not known is refused when she taps Pay.
-  const read = call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? {} : Promise.reject(error)));
-  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), read]);
+  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee)]);
   // She must see how that ends before she can pay.
   if (asked.checking_payee) throw Object.assign(new Problem({ status: 503, code: "checking-payee" }), { isFailedCall: true });
   const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
-  return [
+  const notes = [
     !complete && note("care", "warning", t("warn-history-incomplete")),
     mayFlip && note("care", "warning", t("warn-may-flip", { amount: money(mayFlip) })),
     last?.stage === "sending"
@@ -216,4 +235,5 @@ async function warnings({ to: payee, amount: cents }) {
     asked.payee_checked === false && note("care", "warning", t("warn-payee-unchecked")),
     !last && complete && note("plain", "unknown", t("new-payee")),
   ];
+  return { notes, isDenied: Boolean(asked.denial) };
 }
