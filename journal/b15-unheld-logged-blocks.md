@@ -11,3 +11,18 @@ The check took the end of the restoring to mean that she had a new leaf.
 has blocks that it cannot hold, and no test fails without this.
 
 **Cost.** Her balance is withheld until a leaf of the new key, or those earlier blocks, have come.
+
+## An overrule was offered that could not end the wait
+**How it showed.** A tester's light wallet was restored from a leaf, and paid. The ledger's key was then replaced without the side that had her earlier blocks. She was offered an overrule, was told that it had worked, and still could not pay.
+The status did not say what she needed, and her last known balance was one from before those blocks.
+
+**Cause.** An overrule gives up a later block that a neighbour has shown. It does nothing about blocks in her own wallet log that cannot be held.
+
+**Fix.** None is offered or taken in that wait. The page, `kestrel status` and the log say that she needs a node with her earlier blocks, and no last known balance is told.
+
+**Test.** `no_overrule_is_offered_that_would_leave_her_waiting…`, in which she pays again once a gateway has those blocks.
+
+**Cost.** None. She could not pay before either.
+
+**What remains.** She cannot pay until those blocks are in reach (`she_can_pay_though_no_node…`, expected to fail). An overrule that drops her logged blocks was not built.
+Her next block would take a sequence number that she is known to have signed, so she would be a cheat as soon as that side came back, and her saved payment could be lost.

@@ -23,7 +23,13 @@ impl<D: Disk> Device<D> {
 
     /// Whether its owner waits for something that may never come, before she may sign or is told her balance.
     pub fn can_overrule(&self) -> bool {
-        self.can_overrule_signing() || self.can_give_up_income()
+        self.can_overrule_signing() && !self.awaits_earlier_blocks() || self.can_give_up_income()
+    }
+
+    /// Whether her wallet log has blocks that follow some which the device lacks. No overrule ends that wait, since her next
+    /// block would be sure to fork her account.
+    fn awaits_earlier_blocks(&self) -> bool {
+        self.readiness() == Some(Readiness::MissingBlocks) && self.owner().is_some_and(|it| it.has_unheld_blocks())
     }
 
     /// Whether its owner waits for the ledger, for a certified node, for a block or a signature of hers that nobody has given back,
@@ -50,6 +56,9 @@ impl<D: Disk> Device<D> {
     pub fn overrule_wait(&mut self) -> io::Result<bool> {
         if self.can_give_up_income() {
             return self.give_up_income().map(|()| true);
+        }
+        if self.awaits_earlier_blocks() {
+            return Ok(false);
         }
         let is_caught_up = self.is_store_caught_up();
         let (awaits_certified_node, Some(account)) = (self.awaits_certified_node(), &mut self.account) else {
@@ -117,6 +126,9 @@ impl<D: Disk> Device<D> {
             Some(Readiness::AwaitingLedger) => tracing::warn!(
                 "this device has no record of its owner's last block, so it signs nothing until the ledger has answered; \
                  the owner can overrule that on her page, or with `kestrel overrule`"
+            ),
+            Some(Readiness::MissingBlocks) if account.owner.has_unheld_blocks() => tracing::warn!(
+                "this device lacks the blocks before its owner's last, so it signs nothing until a node that has them is in reach"
             ),
             Some(Readiness::MissingBlocks) if account.owner.later_block().is_some() => tracing::warn!(
                 "the owner has signed a later block than this device holds, so it signs nothing until it has that back; \

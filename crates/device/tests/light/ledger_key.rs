@@ -704,3 +704,59 @@ fn a_backlog_of_several_bundles_reaches_a_ledger_that_holds_only_what_the_old_ke
     mesh.join(LEDGER, GATEWAY);
     mesh.within(120, |mesh| mesh.is_final(LEDGER, &last));
 }
+
+/// She was restored from a leaf, and has signed after it. The new key's ledger has none of the blocks before that.
+fn void_the_leaf_before_her_last_block() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGll");
+    let (after, prev) = mesh.town.lattice.last_checkpoint();
+    (0..150).for_each(|_| _ = mesh.town.send(PAYER, GATEWAY, 1));
+    mesh.town.anchor();
+    let (old_ledger, old_gateway) = (mesh.backup(LEDGER), mesh.backup(GATEWAY));
+    mesh.publish();
+    mesh.lose_disk(PAYER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(60, |mesh| mesh[PAYER].may_sign());
+    mesh.cut_off(GATEWAY);
+    mesh.join(PAYER, PAYEE);
+    mesh.wait(5);
+    let last = mesh.pay(PAYER, PAYEE, 5);
+    mesh.wait(5);
+
+    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], 1, successor)));
+    let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
+    (mesh.town.fixture.ledger, mesh.redials) = (key, true);
+    mesh.start_in(LEDGER, old_ledger, &network.with_handover(Some(&carrier)));
+    mesh[LEDGER].admit(|lattice| _ = lattice.insert_checkpoint(&carrier));
+    mesh.start_from(GATEWAY, old_gateway);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(200, |mesh| mesh[PAYER].readiness() == Some(kestrel_wallet::Readiness::MissingBlocks));
+    (mesh, last)
+}
+
+#[test]
+#[should_panic(expected = "she cannot pay")]
+fn she_can_pay_though_no_node_in_reach_has_the_blocks_before_her_last() {
+    let (mut mesh, _) = void_the_leaf_before_her_last_block();
+    mesh[PAYER].overrule_wait().unwrap();
+    mesh.wait(300);
+    assert!(mesh[PAYER].may_sign(), "she cannot pay");
+}
+
+#[test]
+fn no_overrule_is_offered_that_would_leave_her_waiting_for_the_blocks_before_her_last() {
+    let (mut mesh, last) = void_the_leaf_before_her_last_block();
+    mesh.throughout(200, |mesh| !mesh[PAYER].may_sign() && !mesh[PAYER].has_compared() && !mesh[PAYER].can_overrule());
+    assert!(mesh[PAYER].owner().unwrap().later_block().is_some(), "there was nothing to overrule");
+    assert!(!mesh[PAYER].overrule_wait().unwrap());
+
+    let town = &mesh.town.lattice;
+    let blocks =
+        Vec::from_iter(town.refs(0..town.len()).map(|at| (town.id(at), town.block(at), town.stored_proof(at))));
+    mesh[GATEWAY]
+        .admit(|lattice| blocks.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref())));
+    mesh.within(300, |mesh| mesh[PAYER].may_sign());
+    assert_eq!(mesh.pay(PAYER, GATEWAY, 2).seq, last.seq + 1);
+}

@@ -112,6 +112,9 @@ pub(super) fn status(status: &Value) -> String {
         None if status["can_overrule"] == true => {
             "lacks a block that its owner has signed; it signs nothing until it has that, or she runs `kestrel overrule`".into()
         }
+        None if status["waits_for"] == "own_blocks" => {
+            "lacks earlier blocks of its owner's; it signs nothing until a node that has them is in reach".into()
+        }
         None if status["light"].is_object() && status["caught_up"] != true => {
             "restoring; it signs nothing until a certified node has told it of its account".into()
         }

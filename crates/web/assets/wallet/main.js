@@ -53,6 +53,7 @@ function notices() {
 function whyNotReady({ light, money, last_known_balance, peers, waits_for, can_overrule }) {
   if (waits_for === "ledger") return "notice-find-the-ledger";
   if (can_overrule) return waits_for === "neighbours" ? "notice-find-a-certified-node" : "notice-later-payment";
+  if (light && waits_for === "own_blocks") return "notice-earlier-payments";
   // A light wallet with an empty disk can learn of its account only from a certified node.
   if (light && !money && last_known_balance === null && !light.certified_node_in_reach) return "notice-find-a-certified-node";
   return peers ? "notice-catching-up" : "notice-find-a-phone";

@@ -191,6 +191,8 @@ impl<'a> View<'a> {
             certified_node_in_reach: destination.is_some_and(|it| it.is_trusted()),
         };
         let (money, last_known) = if self.has_compared() { (account.money, None) } else { (None, account.money) };
+        // A balance that lacks blocks in her wallet log may be one that she was never shown.
+        let last_known = last_known.filter(|_| !device.owner().is_some_and(|owner| owner.has_unheld_blocks()));
         Summary {
             address: device.identity().address().to_string(),
             agency: device.network().agency().address().to_string(),

@@ -27,6 +27,7 @@ notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-find-a-certified-node = You cannot pay yet. Go near an agency-approved phone, such as an aid worker’s or a kiosk.
 notice-find-the-ledger = You cannot pay yet. This phone has no record of your latest payments. Go near a kiosk that can reach the agency.
 notice-later-payment = You cannot pay yet. This phone is missing your latest payment. Go near a kiosk, or the phone that you last traded with.
+notice-earlier-payments = You cannot pay yet. This phone is missing some of your earlier payments. Go near a kiosk that you have used before, or tell the agency.
 notice-missing-income = Your balance is not known yet. This phone is missing news of your payments. Go near a kiosk, or the phone that paid you.
 income-title = Show the balance without it?
 income-warning = Your balance and your earlier payments may be out of date until that news comes back. You lose nothing.
