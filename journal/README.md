@@ -127,6 +127,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B16 | [A light wallet forgot its owner's losses with its disk](b16-losses-after-a-lost-disk.md) |
 | B16 | [A light payee's lost payments stayed `waiting` beyond the cheat's anchored head](b16-dead-branch-beyond-the-head.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
+| B16 | [A light stall denied a payment to her that was rejected while she was away](b16-rejected-while-away.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |

@@ -437,3 +437,56 @@ fn a_long_dead_branch_reaches_the_ledger_through_power_cuts() {
         mesh.within(300, |mesh| mesh.witnessed(WALLET) == 0 && mesh[WALLET].may_sign());
     }
 }
+
+/// The payment has lost a fork, or spends money that the payer does not have. No leaf lists it either way.
+fn rejected_while_away(verdict: Verdict) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGll");
+    let rejected = if verdict == Verdict::Lost {
+        let loser = mesh.town.send(STRANGER, WALLET, 700);
+        mesh.town.fork(STRANGER, &loser, true);
+        loser
+    } else {
+        mesh.town.send(STRANGER, GATEWAY, BALANCE);
+        mesh.town.send(STRANGER, WALLET, 700)
+    };
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(60);
+    (mesh, rejected)
+}
+
+#[test]
+fn a_payment_that_was_rejected_while_she_was_away_is_found_and_listed_when_she_asks() {
+    for verdict in [Verdict::Lost, Verdict::Unfunded] {
+        let (mut mesh, rejected) = rejected_while_away(verdict);
+        let judgement = Judgement { verdict, is_final: true, moved: 0 };
+        assert_eq!(look_up(&mut mesh, 5, &rejected), Lookup::Found(judgement));
+        mesh[WALLET].sync().unwrap();
+        mesh.cut_power(WALLET);
+        assert_eq!(mesh[WALLET].payment(&rejected), Some(judgement));
+        assert_eq!(mesh.balance(WALLET), BALANCE);
+    }
+}
+
+#[test]
+#[should_panic(expected = "her history lacks it")]
+fn a_payment_that_was_rejected_while_she_was_away_is_listed_unasked() {
+    let (mut mesh, rejected) = rejected_while_away(Verdict::Unfunded);
+    mesh.wait(300);
+    assert!(mesh[WALLET].payment(&rejected).is_some(), "her history lacks it");
+}
+
+#[test]
+fn a_whole_history_holds_up_the_denial_of_an_unknown_payment_for_a_second_at_most() {
+    for is_silent in [false, true] {
+        let (mut mesh, rejected) = rejected_while_away(Verdict::Lost);
+        if is_silent {
+            mesh.meddle(|_, _, _| Vec::new());
+        }
+        let never_signed = BlockId { seq: 9, ..rejected };
+        mesh[WALLET].look_up_payment(&never_signed);
+        mesh.wait(1);
+        mesh.throughout(100, |mesh| mesh[WALLET].look_up_payment(&never_signed) == Lookup::Absent);
+    }
+}

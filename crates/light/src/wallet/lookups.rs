@@ -4,13 +4,15 @@
 //! cannot tell from an old one may be too far back in its payer's chain for the blocks up to his leaf to be shown. In both
 //! cases her own chain decides. If it has a receive of the send, her leaf says how that ended. If it has none, and her leaf
 //! does not list the send, the send has brought her nothing. So the wallet searches her chain, a page at a time from her
-//! leaf down. No verdict rests on a node's word, and nothing here is kept on disk.
+//! leaf down. No verdict rests on a node's word, and no look-up is kept on disk.
+//!
+//! No leaf lists a payment that has brought her nothing, so even a whole history lacks one that was settled while she was away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Amount, BlockId, Body, Keyring, Run};
-use kestrel_proof::{Evidence, Judgement};
+use kestrel_proof::{Evidence, Judgement, Terms};
 use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::View;
 
@@ -48,7 +50,10 @@ pub(super) struct Lookups {
 struct Sought {
     stage: Stage,
     retry: Retry,
+    began_at: Duration,
     wanted_at: Duration,
+    /// The send's, once a node has shown it.
+    terms: Option<Terms>,
     /// Whether its answer has been read. Those make room first, or a client with many would lose each before its turn.
     is_told: bool,
 }
@@ -112,12 +117,15 @@ impl Lookups {
         let sought = self.sought.entry(send).or_insert(Sought {
             stage: first,
             retry: Retry::default(),
+            began_at: now,
             wanted_at: now,
+            terms: None,
             is_told: false,
         });
         sought.wanted_at = now;
         if matches!(sought.stage, Stage::Absent(at) if now > at + Timer::IdleQuery.period()) {
             sought.enter(first);
+            sought.began_at = now;
         }
         sought.is_told = sought.is_over();
         sought.stage
@@ -163,12 +171,19 @@ impl LightWallet {
         if self.payments.memory.lacking().is_some() {
             return Lookup::Pending;
         }
-        if send.account == self.me || send.seq == 0 || !self.payments.may_lack(self.held(), &send) {
+        let is_whole = !self.payments.may_lack(self.held(), &send);
+        let cannot_ask = !self.reach.is_working && !self.lookups.sought.contains_key(&send);
+        if send.account == self.me || send.seq == 0 || is_whole && cannot_ask {
             return Lookup::Absent;
         }
+        let is_new = |sought: &Sought| sought.retry.repeats == 0 && !clock.expired(Timer::FirstLookup, sought.began_at);
         match self.lookups.want(clock, send, Stage::Send) {
+            // Her leaf is about to list it.
+            Stage::Final(judgement) if is_whole && judgement.moved > 0 => Lookup::Pending,
             Stage::Final(judgement) => Lookup::Found(judgement),
             Stage::Absent(_) => Lookup::Absent,
+            // Most such questions are about a payment that is still on its way, and must not wait for a slow node.
+            Stage::Send if is_whole && !self.lookups.sought.get(&send).is_some_and(is_new) => Lookup::Absent,
             _ => Lookup::Pending,
         }
     }
@@ -206,7 +221,10 @@ impl LightWallet {
             let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {
                 Some(Body::Send { to, .. }) if *to == self.me && !is_final => {}
-                Some(Body::Send { to, amount, .. }) if *to == self.me => sought.enter(Stage::Leaves(*amount)),
+                Some(&Body::Send { to, amount, minute }) if to == self.me => {
+                    sought.terms = Some(Terms { to, amount, minute });
+                    sought.enter(Stage::Leaves(amount));
+                }
                 Some(_) => sought.enter(Stage::Absent(clock.now())),
                 None if standing.judgement.is_none() && destination.is_trusted() && is_level => {
                     sought.enter(Stage::Absent(clock.now()));
@@ -259,6 +277,9 @@ impl LightWallet {
             }
         }
         self.lookups.sought.retain(|_, sought| clock.now() < sought.wanted_at + Timer::LongestUnconfirmed.period());
+        let has_arrived =
+            |send: &BlockId| self.payments.get(send).is_some_and(|it| it.terms.is_some() && !it.judgement.is_final);
+        self.lookups.sought.retain(|send, sought| sought.stage != Stage::Send || !has_arrived(send));
 
         let (held, me, mut decided) = (&self.holdings.held, &self.me, Vec::new());
         for (send, sought) in &mut self.lookups.sought {
@@ -275,6 +296,9 @@ impl LightWallet {
             match (judgement.filter(|judgement| judgement.is_final), sought.stage) {
                 (Some(judgement), stage) => {
                     sought.enter(Stage::Final(judgement));
+                    decided.extend(
+                        sought.terms.and_then(|terms| self.payments.list_rejected(held, *send, terms, judgement)),
+                    );
                     if let Stage::Searched(_, claim) = stage {
                         decided.extend(self.payments.decide(*send, judgement, claim));
                     }

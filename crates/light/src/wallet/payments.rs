@@ -366,6 +366,23 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
+    /// Lists a final payment that has brought the owner nothing, if she is sure to have had no entry of it before.
+    pub fn list_rejected(
+        &mut self,
+        held: &PartialLattice,
+        send: BlockId,
+        terms: Terms,
+        judgement: Judgement,
+    ) -> Option<Record> {
+        if judgement.moved > 0 || self.may_lack(held, &send) {
+            return None;
+        }
+        let new = self.new_entry(self.memory.read_to.seq);
+        let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..new };
+        self.store(send, entry);
+        Some(Record::Entry(send, entry))
+    }
+
     /// An open payment to the owner is on a branch that has lost for good, and that is not held.
     pub fn decide_dead(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
         let old = *self.get(&send).filter(|old| old.closed_at.is_none() && !old.judgement.is_final)?;

@@ -1,0 +1,16 @@
+# B16: a light stall denied a payment to her that was rejected while she was away
+
+**How it showed.** A tester's honest shopper paid a stall that was out of range, with a cheat's money. The payment was settled as `unfunded`, with nothing recovered. Back at a gateway, the stall answered 404 for it, and her history lacked it (P47).
+
+**Cause.** No leaf lists a send that has moved nothing. A wallet that had forgotten nothing took its history to be whole, and made no look-up.
+
+**Fix.** With a working route, such a wallet makes the [look-up](../docs/light-wallets.md#payments-that-the-history-lacks) too, and lists a rejected payment that this proves.
+Most questions about an unknown id are about a payment that is on its way. So it answers 404 after the node's first answer, or after a second, unless the node has shown a final payment to her. The look-up goes on until the payment arrives.
+
+**Tests.** `a_payment_that_was_rejected_while_she_was_away_is_found_and_listed_when_she_asks`, for `lost` and `unfunded`, and `a_whole_history_holds_up_the_denial…`.
+
+**Cost.** A question about an unknown id costs a query, and its first 404 takes a round trip, of a second at most. That is repeated every two minutes while a client asks. The node learns the id.
+
+## What remains
+- Her history lacks the payment until somebody asks for its id (`…is_listed_unasked`, expected to fail). Listing it unasked was not tried: leaves or reports would have to name such sends, which changes the protocol.
+- With no route she still answers 404 at once, since nothing tells that id from one that was never signed. So she does on a route that takes over a second, until the node's answer has come.
