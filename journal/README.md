@@ -137,6 +137,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
+| B16 | [Hundreds of rejected payments become final slowly on a light wallet](b16-rejected-payments-are-slow.md) |
 | B17 | [Wrong advice](b17-wrong-advice.md) |
 | B17, B19 | [A pause ended a check, or the look-up of a payee](b17-pause-ended-a-check.md) |
 | B17 | [Spending a payment above the limit turned it into "Hand it over"](b17-spent-above-the-limit.md) |

@@ -69,3 +69,6 @@ A rebuilt ledger still lacks a last signature in three cases. An old disk then n
 | came in a bundle, under an aggregate of 4 to 9 KB | An entry that has each aggregate once, and not once for each account. That is a new encoding, and was not built. |
 | is newer than the backup, and a gateway brought it back settled | Checkpoints that travel with their heads' signatures. That is a new protocol, and was not built. |
 | was settled by an earlier build | None is possible once no device has the signature: the block then [looks like a forgery](b01-replaced-ledger-key.md#what-remains). |
+
+A tester found a fourth case on real processes. `replace-ledger` skips a database whose last checkpoint an earlier side has, and so misses signatures that only the database has. Naming a backup or a mirror first avoids that.
+Reading it all the same would hold a second copy of the whole history in memory. Reading only its signatures was not tried, and no test has this case.

@@ -566,15 +566,16 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }
 
+/// Here the road drops her very first queries too. The check of the last payment then waits its turn behind the others.
 #[test]
-fn so_does_one_whose_payer_has_died() {
+fn nor_is_one_accepted_whose_payer_has_died() {
     let (mut mesh, last) = pay_in_a_burst_and_die(300, &[]);
     mesh.meddle(|_, to, message| match &message {
         Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
         Message::Light(Light::Offer(_) | Light::Supply(..)) if to == GATEWAY => Vec::new(),
         _ => vec![message],
     });
-    mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));
+    mesh.throughout(150, |mesh| advice(mesh, &last) != Some(Advice::Accept));
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }
 
