@@ -22,7 +22,7 @@ for which the order is refused meanwhile. The wallet reads its whole wallet log 
 ## What was tried against the fix
 A second tester found two things, on real processes.
 - **A new bug.** She gave her settled blocks to any cut-off full neighbour. A certified kiosk then held her receives without their sources, called her next send `waiting`, and so failed a light stall's check of it.
-  She now gives them only to a node whose owner she is paying (`a_kiosk_that_only_witnesses…`).
+  For a while she gave them only to a node whose owner she was paying (`a_kiosk_that_only_witnesses…`). That was [undone](#giving-them-only-to-a-payee-was-worse).
 - The stall's yes was used again for a second payment of the same amount within 10 s. It is now dropped once she has paid (`the_stall_s_yes_is_not_used…`).
 
 ## A kiosk at which she has bought
@@ -51,20 +51,37 @@ Both were suspected from reading, and tests reproduced them. In each she signed 
 ## A payee behind a relay
 A payment through a light relay was saved, and the stall saw it only when the two met, since she gave her settled blocks only on a link.
 
-**Fix.** If a cut-off node that she has paid answers her query, and its head of her chain is below her leaf, the next page from her wallet log goes with her next query (`device/src/settled_blocks.rs`).
+**Fix.** If a cut-off node answers her query, and its head of her chain is below her leaf, the next page from her wallet log goes with her next query (`device/src/settled_blocks.rs`).
 
-**Tests.** `a_payment_through_a_light_relay_reaches_the_stall`, `so_it_does_within_seconds…` and `a_node_on_her_route_that_she_has_not_paid…`.
+**Tests.** `a_payment_through_a_light_relay_reaches_the_stall`, `so_it_does_within_seconds…` and `a_node_on_her_route_gets…`.
 
 **Cost.** Each relay carries those pages, of up to 1,024 blocks. They share the budget for reading the wallet log, so a payee that keeps naming an old head gets at most one in 10 s, until the payment is settled.
-If her route moves between two queries, one page can go to another node. No format has changed.
+No format has changed.
+
+## Giving them only to a payee was worse
+A third tester found four things on real processes, around a certified kiosk that was cut off. Each payer had been to town.
+- A cheat paid two light stalls with the same money, and both were told to accept.
+- A payment through the kiosk was never saved, and never arrived.
+- Money that had passed through her was Risky at light stalls, and full ones refused it.
+- An order that the kiosk had refused made her next payment Risky. The fix for [a kiosk at which she has bought](#a-kiosk-at-which-she-has-bought) had cured that already.
+
+**Cause.** The kiosk was not her payee, so it did not get her settled blocks, and could take none of her later ones.
+
+**Fix.** The restriction is deleted. Any cut-off full neighbour that asks gets them, and so does the cut-off node at the end of her route, once she has signed since her leaf. From there they spread as any blocks do,
+which also brings her payment to a full payee at which her route does not end.
+
+That alone made some honest payments Risky. A kiosk that holds a waiting receive of hers applies a later send that village money covers, but calls it risky, since it could be made to wait. It now reports such a send as it does
+one that waits already, naming the receive, and the stall goes by the same rule (`light/src/server/subscription.rs`).
+
+**Tests.** `a_cheat_who_has_been_to_town…`, `a_payment_through_the_kiosk…`, `money_from_a_traveller_is_not_risky…`, `an_order_that_the_kiosk_has_refused…`, `village_money_is_not_risky…` and `a_payment_reaches_a_stall_at_which_her_route…`.
+`a_node_on_her_route_that_she_has_not_paid…` required the restriction, and is replaced. `provisional_money_that_the_kiosk_has_not_judged…` now uses money from town, since the kiosk can judge a traveller's other money.
+
+**Cost.** More nodes get her pages, within the same budget, so a node that keeps asking can delay another's. No format has changed.
 
 ## What remains
-The kiosk cannot judge a traveller's provisional payment. If its payee needs that money for a payment of her own, the check fails (`money_from_a_traveller_is_not_risky…`, expected to fail). For a villager that was so before the first fix.
-For a payee who has herself been to town and has bought at the kiosk, it came with that fix: the kiosk used to lack her chain. To excuse every `waiting` from a node that is behind the payer's leaf would cure her case.
-That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.
-
-Only she can give her settled blocks, and a query cannot name its node. So if her route ends at another node, a payee that is out of her range sees the payment only when they meet
-(`a_payment_reaches_a_stall_at_which_her_route…`, expected to fail).
+The kiosk cannot judge a provisional payment that needs money which its payer has received in town, or whose payer has lost her settled blocks. If its payee needs that money for a payment of her own, the check fails
+(`money_that_a_traveller_has_received_in_town…`, expected to fail). For a villager that was so before the first fix. For a payee who has herself been to town, it came with that fix: the kiosk used to lack her chain.
+To excuse every `waiting` from a node that is behind the payer's leaf would cure her case. That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.
 
 Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
 is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.

@@ -38,11 +38,6 @@ pub(crate) struct RoomExchange {
 }
 
 impl RoomExchange {
-    /// Whether it has said no, and has then been shown her chain.
-    pub fn has_refused_order(&self) -> bool {
-        self.shown_head.is_some()
-    }
-
     /// A payee that now holds her chain may answer otherwise.
     pub fn note_receipt(&mut self, id: &BlockId) {
         if self.shown_head.is_some_and(|(head, _)| head == *id) {

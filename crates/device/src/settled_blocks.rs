@@ -1,11 +1,11 @@
 //! A light wallet gives a full node that is cut off the blocks of hers that have been settled elsewhere.
 //!
-//! The wallet holds only a leaf in their place, and a lattice can take no block without those before it. So she could not pay
-//! that node's owner. But her wallet log has every block that she has signed.
+//! The wallet holds only a leaf in their place, and a lattice can take no block without those before it. So the node could
+//! not take her payments, nor save, check or pass them on. But her wallet log has every block that she has signed.
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Address, Block, BlockId, Network, Proof, Run};
+use kestrel_lattice::{Block, BlockId, Network, Proof, Run};
 use kestrel_light::{Destination, Item, SignedConfirmation, Want};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
@@ -36,16 +36,11 @@ impl<D> Context<D> {
 }
 
 impl<D: Disk> Device<D> {
-    /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf and she is paying its owner.
-    ///
-    /// Any other would hold her receives without their sources, call her later sends `waiting`, and so fail their checks.
+    /// Answers such a node's request for the owner's chain, if what it holds ends below her leaf.
     pub(crate) fn give_settled_blocks(&mut self, peer: Peer, want: Want) {
         let (Item::Chain(id), Some(known)) = (want.item, want.known) else { return };
         let Some(leaf) = self.own_leaf_after(known) else { return };
         if id.account != leaf.account || !self.cx.is_cut_off_full_node(peer) {
-            return;
-        }
-        if !self.has_paid_since(leaf, self.cx.address_of(peer)) && !self.cx.neighbour(peer).room.has_refused_order() {
             return;
         }
         if self.cx.neighbour(peer).room.given_after.is_some_and(|seq| seq >= known.seq) {
@@ -58,7 +53,7 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// The same for a payee that is out of her range, and has answered her query. The blocks go with the next one.
+    /// The same for a node that is out of her range and has answered her query, if she has signed since. The blocks go with the next one.
     pub(crate) fn route_settled_blocks(&mut self, signed: &SignedConfirmation) {
         let (node, confirmation) = (signed.key.address(), &signed.confirmation);
         let Some(known) = confirmation.head else { return };
@@ -66,7 +61,7 @@ impl<D: Disk> Device<D> {
         let Some(last) = self.role.view().head() else { return };
         let is_in_range = self.cx.neighbours.values().any(|it| it.address == node);
         let is_cut_off = confirmation.destination != Destination::Ledger;
-        if is_in_range || !is_cut_off || confirmation.counter > 1 || !self.has_paid_since(leaf, node) {
+        if is_in_range || !is_cut_off || confirmation.counter > 1 || last.seq <= leaf.seq {
             return;
         }
         let Some(entries) = self.read_log_within_budget() else { return };
@@ -80,10 +75,6 @@ impl<D: Disk> Device<D> {
     fn own_leaf_after(&self, known: BlockId) -> Option<BlockId> {
         let leaf = self.light_wallet()?.held().leaves(&self.cx.identity.address()).next()?.leaf.head;
         if known.seq < leaf.seq { Some(leaf) } else { None }
-    }
-
-    fn has_paid_since(&self, leaf: BlockId, payee: Address) -> bool {
-        self.role.view().payments_from(leaf.seq + 1).iter().any(|(_, to, _)| *to == payee)
     }
 
     fn read_log_within_budget(&mut self) -> Option<Vec<LogEntry>> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
 use kestrel_light::{Item, Message as Light};
+use kestrel_store::MemoryDisk;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::{Check, Refusal};
 
@@ -286,8 +287,8 @@ fn nor_is_the_money_risky_that_she_has_earned_in_the_village_since() {
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, 550), Check::Unchecked);
 }
 
-/// Her neighbour has been to town too, so the kiosk cannot take the payment that he makes to her.
-fn after_payment_from_another_traveller() -> Mesh {
+/// Her neighbour has been to town too. The kiosk cannot judge his payment to her if it needs the money that he got there.
+fn after_payment_from_another_traveller(cents: u64) -> Mesh {
     let mut mesh = beside_cut_off_kiosk(|mesh| {
         mesh.join(GATEWAY, NEIGHBOUR);
         mesh.pay(GATEWAY, PAYER, 300);
@@ -296,29 +297,131 @@ fn after_payment_from_another_traveller() -> Mesh {
         mesh.cut_off(NEIGHBOUR);
     });
     mesh.pay(PAYER, STALL, 1);
-    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, cents);
     mesh
 }
 
 #[test]
 fn nor_does_a_payment_from_another_traveller_make_her_own_money_risky() {
-    let mut mesh = after_payment_from_another_traveller();
+    let mut mesh = after_payment_from_another_traveller(500);
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked);
+}
+
+/// She pays her neighbour, who needs that money for his own payment.
+fn check_of_money_spent_again(mut mesh: Mesh, cents: u64) -> Check {
+    pay_and_await_claim(&mut mesh, PAYER, NEIGHBOUR, cents);
+    mesh.join(NEIGHBOUR, FRIEND);
+    check_of_payment(&mut mesh, NEIGHBOUR, FRIEND, BALANCE + 1)
+}
+
+#[test]
+fn money_from_a_traveller_is_not_risky_when_it_is_spent_again() {
+    for (from, to) in [(GATEWAY, PAYER), (PAYER, GATEWAY)] {
+        let mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(from, to, 300));
+        assert_eq!(check_of_money_spent_again(mesh, 500), Check::Passed);
+    }
 }
 
 #[test]
 #[should_panic(expected = "honest money is risky")]
-fn money_from_a_traveller_is_not_risky_when_it_is_spent_again() {
+fn money_that_a_traveller_has_received_in_town_is_not_risky_when_it_is_spent_again() {
+    let mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    assert_ne!(check_of_money_spent_again(mesh, BALANCE + 200), Check::Failed, "honest money is risky");
+}
+
+#[test]
+fn village_money_is_not_risky_because_she_has_also_received_some_in_town() {
     let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
-    pay_and_await_claim(&mut mesh, PAYER, NEIGHBOUR, 500);
-    mesh.join(NEIGHBOUR, FRIEND);
-    assert_eq!(check_of_payment(&mut mesh, NEIGHBOUR, FRIEND, BALANCE + 1), Check::Unchecked, "honest money is risky");
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 400), Check::Unchecked);
+}
+
+#[test]
+fn an_order_that_the_kiosk_has_refused_does_not_make_her_money_from_town_risky() {
+    let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    assert_eq!(order_money_from_town(&mut mesh), Err(Refusal::PayeeIsBehind));
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked);
+}
+
+#[test]
+fn a_payment_through_the_kiosk_is_saved_and_accepted() {
+    for kinds in ["LGGll", "LGGlF", "LGFll"] {
+        let mut mesh = Mesh::new(kinds);
+        visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+        mesh.chain(&[PAYER, STALL, FRIEND]);
+        mesh.wait(10);
+        let send = mesh.pay(PAYER, FRIEND, 700);
+        mesh.within(15, |mesh| mesh.is_saved(PAYER, &send) && advice(mesh, FRIEND, &send) == Some(Advice::Accept));
+    }
+}
+
+/// The kiosk is linked to two light stalls. A cheat has had a payment settled in town.
+fn stalls_around_kiosk() -> Mesh {
+    let mut mesh = Mesh::new("LGGlll");
+    visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 5));
+    mesh.chain(&[FRIEND, STALL, NEIGHBOUR]);
+    mesh
+}
+
+/// A copy of the cheat's phone, on which he has signed a payment that nobody has seen.
+struct Spend {
+    disk: MemoryDisk,
+    send: BlockId,
+    stall: usize,
+}
+
+/// Leaves his own phone in town, as it was before.
+fn sign_on_copy(mesh: &mut Mesh, stall: usize) -> Spend {
+    meet(mesh, PAYER, GATEWAY);
+    let order = mesh.order(stall, BALANCE - 1000);
+    mesh.cut_off(PAYER);
+    let before = mesh.backup(PAYER);
+    let send = mesh.submit_within(70, PAYER, &order).unwrap();
+    mesh.wait(1);
+    let disk = mesh.backup(PAYER);
+    mesh.start_from(PAYER, before);
+    Spend { disk, send, stall }
+}
+
+/// Returns the stall's check, as soon as it has one.
+fn present(mesh: &mut Mesh, Spend { disk, send, stall }: Spend, is_near_kiosk: bool) -> Check {
+    mesh.start_from(PAYER, disk);
+    mesh.join(PAYER, stall);
+    if is_near_kiosk {
+        mesh.join(PAYER, STALL);
+    }
+    mesh.within(30, |mesh| mesh.is_applied(stall, &send) && mesh.check(stall, &send) != Check::Pending);
+    mesh.check(stall, &send)
+}
+
+#[track_caller]
+fn assert_not_sold(mesh: &mut Mesh, spend: Spend) {
+    let (stall, send) = (spend.stall, spend.send);
+    mesh.start_from(PAYER, spend.disk);
+    mesh.join(PAYER, stall);
+    for _ in 0..1000 {
+        mesh.step();
+        assert_ne!(advice(mesh, stall, &send), Some(Advice::Accept), "the second stall is not warned");
+    }
+    assert!(matches!(advice(mesh, stall, &send), Some(Advice::Risky | Advice::Refuse)));
+}
+
+#[test]
+fn a_cheat_who_has_been_to_town_cannot_spend_twice_around_the_kiosk() {
+    for is_near_kiosk in [false, true] {
+        let mut mesh = stalls_around_kiosk();
+        let (one, other) = (sign_on_copy(&mut mesh, FRIEND), sign_on_copy(&mut mesh, NEIGHBOUR));
+        assert_eq!(present(&mut mesh, one, is_near_kiosk), Check::Passed);
+        assert_not_sold(&mut mesh, other);
+    }
 }
 
 #[test]
 fn provisional_money_that_the_kiosk_has_not_judged_still_fails_the_check() {
-    let mut mesh = after_payment_from_another_traveller();
-    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 400), Check::Failed);
+    for (own_payment, check) in [(BALANCE + 400, Check::Failed), (BALANCE + 200, Check::Unchecked)] {
+        let mut mesh = after_payment_from_another_traveller(BALANCE + 200);
+        assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, own_payment), check);
+    }
 }
 
 /// Only the kiosk's reports can then warn the light stall.
@@ -401,25 +504,27 @@ fn so_it_does_within_seconds_through_two_relays_and_after_many_payments_in_town(
 }
 
 #[test]
-fn a_node_on_her_route_that_she_has_not_paid_gets_no_settled_blocks() {
+fn a_node_on_her_route_gets_her_settled_blocks_only_once_she_has_signed_again() {
     let mut mesh = Mesh::new("LGGll");
     let mut settled = None;
     visit_town(&mut mesh, |mesh| settled = Some(mesh.pay(PAYER, GATEWAY, 300)));
     mesh.chain(&[PAYER, FRIEND, STALL]);
-    mesh.wait(10);
-    mesh.pay(PAYER, FRIEND, 700);
     mesh.throughout(60, |mesh| mesh[STALL].lattice().find(&settled.unwrap()).is_none());
+    let send = mesh.pay(PAYER, FRIEND, 700);
+    mesh.within(5, |mesh| mesh.check(FRIEND, &send) == Check::Passed);
 }
 
-/// Her queries end at a certified node, which has no link to the stall.
+/// Her queries end at another full node, which has no link to the stall.
 #[test]
-#[should_panic(expected = "the stall has not seen it")]
 fn a_payment_reaches_a_stall_at_which_her_route_does_not_end() {
-    let mut mesh = Mesh::new("LGFllG");
-    visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
-    mesh.chain(&[NEIGHBOUR, PAYER, FRIEND, STALL]);
-    mesh.wait(10);
-    let send = mesh.pay(PAYER, STALL, 700);
-    mesh.wait(200);
-    assert!(mesh.is_applied(STALL, &send), "the stall has not seen it");
+    let (near, far) = ([NEIGHBOUR, PAYER, FRIEND, STALL], [NEIGHBOUR, 6, PAYER, FRIEND, 7, STALL]);
+    for (kinds, road) in [("LGFllG", &near[..]), ("LGFllF", &near), ("LGFllGll", &far), ("LGFllFll", &far)] {
+        let mut mesh = Mesh::new(kinds);
+        visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 300));
+        mesh.chain(road);
+        mesh.wait(10);
+        let send = mesh.pay(PAYER, STALL, 700);
+        mesh.wait(200);
+        assert!(mesh.is_applied(STALL, &send), "the stall has not seen it in {kinds}");
+    }
 }
