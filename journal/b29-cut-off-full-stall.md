@@ -78,7 +78,21 @@ one that waits already, naming the receive, and the stall goes by the same rule 
 
 **Cost.** More nodes get her pages, within the same budget, so a node that keeps asking can delay another's. No format has changed.
 
+## A cheat who withholds his settled blocks
+The first of those four still worked for a cheat who did not give his blocks, for which it is enough to restore his wallet in town. The kiosk had no opinion of either send, and forgot each at once. The tester suggested the fix.
+
+**Fix.** A full node remembers the ids of the last 65,536 signed blocks that it could not take for want of a parent (`light/src/server/unrooted.rs`). If two have one account and sequence number, it calls that account's
+provisional payments risky. Only the owner's signature can bring that about, so an honest payer who has lost her settled blocks still trades, `unchecked`.
+
+**Tests.** `nor_can_one_who_keeps_his_settled_blocks…` and `an_honest_payer_who_has_lost…`.
+
+**Cost.** Up to about 10 MB of memory, and an address for each such cheat. No format has changed.
+
 ## What remains
+A cheat who withholds his blocks gets one sale for each leaf of his that he starts from, since those branches need have no sequence number in common (`a_cheat_who_withholds_his_blocks…`, expected to fail).
+The kiosk cannot tell that from an honest payer who has lost her disk and has been to town between two purchases. He also gets another if the kiosk restarts or is shown 65,536 other such blocks, and the first stall has not
+shown it his payment again, or if the stalls ask different cut-off nodes. The record proves nothing to others, so the kiosk warns only those who ask it.
+
 The kiosk cannot judge a provisional payment that needs money which its payer has received in town, or whose payer has lost her settled blocks. If its payee needs that money for a payment of her own, the check fails
 (`money_that_a_traveller_has_received_in_town…`, expected to fail). For a villager that was so before the first fix. For a payee who has herself been to town, it came with that fix: the kiosk used to lack her chain.
 To excuse every `waiting` from a node that is behind the payer's leaf would cure her case. That was not built, since it would also excuse a source that was spent at the kiosk, and whose rival is slow to get there.

@@ -416,6 +416,52 @@ fn a_cheat_who_has_been_to_town_cannot_spend_twice_around_the_kiosk() {
     }
 }
 
+/// He has more payments settled, and then his wallet restored, so that his wallet log lacks his settled blocks.
+fn restore_in_town(mesh: &mut Mesh, cents: u64) {
+    meet(mesh, PAYER, GATEWAY);
+    (0..100).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, cents));
+    mesh.wait(130);
+    mesh.lose_disk(PAYER);
+    mesh.join(GATEWAY, PAYER);
+    mesh.wait(130);
+    mesh.cut_off(PAYER);
+}
+
+#[test]
+fn nor_can_one_who_keeps_his_settled_blocks_from_the_kiosk() {
+    for is_near_kiosk in [false, true] {
+        let mut mesh = stalls_around_kiosk();
+        restore_in_town(&mut mesh, 1);
+        let (one, other) = (sign_on_copy(&mut mesh, FRIEND), sign_on_copy(&mut mesh, NEIGHBOUR));
+        assert_eq!(present(&mut mesh, one, is_near_kiosk), Check::Unchecked);
+        assert_not_sold(&mut mesh, other);
+    }
+}
+
+#[test]
+fn an_honest_payer_who_has_lost_her_settled_blocks_still_trades_at_each_stall() {
+    let mut mesh = stalls_around_kiosk();
+    restore_in_town(&mut mesh, 1);
+    for stall in [FRIEND, NEIGHBOUR, FRIEND] {
+        mesh.cut_off(PAYER);
+        meet(&mut mesh, PAYER, stall);
+        assert_eq!(check_of_payment(&mut mesh, PAYER, stall, 700), Check::Unchecked);
+    }
+}
+
+/// The two branches that the kiosk is shown have no sequence number in common.
+#[test]
+#[should_panic(expected = "the second stall is not warned")]
+fn a_cheat_who_withholds_his_blocks_cannot_spend_from_two_leaves_around_the_kiosk() {
+    let mut mesh = stalls_around_kiosk();
+    restore_in_town(&mut mesh, 1);
+    let older = sign_on_copy(&mut mesh, NEIGHBOUR);
+    restore_in_town(&mut mesh, 2);
+    let newer = sign_on_copy(&mut mesh, FRIEND);
+    assert_eq!(present(&mut mesh, newer, false), Check::Unchecked);
+    assert_not_sold(&mut mesh, older);
+}
+
 #[test]
 fn provisional_money_that_the_kiosk_has_not_judged_still_fails_the_check() {
     for (own_payment, check) in [(BALANCE + 400, Check::Failed), (BALANCE + 200, Check::Unchecked)] {
