@@ -692,6 +692,11 @@ fn a_node_that_had_no_opinion_has_none_after_a_restart() {
     mesh.wait(60);
     assert!(mesh.is_final(PAYER, &earlier));
     mesh.cut_off(PAYER);
+    // Her queries would bring it her settled blocks.
+    mesh.meddle(|from, _, message| match &message {
+        Message::Light(Light::Query { query, .. }) if from == PAYER && !query.evidence.is_empty() => Vec::new(),
+        _ => vec![message],
+    });
     mesh.chain(&[PAYER, STALL, GATEWAY]);
     mesh.wait(15);
     let send = mesh.pay(PAYER, STALL, 7);
