@@ -355,10 +355,10 @@ fn a_payment_through_the_kiosk_is_saved_and_accepted() {
     }
 }
 
-/// The kiosk is linked to two light stalls. A cheat has had a payment settled in town.
+/// The kiosk is linked to two light stalls. A cheat has had payments settled in town.
 fn stalls_around_kiosk() -> Mesh {
     let mut mesh = Mesh::new("LGGlll");
-    visit_town(&mut mesh, |mesh| _ = mesh.pay(PAYER, GATEWAY, 5));
+    visit_town(&mut mesh, |mesh| (0..20).for_each(|_| _ = mesh.pay(PAYER, GATEWAY, 5)));
     mesh.chain(&[FRIEND, STALL, NEIGHBOUR]);
     mesh
 }
@@ -410,8 +410,15 @@ fn assert_not_sold(mesh: &mut Mesh, spend: Spend) {
 fn a_cheat_who_has_been_to_town_cannot_spend_twice_around_the_kiosk() {
     for is_near_kiosk in [false, true] {
         let mut mesh = stalls_around_kiosk();
-        let (one, other) = (sign_on_copy(&mut mesh, FRIEND), sign_on_copy(&mut mesh, NEIGHBOUR));
-        assert_eq!(present(&mut mesh, one, is_near_kiosk), Check::Passed);
+        let other = sign_on_copy(&mut mesh, NEIGHBOUR);
+        meet(&mut mesh, PAYER, GATEWAY);
+        mesh.wait(130);
+        mesh.cut_off(PAYER);
+        if is_near_kiosk {
+            mesh.join(PAYER, STALL);
+        }
+        meet(&mut mesh, PAYER, FRIEND);
+        assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE - 1000), Check::Passed);
         assert_not_sold(&mut mesh, other);
     }
 }
