@@ -79,6 +79,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B3 | [A wallet with an old disk signed although a node that knew better was in reach](b03-old-disk.md) |
 | B3 | [A payer signed over her saved payment while its witness's circuit batched](b03-batched-witness.md) |
 | B3 | [A payer signed over her saved payment while a light witness held it back](b03-light-witness.md) |
+| B3 | [An owner signed over a block that a neighbour had shown her with a void leaf](b03-answer-with-a-void-leaf.md) |
+| B3 | [An owner signed over a block that only the ledger's second process held](b03-second-ledger-process.md) |
 | B3 | [A node took itself for a peer](b03-own-address.md) |
 | B3 | [A walker never brought back what a full node had lost](b03-carried-bundles.md) |
 | B4 | [A light wallet paid a retry twice](b04-retry-paid-twice.md) |
@@ -96,6 +98,8 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B7 | [A new ledger key made a light witness drop a saved payment](b07-witness-and-new-ledger-key.md) |
 | B7 | [A witness lost saved payments to its own disk handling](b07-witness-disks.md) |
 | B8 | [The agency paid a grant or a loss twice](b08-agency-paid-twice.md) |
+| B8 | [What was paid for a loss did not stay with that loss](b08-paid-loss-that-moves-on.md) |
+| B8 | [After a roll back, the same command minted and paid again](b08-roll-back-paid-again.md) |
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
 | B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |
@@ -129,6 +133,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B16 | [A light payee's lost payments stayed `waiting` beyond the cheat's anchored head](b16-dead-branch-beyond-the-head.md) |
 | B16 | [A light payee kept payments on a dead branch as applied](b16-dead-branch-that-she-holds.md) |
 | B16 | [A leaf that came without its blocks left a final payment "Risky"](b16-leaf-without-its-blocks.md) |
+| B16 | [A light stall denied a payment to her that was rejected while she was away](b16-rejected-while-away.md) |
 | B16 | [Pages of the history missed a payment that was claimed between them](b16-pages-missed-a-payment.md) |
 | B17 | [A clean payment failed its check when the ledger came back](b17-check-failed-by-a-late-node.md) |
 | B17 | [The stream of changes never took back its advice](b17-stale-advice-in-the-stream.md) |
@@ -147,6 +152,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B18 | [What was set aside for a forced send was paid to another victim](b18-share-of-what-is-set-aside.md) |
 | B18 | [A victim was paid for bad money that she had spent in a waiting send](b18-waiting-send-and-an-old-loss.md) |
 | B18 | [The advice on a loss that is set aside led to a wrong payment](b18-advice-on-what-is-set-aside.md) |
+| B18 | [The guide's commands ran ahead of its nodes](b18-guide-ran-ahead-of-its-nodes.md) |
 | B18 | [An earlier build's true export failed the audit](b18-earlier-exports.md) |
 | B18 | [The audit passed a folder with parts missing or repeated](b18-audit-of-a-folder-with-parts-missing.md) |
 | B18 | [A forfeit that was all set aside was in no file](b18-forfeit-set-aside.md) |
@@ -192,11 +198,14 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B32 | [A test of a long dead branch failed in half its runs](b32-stubs.md) |
 | B32 | [A test of a start's cost failed on a busy machine](b32-start-cost-timing.md) |
 | B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
+| | [A payment that counted just as the last link went was accepted with no wait](check-as-the-last-link-goes.md) |
+| | [A payer's newer leaf undid a failed check](check-undone-by-a-newer-leaf.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |
 | | [The promises, checked a third time](promise-check-3.md) |
 | | [The promises, checked a fourth time](promise-check-4.md) |
 | | [The promises, checked a fifth time](promise-check-5.md) |
+| | [The promises, checked a sixth time](promise-check-6.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |

@@ -1,6 +1,6 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
-use kestrel_device::{Lane, Message};
+use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
     Block, BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, StoredProof, Successor,
@@ -412,6 +412,54 @@ fn an_answer_that_was_sent_before_a_link_restarted_still_proves_a_later_block() 
     assert!(later == Some(forgotten) || mesh[PAYER].view().unwrap().holds(&forgotten));
 }
 
+/// A neighbour who has yet to hear of the new key answers with a void leaf, and with the block that she signed after it.
+#[test]
+fn an_answer_with_a_void_leaf_still_proves_the_later_block_that_she_has_signed() {
+    for kinds in ["LGlll", "LGFll"] {
+        for is_stale in [true, false] {
+            println!("{kinds}, sent before the link restarted: {is_stale}");
+            let mut mesh = Mesh::new(kinds);
+            let (forgotten, reply) = answer_from_before_a_new_key(&mut mesh);
+            let (mut peer, now) = (tell_new_key(&mut mesh), mesh.uptime(PAYER));
+            if !is_stale {
+                let key = mesh.town.keys[RELAY].public();
+                peer.0 += 1;
+                mesh[PAYER].link_up(peer, key);
+            }
+            mesh[PAYER].receive(peer, &reply.encode(), now);
+            mesh[PAYER].flush(now).unwrap();
+            let later = mesh[PAYER].owner().unwrap().later_block();
+            assert!(later == Some(forgotten) || mesh[PAYER].view().unwrap().holds(&forgotten));
+        }
+    }
+}
+
+/// The payer loses her disk, and the new key voids the checkpoint of her last block but one. Returns her last block, and
+/// what its light payee has answered her.
+fn answer_from_before_a_new_key(mesh: &mut Mesh) -> (BlockId, Message) {
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let earlier = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+    mesh.wait(3);
+    mesh.cut_off(PAYER);
+    mesh.join(PAYER, RELAY);
+    let forgotten = mesh.pay(PAYER, RELAY, 2);
+    mesh.within(30, |mesh| mesh.is_applied(RELAY, &forgotten));
+    mesh.lose_disk(PAYER);
+
+    let (peer, key, now) = (Peer(1 << 21), mesh.town.keys[PAYER].public(), mesh.uptime(RELAY));
+    mesh[RELAY].link_up(peer, key);
+    mesh[RELAY].receive(peer, &Message::from(kestrel_wallet::Message::HeadRequest(1)).encode(), now);
+    let reply = mesh[RELAY].flush(now).unwrap().into_iter().find_map(|action| match action {
+        Action::Send(_, Message::Owner(kestrel_wallet::Message::HeadReply(reply))) => Some(reply),
+        _ => None,
+    });
+    let reply = reply.unwrap();
+    assert!(reply.head == Some(forgotten) && reply.evidence.roots.iter().any(|root| root.number > 1));
+    replace_ledger(mesh);
+    (forgotten, kestrel_wallet::Message::HeadReply(reply).into())
+}
+
 /// The new key makes the payer read her chain again. Her history still lists the payment, but compaction has dropped its block.
 #[test]
 fn a_wallet_asks_at_once_for_a_missing_block_of_its_own_even_if_that_payment_is_final() {
@@ -785,4 +833,100 @@ fn a_light_wallet_cannot_give_a_full_node_a_key_that_the_agency_has_not_named() 
     let send = mesh.pay(PAYER, PAYEE, 7);
     mesh.within(10, |mesh| mesh.is_applied(PAYEE, &send));
     assert!(mesh[PAYEE].network().handover().is_none());
+}
+
+/// A walker who knows the new key visits one phone of a cut-off village, and has no carried bundle yet. Returns whether a
+/// light stall there still sees a light payer's payment.
+fn village_trades_after_a_visit(kind: char, meets_node: bool) -> bool {
+    const NODE: usize = 4;
+    const WALKER: usize = 5;
+    let mut mesh = Mesh::new(&format!("LGll{kind}l"));
+    mesh.chain(&[PAYER, NODE, PAYEE, PAYER]);
+    mesh.wait(10);
+    let first = mesh.pay(PAYER, NODE, 1);
+    mesh.within(20, |mesh| mesh.is_claimed(NODE, &first));
+    mesh.town.send(6, 7, 1);
+    mesh.town.anchor();
+    let_hellos_overtake_handovers(&mut mesh);
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    for stop in [GATEWAY, if meets_node { NODE } else { PAYER }] {
+        mesh.join(WALKER, stop);
+        mesh.wait(40);
+        mesh.cut_off(WALKER);
+        mesh.wait(60);
+    }
+    let order = mesh.order(PAYEE, 7);
+    let Ok(send) = mesh.submit_within(70, PAYER, &order) else { return false };
+    mesh.wait(70);
+    mesh.is_applied(PAYEE, &send)
+}
+
+#[test]
+fn a_village_trades_on_when_a_walker_has_shown_its_full_node_a_new_key() {
+    assert!(village_trades_after_a_visit('G', true));
+    assert!(village_trades_after_a_visit('F', true));
+}
+
+/// B6 in the README's known issues.
+#[test]
+#[should_panic(expected = "the stall does not see the payment")]
+fn so_does_it_when_she_has_shown_it_to_a_light_wallet() {
+    assert!(village_trades_after_a_visit('G', false), "the stall does not see the payment");
+}
+
+/// She was restored from a leaf, and has signed after it. The new key's ledger has none of the blocks before that.
+fn void_the_leaf_before_her_last_block() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGll");
+    let (after, prev) = mesh.town.lattice.last_checkpoint();
+    (0..150).for_each(|_| _ = mesh.town.send(PAYER, GATEWAY, 1));
+    mesh.town.anchor();
+    let (old_ledger, old_gateway) = (mesh.backup(LEDGER), mesh.backup(GATEWAY));
+    mesh.publish();
+    mesh.lose_disk(PAYER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(60, |mesh| mesh[PAYER].may_sign());
+    mesh.cut_off(GATEWAY);
+    mesh.join(PAYER, PAYEE);
+    mesh.wait(5);
+    let last = mesh.pay(PAYER, PAYEE, 5);
+    mesh.wait(5);
+
+    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], 1, successor)));
+    let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
+    (mesh.town.fixture.ledger, mesh.redials) = (key, true);
+    mesh.start_in(LEDGER, old_ledger, &network.with_handover(Some(&carrier)));
+    mesh[LEDGER].admit(|lattice| _ = lattice.insert_checkpoint(&carrier));
+    mesh.start_from(GATEWAY, old_gateway);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(200, |mesh| mesh[PAYER].readiness() == Some(kestrel_wallet::Readiness::MissingBlocks));
+    (mesh, last)
+}
+
+#[test]
+#[should_panic(expected = "she cannot pay")]
+fn she_can_pay_though_no_node_in_reach_has_the_blocks_before_her_last() {
+    let (mut mesh, _) = void_the_leaf_before_her_last_block();
+    mesh[PAYER].overrule_wait().unwrap();
+    mesh.wait(300);
+    assert!(mesh[PAYER].may_sign(), "she cannot pay");
+}
+
+#[test]
+fn no_overrule_is_offered_that_would_leave_her_waiting_for_the_blocks_before_her_last() {
+    let (mut mesh, last) = void_the_leaf_before_her_last_block();
+    mesh.throughout(200, |mesh| !mesh[PAYER].may_sign() && !mesh[PAYER].has_compared() && !mesh[PAYER].can_overrule());
+    assert!(mesh[PAYER].owner().unwrap().later_block().is_some(), "there was nothing to overrule");
+    assert!(!mesh[PAYER].overrule_wait().unwrap());
+
+    let town = &mesh.town.lattice;
+    let blocks =
+        Vec::from_iter(town.refs(0..town.len()).map(|at| (town.id(at), town.block(at), town.stored_proof(at))));
+    mesh[GATEWAY]
+        .admit(|lattice| blocks.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref())));
+    mesh.within(300, |mesh| mesh[PAYER].may_sign());
+    assert_eq!(mesh.pay(PAYER, GATEWAY, 2).seq, last.seq + 1);
 }
