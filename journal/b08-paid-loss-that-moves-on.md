@@ -37,6 +37,19 @@ forced sends, late money, old and new files, and right and wrong grants, and che
 - A payment whose loss turns out to have another cause counts under that cause. It still uses up the cap that it was paid from.
 - A grant that an earlier build paid to somebody other than the send's payee is not counted.
 
+## Two faults in that fix
+A tester found both on real processes. The build before it had neither.
+
+**Paid losses that swapped their causes were paid again.** A stall held two cheats' money and was paid for both, and so was a wholesaler for one of them.
+Late money then changed which loss each of her payments was charged to. The wholesaler's payment now counted under the other cause, so the stall's surplus there found
+no unpaid loss and was dropped, and her next payee was paid: 400.00 for 320.00. Now what finds no unpaid loss counts under the same account's other causes, and the trace is repeated.
+As much as decisions have paid for that cause is exempt, since they pay a moved loss again on purpose. The old sum for each cheat was not brought back: any new victim makes room in it.
+The test is `paid_losses_that_swap_their_causes…`. The random test had missed it, since its residents never claim what the agency pays. In `nor_is_a_loss_paid_twice_if_residents_spend…` they do.
+The cost is a further trace for each change of cause that displaces another payment. It stops after 16, and a surplus that has found no loss by then is not counted.
+
+**The trace was quadratic.** It listed all of a holder's transfers again for each payee. With 25,000 payees of a paid loss the agency's node answered nothing for 119 s.
+Now one walk serves them all, and drops each transfer that is used up or leads to no unpaid loss. The test is `a_paid_loss_that_has_gone_to_many_payees…`. It cost nothing.
+
 ## What remains
 A grant for a send that is still missing is paid on a person's word, since the node knows neither its amount nor whether it will come. If it comes afterwards, its payee has both.
 When the agency pays, that run and one in which the send never comes have the same blocks, and the rule has no way to take a payment back.

@@ -25,6 +25,8 @@ use crate::{Fate, Flow, Losses};
 
 const CAPPED_BYTE: usize = 12;
 const VICTIM_BYTES: std::ops::Range<usize> = 13..24;
+/// How often [`Payouts::trace`] follows the payments. Two accounts could displace each other's for ever, a cent at a time.
+const MAX_ROUNDS: usize = 16;
 
 /// What a loss is due to: a cheat, or a forced send whose money was forfeited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -229,6 +231,13 @@ pub struct Payouts {
     rejections: BTreeMap<(Cause, Address), Fault>,
 }
 
+/// What was paid under one cause and counts under another cause of the same account's losses.
+#[derive(Default)]
+struct CauseChanges {
+    given: Sums<Holder>,
+    gained: Sums<Holder>,
+}
+
 impl Payouts {
     /// Whether a payment with this idempotency key was compensation.
     pub fn is_compensation(request: &Hash, to: &Address) -> bool {
@@ -272,37 +281,89 @@ impl Payouts {
 
     /// Works out who bears the paid losses now. Call it once all that is signed has been added, and before any row.
     pub fn trace(&mut self, lost: &Totals) {
-        (self.inherited, self.inherited_grants, self.perhaps_paid) = Default::default();
-        let trail = &lost.trail;
-        let mut paid = BTreeSet::from_iter(self.by_loss.0.keys().chain(self.granted.0.keys()).map(|at| (at.1, at.0)));
+        (self.inherited, self.perhaps_paid) = Default::default();
+        let paid = BTreeSet::from_iter(self.by_loss.0.keys().chain(self.granted.0.keys()).map(|at| (at.1, at.0)));
+        let mut changes = CauseChanges::default();
 
         // More than an account has ever taken of a cause's money was paid for a loss that has another cause now.
-        for holder in paid.clone() {
-            let mut excess = self.paid_to(&holder).saturating_sub(trail.taken(&holder));
-            for other in trail.holders(holder.0) {
-                let part = excess.min(trail.taken(&other).saturating_sub(self.covered(&other)));
-                self.inherited.add(other, part);
-                paid.insert(other);
-                excess -= part;
-            }
+        for &holder in &paid {
+            let excess = self.paid_to(&holder).saturating_sub(lost.trail.taken(&holder));
+            self.change_cause(holder, excess, &mut changes, lost);
         }
 
-        let surplus = |holder: Holder| (holder, self.covered(&holder).saturating_sub(trail.borne(&holder)));
-        let mut tracer = Tracer::new(trail);
-        for (holder, mut surplus) in Vec::from_iter(paid.into_iter().map(surplus)) {
-            let mut granted = self.granted.of(&(holder.1, holder.0));
-            while surplus > 0 {
-                let Some((bearer, part)) = tracer.pass_on(holder, surplus, |at| self.unpaid(at, lost)) else { break };
-                self.inherited.add(bearer, part);
-                self.inherited_grants.add(bearer, part.min(granted));
-                granted = granted.saturating_sub(part);
-                surplus -= part;
+        // So was what finds no unpaid loss along its own cause's trail, unless a decision has paid that loss again.
+        // Counting it under the other cause can displace a payment there, so this is repeated.
+        for _ in 0..MAX_ROUNDS {
+            let (mut decided, mut has_changed) = (self.decided(&changes), false);
+            for (holder, left) in self.pass_on_surpluses(&paid, &changes, lost) {
+                let left = left - decided.take(&holder.1, left);
+                has_changed |= self.change_cause(holder, left, &mut changes, lost);
+            }
+            if !has_changed {
+                break;
             }
         }
 
         for &(cause, payer) in &lost.forced {
             self.perhaps_paid.add(cause, self.paid_and_set_aside(payer, lost));
         }
+    }
+
+    /// Counts up to `cents` of what a holder was paid under the other causes whose money she has taken. False if they have no room.
+    fn change_cause(&self, holder: Holder, cents: u64, changes: &mut CauseChanges, lost: &Totals) -> bool {
+        let mut left = cents;
+        for other in lost.trail.holders(holder.0).filter(|other| *other != holder) {
+            if left == 0 {
+                break;
+            }
+            if changes.given.of(&other) > 0 {
+                continue;
+            }
+            let room = lost.trail.taken(&other).saturating_sub(self.paid_to(&other));
+            let part = left.min(room.saturating_sub(changes.gained.of(&other)));
+            changes.gained.add(other, part);
+            changes.given.add(holder, part);
+            left -= part;
+        }
+        left < cents
+    }
+
+    /// How much decisions may have paid a second time for each cause. A change of cause is the likelier reason for a surplus.
+    fn decided(&self, changes: &CauseChanges) -> Sums<Cause> {
+        let mut decided = Sums::default();
+        self.by_loss.0.iter().for_each(|((cause, _), cents)| decided.add(*cause, *cents));
+        self.from_cap.0.iter().for_each(|(cause, cents)| _ = decided.take(cause, *cents));
+        changes.gained.0.iter().for_each(|((_, cause), cents)| _ = decided.take(cause, *cents));
+        decided
+    }
+
+    /// Works out what each holder inherits. Returns the parts of the surpluses that found no unpaid loss.
+    fn pass_on_surpluses(
+        &mut self,
+        paid: &BTreeSet<Holder>,
+        changes: &CauseChanges,
+        lost: &Totals,
+    ) -> Vec<(Holder, u64)> {
+        (self.inherited, self.inherited_grants) = (Sums(changes.gained.0.clone()), Sums::default());
+        let holders = BTreeSet::from_iter(paid.iter().chain(changes.gained.0.keys()));
+        let surplus = |at: &Holder| {
+            (*at, self.covered(at).saturating_sub(changes.given.of(at)).saturating_sub(lost.trail.borne(at)))
+        };
+        let mut surpluses = Vec::from_iter(holders.into_iter().map(surplus).filter(|(_, cents)| *cents > 0));
+        let mut tracer = Tracer::new(&lost.trail);
+        for (holder, surplus) in &mut surpluses {
+            let mut granted = self.granted.of(&(holder.1, holder.0));
+            *surplus = tracer.pass_on(*holder, *surplus, |bearer, offer| {
+                let part = offer.min(self.unpaid(&bearer, lost));
+                self.inherited.add(bearer, part);
+                if part.min(granted) > 0 {
+                    self.inherited_grants.add(bearer, part.min(granted));
+                }
+                granted = granted.saturating_sub(part);
+                part
+            });
+        }
+        surpluses
     }
 
     /// What has reached this account itself for this cause.
@@ -432,6 +493,14 @@ impl<K: Ord> Sums<K> {
     fn add(&mut self, key: K, cents: u64) {
         let sum = self.0.entry(key).or_default();
         *sum = sum.saturating_add(cents);
+    }
+
+    /// Subtracts as much of `cents` as there is, and returns that.
+    fn take(&mut self, key: &K, cents: u64) -> u64 {
+        let Some(sum) = self.0.get_mut(key) else { return 0 };
+        let part = cents.min(*sum);
+        *sum -= part;
+        part
     }
 
     fn raise_to(&mut self, other: Self) {

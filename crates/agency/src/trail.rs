@@ -1,7 +1,6 @@
 //! Where each loss has gone, so that what was paid for it can go with it.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::Address;
 
@@ -70,34 +69,71 @@ pub(crate) struct Tracer<'a> {
     trail: &'a Trail,
     /// What each transfer can still carry.
     spare: Vec<u64>,
+    /// Each holder's transfers, oldest first, less those that are used up or are known to lead to no unpaid loss.
+    open: BTreeMap<Holder, Vec<usize>>,
+}
+
+/// A holder on the path of a walk.
+struct Visit {
+    holder: Holder,
+    /// The transfer that led here, and the cents that it was given to carry.
+    by: Option<(usize, u64)>,
+    /// How many of those have found no unpaid loss yet.
+    left: u64,
 }
 
 impl<'a> Tracer<'a> {
     pub fn new(trail: &'a Trail) -> Self {
-        Self { trail, spare: trail.transfers.iter().map(|(_, cents)| *cents).collect() }
+        let open = trail.holdings.iter().filter(|(_, holding)| !holding.transfers.is_empty());
+        Self {
+            trail,
+            spare: trail.transfers.iter().map(|(_, cents)| *cents).collect(),
+            open: open.map(|(holder, holding)| (*holder, holding.transfers.clone())).collect(),
+        }
     }
 
-    /// Moves up to `cents` to one later holder who has an `unpaid` loss, and returns that holder and the amount. It tries
-    /// the latest transfers first, since a loss that was paid can only have left afterwards.
-    pub fn pass_on(&mut self, from: Holder, cents: u64, unpaid: impl Fn(&Holder) -> u64) -> Option<(Holder, u64)> {
-        let (mut reached_by, mut stack) = (BTreeMap::from([(from, None)]), vec![from]);
-        while let Some(holder) = stack.pop() {
-            if holder != from && unpaid(&holder) > 0 {
-                let steps =
-                    std::iter::successors(reached_by[&holder], |(payer, _): &(Holder, usize)| reached_by[payer]);
-                let path = Vec::from_iter(steps.map(|(_, transfer)| transfer));
-                let part = path.iter().fold(cents.min(unpaid(&holder)), |part, at| part.min(self.spare[*at]));
-                path.iter().for_each(|at| self.spare[*at] -= part);
-                return Some((holder, part));
+    /// Offers `cents` to the later holders, and returns what is left. `cover` says how much of an offer a holder takes, and
+    /// one who has left some of an offer must take no more. The latest transfers come first, since a loss that was paid
+    /// can only have left afterwards.
+    pub fn pass_on(&mut self, from: Holder, mut cents: u64, mut cover: impl FnMut(Holder, u64) -> u64) -> u64 {
+        loop {
+            let left = self.walk(from, cents, &mut cover);
+            if left == 0 || left == cents {
+                return left;
             }
-            for &transfer in self.trail.holdings.get(&holder)?.transfers.iter().filter(|at| self.spare[**at] > 0) {
-                let payee = self.trail.transfers[transfer].0;
-                if let Entry::Vacant(entry) = reached_by.entry(payee) {
-                    entry.insert(Some((holder, transfer)));
-                    stack.push(payee);
-                }
-            }
+            cents = left;
         }
-        None
+    }
+
+    /// One depth-first walk. A transfer that leads back to the path is postponed to the next.
+    fn walk(&mut self, from: Holder, cents: u64, cover: &mut impl FnMut(Holder, u64) -> u64) -> u64 {
+        let (mut visit, mut payers) = (Visit { holder: from, by: None, left: cents }, Vec::new());
+        let (mut on_path, mut postponed) = (BTreeSet::from([from]), BTreeMap::<Holder, Vec<usize>>::new());
+        loop {
+            if let Some(transfer) = self.open.get_mut(&visit.holder).filter(|_| visit.left > 0).and_then(Vec::pop) {
+                let (payee, offer) = (self.trail.transfers[transfer].0, visit.left.min(self.spare[transfer]));
+                if on_path.insert(payee) {
+                    payers.push(visit);
+                    visit = Visit { holder: payee, by: Some((transfer, offer)), left: offer - cover(payee, offer) };
+                } else {
+                    postponed.entry(visit.holder).or_default().push(transfer);
+                }
+                continue;
+            }
+            let (Some((transfer, offer)), Some(mut payer)) = (visit.by, payers.pop()) else { break };
+            on_path.remove(&visit.holder);
+            self.spare[transfer] -= offer - visit.left;
+            payer.left -= offer - visit.left;
+            if self.spare[transfer] > 0 && visit.left == 0 {
+                self.open.entry(payer.holder).or_default().push(transfer);
+            } else if self.spare[transfer] > 0 && postponed.contains_key(&visit.holder) {
+                postponed.entry(payer.holder).or_default().push(transfer);
+            }
+            visit = payer;
+        }
+        for (holder, transfers) in postponed {
+            self.open.entry(holder).or_default().extend(transfers.into_iter().rev());
+        }
+        visit.left
     }
 }

@@ -768,6 +768,87 @@ fn a_forced_send_whose_money_comes_in_part_is_made_good_in_either_order() {
     }
 }
 
+/// The grant matches the forced send, so account 5's shortfall is charged to cheat 1 until the late money splits that send in two.
+#[test]
+fn paid_losses_that_swap_their_causes_are_not_paid_again() {
+    for (has_new_victim, has_passed_on_another) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut town, mut agency) = (Town::new(&[1000, 100, 20, 0, 0, 0, 0, 0, 0]), Agency::default());
+        let (shopper, stall, wholesaler, carter) = (7, 4, 5, 6);
+        let before = town.heads[1];
+        cheat(&mut town, 1, stall, 200);
+        if has_passed_on_another {
+            town.heads[1] = before;
+            town.pay(1, wholesaler, 80);
+            town.pay(wholesaler, 9, 80);
+        }
+        cheat(&mut town, 2, shopper, 100);
+        let late = claim_early(&mut town, shopper, 3, 20);
+        let forced = town.pay(shopper, stall, 120);
+        town.anchor();
+        assert_eq!(agency.grant(&town, forced, stall, 120), Ok(()));
+        town.pay(0, stall, 120);
+        town.pay(stall, wholesaler, 200);
+        town.anchor();
+        assert_eq!(agency.pay_losses(&town)[..2], [(stall, Ok(120)), (wholesaler, Ok(80))]);
+
+        town.sign(3, late);
+        town.pay(stall, carter, 120);
+        if has_new_victim {
+            town.heads[1] = before;
+            town.pay(1, 8, 90);
+        }
+        town.anchor();
+        let mut outcomes = agency.pay_losses(&town);
+        outcomes.extend(agency.pay_forfeits(&town));
+        assert!(outcomes.contains(&(carter, Err(Fault::OverLoss))), "{outcomes:?}");
+        outcomes.retain(|(_, outcome)| outcome.is_ok());
+        assert_eq!(outcomes, Vec::from_iter(has_new_victim.then_some((8, Ok(90)))));
+    }
+}
+
+#[test]
+fn a_loss_that_a_decision_has_paid_again_takes_nothing_from_another_cheats_victim() {
+    let (mut town, mut agency) = (Town::new(&[200, 200, 0, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 100);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Ok(100))]);
+    town.pay(3, 4, 100);
+    town.anchor();
+    assert_eq!(agency.pay(&town, &decision(&town, 4, 1, 100, 0)), [(4, Ok(100))]);
+    cheat(&mut town, 2, 3, 50);
+    town.pay(3, 5, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(5, Ok(50))]);
+}
+
+/// It compares the trace with the search, so that it holds on a slow machine too.
+#[test]
+fn a_paid_loss_that_has_gone_to_many_payees_is_traced_in_about_the_time_that_it_takes_to_find_it() {
+    const PAYEES: usize = 2000;
+    let mut balances = vec![0; PAYEES + 2];
+    balances[0] = PAYEES as u64;
+    let (mut town, mut agency) = (Town::new(&balances), Agency::default());
+    cheat(&mut town, 1, 2, PAYEES as u64);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(2, Ok(PAYEES as u64))]);
+    for payee in 3..3 + PAYEES {
+        town.pay(2, payee, 1);
+    }
+    town.anchor();
+    let fastest = |work: &dyn Fn()| {
+        let times = (0..5).map(|_| {
+            let start = std::time::Instant::now();
+            work();
+            start.elapsed()
+        });
+        times.min().unwrap()
+    };
+    let lost = totals(&town);
+    let (search, trace) = (fastest(&|| _ = totals(&town)), fastest(&|| _ = agency.payouts(&lost)));
+    assert!(trace < 3 * search, "the trace took {trace:?}, and the search {search:?}");
+    assert_eq!(agency.pay_losses(&town), Vec::from_iter((3..3 + PAYEES).map(|payee| (payee, Err(Fault::OverLoss)))));
+}
+
 /// The residents of a [`Flood`]. Accounts 1 and 2 cheat, and each of the accounts after these makes one late payment.
 const RESIDENTS: std::ops::Range<usize> = 3..8;
 const LATE_PAYERS: std::ops::Range<usize> = 8..12;
@@ -934,6 +1015,26 @@ fn in_any_order_no_loss_is_paid_twice_no_refusal_is_untrue_and_a_decision_pays_t
         }
         for account in RESIDENTS {
             assert!(agency.paid_to(&town, account) >= owed[account], "seed {seed}: account {account} stays short");
+        }
+    }
+}
+
+/// Residents claim and spend what the agency pays, which changes the cause that their later payments are charged to.
+#[test]
+fn nor_is_a_loss_paid_twice_if_residents_spend_what_they_are_paid() {
+    let seeds = std::env::var("KESTREL_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut flood = Flood::new(seed);
+        for _ in 0..20 + seed % 30 {
+            let known = flood.agency.signed.len();
+            flood.step();
+            for (_, to, amount) in &flood.agency.signed[known..] {
+                let payee = flood.town.heads.iter().position(|head| head.account == *to).unwrap();
+                flood.town.pay(0, payee, amount.cents());
+                flood.believed[payee] += amount.cents();
+            }
+            flood.town.anchor();
+            flood.assert_nothing_is_paid_twice(seed);
         }
     }
 }
