@@ -50,6 +50,12 @@ The cost is a further trace for each change of cause that displaces another paym
 **The trace was quadratic.** It listed all of a holder's transfers again for each payee. With 25,000 payees of a paid loss the agency's node answered nothing for 119 s.
 Now one walk serves them all, and drops each transfer that is used up or leads to no unpaid loss. The test is `a_paid_loss_that_has_gone_to_many_payees…`. It cost nothing.
 
+## A cheat's forced send
+The same tester found that one loss was granted at every hand if the payer of the forced send had ever spent a cent twice: 240.00 for 120.00. Earlier builds did that too.
+A cheat's forced send is charged to the bad money that he holds, and the rest of its shortfall had no trail, so `passed-on` and `over-loss` never applied.
+Now that rest is an unexplained cause too. A payment is charged to it only after all its payer's other losses, so no export changes. The sends that a cheat awaits count like anybody's.
+The tests are `a_cheats_forced_send_is_not_granted…` and `a_cheats_missing_money…`. The cost is that such a grant can now be refused, as it is for an honest payer's send.
+
 ## What remains
 A grant for a send that is still missing is paid on a person's word, since the node knows neither its amount nor whether it will come. If it comes afterwards, its payee has both.
 When the agency pays, that run and one in which the send never comes have the same blocks, and the rule has no way to take a payment back.

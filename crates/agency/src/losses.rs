@@ -28,7 +28,7 @@ pub struct Losses {
     pub forfeits: Vec<Forfeit>,
     /// For each of those, the flow of its send and those of the payments that fell short with it.
     pub(crate) forfeit_flows: Vec<Vec<Flow>>,
-    /// The same for each forced send whose money is still missing. No export lists these.
+    /// The same for each forced send whose money is still missing, and for any shortfall that nothing else explains. No export lists these.
     pub(crate) unexplained_flows: Vec<Vec<Flow>>,
     /// The sends that those forced sends still await, each with the account that claimed it.
     pub(crate) awaited: BTreeSet<(BlockId, Address)>,
@@ -113,12 +113,17 @@ impl Flow {
 type Place = (usize, usize);
 
 /// Replays the rejected winners, each claim after its send.
+#[derive(Default)]
 struct Replay {
     spends: Vec<DoubleSpend>,
     /// The flows of each send that has been replayed.
     places: BTreeMap<BlockId, Vec<Place>>,
     /// Each account's losses that it has not sent on, in the order in which they are drawn on.
     held: BTreeMap<Address, VecDeque<Place>>,
+    /// Those of `spends` that are the rest of a shortfall which no loss explains, as in a cheat's forced send.
+    remainders: BTreeSet<usize>,
+    /// Each account's losses to those. They are drawn on after all of `held`, so they change no export.
+    held_remainders: BTreeMap<Address, VecDeque<Place>>,
     /// The accounts that may yet turn out to have passed a loss on, or not to have.
     undecided: BTreeSet<Address>,
     /// Each victim and cheat, if the agency seems to have paid for that loss.
@@ -165,8 +170,7 @@ pub(crate) fn follow(Found { forks, forfeits, mut steps, awaited, caps, agency }
         }
     }
 
-    let mut replay =
-        Replay { spends, places, held: BTreeMap::new(), undecided: BTreeSet::new(), made_good: BTreeSet::new() };
+    let mut replay = Replay { spends, places, ..Replay::default() };
     let mut due: Vec<Address> = steps.keys().copied().collect();
     while let Some(account) = due.pop() {
         let Some(steps) = steps.get_mut(&account) else { continue };
@@ -211,7 +215,8 @@ impl Replay {
             let flow = &mut self.spends[fork].flows[index];
             if flow.to == account && flow.fate == Fate::Unclaimed {
                 (flow.fate, flow.lost, flow.is_final) = (Fate::Taken, flow.exposed, flow.is_final && is_final);
-                self.held.entry(account).or_default().push_front((fork, index));
+                let held = if self.remainders.contains(&fork) { &mut self.held_remainders } else { &mut self.held };
+                held.entry(account).or_default().push_front((fork, index));
             }
         }
     }
@@ -239,15 +244,19 @@ impl Replay {
     /// `claim` says whether that claim is final. An unclaimed send uses up its part of those losses all the same, so
     /// that a late claim never changes which double spend a later send is charged to.
     fn fall_short(&mut self, send: Flow, claim: Option<bool>) {
-        if self.held.get(&send.id.account).is_none_or(VecDeque::is_empty) {
-            return;
-        }
-        if !send.is_final || claim == Some(false) {
+        let holds_a_loss = self.held.get(&send.id.account).is_some_and(|held| !held.is_empty());
+        if holds_a_loss && (!send.is_final || claim == Some(false)) {
             self.undecided.insert(send.id.account);
         }
+        let mut rest = send.unexplained();
         for (fork, (parent, cents)) in self.draw(&send, claim) {
+            rest -= cents;
             self.places.entry(send.id).or_default().push((fork, self.spends[fork].flows.len()));
             self.spends[fork].flows.push(Flow { parent: Some(parent), ..send.exposed_to(cents) });
+        }
+        if rest > 0 && send.is_final {
+            self.remainders.insert(self.spends.len());
+            self.add_unexplained(send, rest);
         }
     }
 
@@ -255,9 +264,13 @@ impl Replay {
     /// a cause of its own, which is never listed, so that its payee's payments are not charged to other losses either.
     fn leave_unexplained(&mut self, send: Flow) {
         self.draw(&send, None);
+        self.add_unexplained(send, send.unexplained());
+    }
+
+    fn add_unexplained(&mut self, send: Flow, cents: u64) {
         let BlockId { account, seq, .. } = send.id;
         self.places.entry(send.id).or_default().push((self.spends.len(), 0));
-        let flows = vec![send.exposed_to(send.unexplained())];
+        let flows = vec![send.exposed_to(cents)];
         self.spends.push(DoubleSpend { account, seq, is_final: false, flows });
     }
 
@@ -265,19 +278,21 @@ impl Replay {
     /// how much of that double spend's money it had.
     fn draw(&mut self, send: &Flow, claim: Option<bool>) -> BTreeMap<usize, (usize, u64)> {
         let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
-        let Some(held) = self.held.get_mut(&send.id.account) else { return parts };
         let mut short = send.unexplained();
-        while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
-            let flow = &mut self.spends[fork].flows[parent];
-            let part = short.min(flow.lost - flow.sent_on);
-            parts.entry(fork).or_insert((parent, 0)).1 += part;
-            short -= part;
-            match claim {
-                Some(_) => flow.lost -= part,
-                None => flow.sent_on += part,
-            }
-            if flow.lost == flow.sent_on {
-                held.pop_front();
+        let queues = [&mut self.held, &mut self.held_remainders];
+        for held in queues.into_iter().filter_map(|held| held.get_mut(&send.id.account)) {
+            while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
+                let flow = &mut self.spends[fork].flows[parent];
+                let part = short.min(flow.lost - flow.sent_on);
+                parts.entry(fork).or_insert((parent, 0)).1 += part;
+                short -= part;
+                match claim {
+                    Some(_) => flow.lost -= part,
+                    None => flow.sent_on += part,
+                }
+                if flow.lost == flow.sent_on {
+                    held.pop_front();
+                }
             }
         }
         parts

@@ -193,10 +193,11 @@ impl LossSearch {
                 }
                 _ => None,
             },
-            // A cheat's missing source is most likely invented, and must not keep his payees from being compensated.
-            Verdict::Unfunded if status.is_final && self.walk.awaits_money && !lattice.is_cheat(record.account) => {
+            Verdict::Unfunded if status.is_final && self.walk.awaits_money => {
                 self.found.awaited.extend(self.walk.awaited.drain(..).map(|source| (source, account)));
-                self.read_unfunded(lattice, at).map(Step::Forced)
+                // A cheat's missing source is most likely invented, and must not keep his payees from being compensated.
+                let step = if lattice.is_cheat(record.account) { Step::Unfunded } else { Step::Forced };
+                self.read_unfunded(lattice, at).map(step)
             }
             Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),
             Verdict::BadSource => {

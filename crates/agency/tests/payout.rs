@@ -849,6 +849,60 @@ fn a_paid_loss_that_has_gone_to_many_payees_is_traced_in_about_the_time_that_it_
     assert_eq!(agency.pay_losses(&town), Vec::from_iter((3..3 + PAYEES).map(|payee| (payee, Err(Fault::OverLoss)))));
 }
 
+/// Account 2 has spent one cent twice. It pays account 3 out of a missing send, whose id comes first, and that is forced.
+fn forced_send_of_a_cheat() -> (Town, BlockId, BlockId) {
+    let mut town = Town::new(&[120, 1, 0, 0, 0]);
+    let before = town.heads[2];
+    let winner = town.pay(2, 0, 1);
+    town.anchor();
+    town.heads[2] = before;
+    town.pay(2, 5, 1);
+    town.heads[2] = winner;
+    let late = claim_early(&mut town, 2, 1, 120);
+    let missing = town.fixture.network.id(&Block::after(&town.heads[1], late));
+    let forced = town.pay(2, 3, 120);
+    assert!(town.lattice.is_cheat(town.account(2)));
+    (town, missing, forced)
+}
+
+#[test]
+fn a_cheats_forced_send_is_not_granted_at_every_hand() {
+    for is_grant_first in [true, false] {
+        let ((mut town, missing, forced), mut agency) = (forced_send_of_a_cheat(), Agency::default());
+        town.anchor();
+        assert_eq!(agency.grant(&town, missing, 2, 120), Err(Fault::PassedOn));
+        if is_grant_first {
+            assert_eq!(agency.grant(&town, forced, 3, 120), Ok(()));
+        }
+        let onward = town.pay(3, 4, 100);
+        town.anchor();
+        if is_grant_first {
+            assert_eq!(agency.grant(&town, onward, 4, 100), Err(Fault::OverLoss));
+        } else {
+            assert_eq!(agency.grant(&town, forced, 3, 120), Err(Fault::PassedOn));
+            assert_eq!(agency.grant(&town, forced, 3, 20), Ok(()));
+            assert_eq!(agency.grant(&town, onward, 4, 100), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_cheats_missing_money_does_not_keep_another_loss_out_of_the_export() {
+    let (mut town, mut agency) = (Town::new(&[50, 50, 120, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 4, 50);
+    // A second claim of one send makes account 2 a cheat.
+    claim_early(&mut town, 2, 3, 120);
+    claim_early(&mut town, 2, 3, 120);
+    let forced = town.pay(2, 4, 170);
+    let onward = town.pay(4, 5, 170);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(5, Ok(50))]);
+    assert_eq!(agency.grant(&town, forced, 4, 51), Err(Fault::PassedOn));
+    assert_eq!(agency.grant(&town, forced, 4, 50), Ok(()));
+    assert_eq!(agency.grant(&town, onward, 5, 71), Err(Fault::InExport));
+    assert_eq!(agency.grant(&town, onward, 5, 70), Ok(()));
+}
+
 /// The residents of a [`Flood`]. Accounts 1 and 2 cheat, and each of the accounts after these makes one late payment.
 const RESIDENTS: std::ops::Range<usize> = 3..8;
 const LATE_PAYERS: std::ops::Range<usize> = 8..12;
