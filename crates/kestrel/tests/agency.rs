@@ -231,6 +231,23 @@ fn a_key_that_an_earlier_build_would_not_find_makes_that_build_refuse_the_folder
     }
 }
 
+/// One build signed under the newer keys and wrote no marker. Deleting the marker gives the folder that it left.
+#[test]
+#[should_panic(expected = "an earlier build would mint it again")]
+fn such_a_key_that_was_signed_without_the_marker_gets_one() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 5 --name 'Große Flut' --data net/all");
+    machine.kill("net/all");
+    let marker = machine.dir.path().join("net/all/wallet-keys.log");
+    fs::remove_file(&marker).unwrap();
+    machine.start(AGENCY);
+    assert!(marker.exists(), "an earlier build would mint it again");
+}
+
 #[test]
 fn a_double_spend_is_exported_audited_and_made_good_once() {
     let mut machine = Machine::new();
