@@ -335,9 +335,12 @@ Six of 26,000 fresh seeds failed.
 
 None of these added an allowance to a check.
 
-Two of the next 6,000 or so seeds, at 1278783, failed too. Neither has been traced, and neither has a test.
+Two of the next 6,000 or so seeds, at 1278783, failed too. In both the check was wrong.
 
-| Seed | What the check said | What is known |
-|---|---|---|
-| 3905102721910 | A retry was answered with `saved`, and no other device had the payment durably. | Its light witness had lost power just after a new ledger key, with no fault of its disk, and still named a later block of the payer's. It may have kept those blocks without the leaf that they rest on, which the check may not count. |
-| 3905102721650 | A cheat's payment went from `unfunded` to `waiting`, both provisional, as a full node changed its owner's store. | It fails at 7ae947d4 too. No money had moved. |
+| Seed | What the check said | Cause | What it requires now |
+|---|---|---|---|
+| 3905102721910 | A retry was answered with `saved`, and no other device had the payment durably. | A new ledger key had voided the leaf that the light witness's copy rested on. Its disk still had blocks 12 to 19, set aside with their signatures. The payment was 13, and both ledger processes had all up to 12, which was anchored. The check wanted the whole chain on one disk. | After void checkpoints, a light witness also counts if its synced disk has set aside every block of the chain that is not anchored. |
+| 3905102721650 | A cheat's payment went from `unfunded` to `waiting`, both provisional, as a full node changed its owner's store. | The stand-in had it as final and `unfunded`, and had forgotten the entry, since that seed's history holds one. The check read "not listed" as `waiting`. A client is told to ask again while the payment is looked up. | A provisional payment may be unlisted only if the stand-in's blocks give the true final verdict, its history is full, and a look-up is pending or gives that verdict. |
+
+Each check now accepts one case more, and neither case is counted. With them both seeds pass at 1278783. Later changes have dealt them afresh, so a replay shows nothing.
+The directed tests of that behaviour are `a_witness_delivers_the_blocks_that_rested_on_a_void_leaf…` and `a_rejected_payment_that_her_stand_in_has_forgotten…`, in which the stand-in forgets just after the change.

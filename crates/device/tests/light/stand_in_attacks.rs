@@ -636,3 +636,26 @@ fn an_archived_provisional_payment_keeps_its_verdict() {
     mesh.throughout(200, |mesh| mesh.balance(OWNER) == BALANCE + 50 && mesh.is_claimed(OWNER, &send));
     assert!(mesh[OWNER].has_stand_in());
 }
+
+/// Her lattice has these as provisional, and the stand-in has room for one of them once they are final (seed 3905102721650).
+#[test]
+fn a_rejected_payment_that_her_stand_in_has_forgotten_is_looked_up() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.configure(OWNER, Config { light_history: 1, ..Config::DEFAULT });
+    mesh.town.send(STRANGER, OTHER, BALANCE);
+    let sends = [1, 2, 3].map(|cents| mesh.town.send(STRANGER, OWNER, cents));
+    mesh.publish_to(OWNER);
+    mesh.publish_to(GATEWAY);
+    mesh.wait(5);
+    assert!(sends.iter().all(|send| mesh.verdict(OWNER, send) == Some(Verdict::Unfunded)));
+    begin_to_fall_behind(&mut mesh);
+    mesh.within(200, |mesh| mesh[OWNER].has_stand_in());
+    mesh.within(30, |mesh| sends.iter().any(|send| mesh[OWNER].payment(send).is_none()));
+    for send in sends {
+        mesh.within(60, |mesh| match mesh[OWNER].look_up_payment(&send) {
+            Lookup::Found(it) if it.is_final && it.verdict == Verdict::Unfunded => true,
+            Lookup::Pending => false,
+            other => panic!("she is told {other:?}"),
+        });
+    }
+}
