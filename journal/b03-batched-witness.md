@@ -79,7 +79,8 @@ Their owners wait up to 20 s longer than that takes, or than the circuit takes t
 ## What remains
 - The announcement must reach the ledger within her 6 s, as the block had to. It shares a circuit's stream with the blocks that were sent ahead before it.
 - She waits for at most 120 s, so a block that has overflowed the queue, and then waits for three batches or more, can still come too late. That is [the limit of all hearsay](b03-light-witness.md#what-remains).
-- The queue has 256 accounts. Those that are pushed out while the witness has no route, or that a start does not find, are neither sent ahead nor announced. That follows from reading, and has no test.
+- The queue has 256 accounts. Those that are pushed out while the witness has no route, or that a start does not find, are neither sent ahead nor announced. That was found by reading.
+  `nor_does_one_whose_cut_off_witness_has_more` is expected to fail, and with one payer fewer it passes. There the others have taken their own blocks to the gateway. When they had not, all the blocks reached the ledger within a second.
 - A gateway that has over 16 head queries at once answers the rest itself, and knows only of the announcements that have passed through it. `nor_does_a_payer_who_starts_with_many_others…` is expected to fail.
   If it passed every query on, any key could fill its uplink. So the ledger would have to pass announcements down to its gateways. The present message cannot do that: a released build would send it back up, and no account would ever expire.
   A prototype of about 25 lines added a second optional message, with the same filter, which the ledger sends at most twice a second and a gateway only remembers. That test then passed, and so did the two with a liar. Nothing else was run.

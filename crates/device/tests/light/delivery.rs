@@ -286,6 +286,45 @@ fn nor_does_a_payer_whose_witness_has_restarted() {
     assert_next_payment_follows(&mut mesh, paid);
 }
 
+/// After her, so many light wallets pay beside the witness while it is cut off, and take their own payments to the gateway.
+/// The witness then gets a route.
+fn pay_before_crowd_beside_cut_off_witness(crowd: usize) {
+    let first = FAR_TRADER + 3;
+    let mut mesh = Mesh::new(&format!("LGFGFFll{}", "l".repeat(crowd)));
+    mesh.chain(&[FAR_TRADER, FAR_TRADER + 1, FAR_TRADER + 2, GATEWAY, LEDGER, OTHER_GATEWAY]);
+    (first..first + crowd).chain([OWNER]).for_each(|payer| mesh.join(payer, WITNESS));
+    mesh.wait(20);
+    mesh[OWNER].sync().unwrap();
+    let (disk, nobody) = (mesh.backup(OWNER), mesh.town.heads.len() - 1);
+    let paid = mesh.pay(OWNER, GATEWAY, 5);
+    mesh.within(2, |mesh| mesh.is_saved(OWNER, &paid));
+    mesh.start_from(OWNER, disk);
+    let later = Vec::from_iter((first..first + crowd).map(|payer| (payer, mesh.pay(payer, nobody, 1))));
+    mesh.within(2, |mesh| later.iter().all(|(payer, id)| mesh.is_saved(*payer, id)));
+    for (payer, _) in &later {
+        mesh.cut_off(*payer);
+        mesh.join(*payer, GATEWAY);
+    }
+    mesh.within(60, |mesh| later.iter().all(|(_, id)| mesh.is_final(FAR_TRADER, id)));
+    (first..first + crowd).for_each(|payer| mesh.cut_off(payer));
+    trade(&mut mesh);
+    mesh.join(WITNESS, FAR_TRADER);
+    mesh.join(OWNER, OTHER_GATEWAY);
+    assert_next_payment_follows(&mut mesh, paid);
+}
+
+#[test]
+fn nor_does_a_payer_whose_cut_off_witness_has_255_other_payers() {
+    pay_before_crowd_beside_cut_off_witness(255);
+}
+
+/// The witness remembers 256 accounts, so her block is neither sent ahead nor announced.
+#[test]
+#[should_panic(expected = "she has signed over her saved payment")]
+fn nor_does_one_whose_cut_off_witness_has_more() {
+    pay_before_crowd_beside_cut_off_witness(256);
+}
+
 /// Her gateway answers her itself, since it has passed on all the head queries that it may.
 #[test]
 #[should_panic(expected = "she has signed over her saved payment")]
