@@ -200,3 +200,25 @@ Three failures of the suite itself had these causes:
 - `bounced_payment_stops_the_gateway` used 5.1 s of processor time against a limit of 5, and 4.97 s at cb9be45. The prover looked every block of a lost branch up among its milestones, and now looks up only those that can be there. It is still near its limit: on a saturated machine it took 5.5 s after that.
 - The map of `kestrel sim --stay` sometimes failed to stage a second double spend. It cut the valleys off while one of the cheat's phones was still comparing its chain, and now waits for that. Why that phone's wait has become longer was not isolated.
 - A new test of the ledger used PostgreSQL while another suite changed the server's settings, and now takes its turn with those.
+
+## A fifth reading
+The changes since 7ae947d4, each by a tester who had not written it.
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| 200e12bc | `history.py` counts an order that a 503 calls signed | No: it missed four planted lies. Three are caught since 64568ad7, and were tried. The change for the fourth has not been read. |
+| c22da96c | `history.py` lets a payment be called a cheat's if his unsettled send is in its past | The old check was wrong, and the new one was too wide. It is narrowed, and is **still an excuse, and not counted**: it holds before the rival is signed, and never ends on a light third party. In one record it checks 767 answers of 1,097. |
+| e930b4cb | A light wallet no longer pays a silent new neighbour at once | It asserted nothing of that order. It now requires the refusal, and the payment once the link is down. |
+| f1d9c9c1 | The `postgres` suite runs alone | Yes. |
+| daeeefd0 | A payer hangs, where she had died | It lost the case of a dead payer whose run the road drops. See below. |
+| 3d06b43c | The ledger's golden entries | Yes on the encoding. No test shows that the released build reads the new entries; on real processes it does. |
+| e1adaaaa, 4b198b63 | The tests of payouts, and of the guide | Yes, or stricter. |
+| ab4ed714, 0132590a | The simulation's replay before a new key, and its timing of offers | Yes. The old checks were wrong. |
+| febc80df | A light witness counts if it has set aside the unanchored blocks | Yes against the promise. It compares only ids, applies after any void checkpoint, and is not counted. |
+| 6b15fdae | A stand-in may have forgotten a final payment | Nearly. A pending look-up is accepted and not followed up, and the case is not counted. |
+
+The dead payer's case was put back with the road dropping her run from the start, and failed: the check was `pending` for 127 s, which breaks P54. Its limit was then raised to 150 s, and a reader objected.
+So the limit of 60 s is back, as a test that is expected to fail. A check does not end while answers about other payments come, or a burst could get spent money past it. A second test requires that the payment is never accepted.
+
+`history.py` also takes a look-up of a payment for a listing of it, and so once reported P47 wrongly. That was left, since it errs on the strict side.
+Three planted bugs no longer compiled, though `planted/run --check` passed, since that only looks for their places. They are refitted.

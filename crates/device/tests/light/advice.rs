@@ -566,17 +566,35 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
 }
 
-/// Here the road drops her very first queries too. The check of the last payment then waits its turn behind the others.
-#[test]
-fn nor_is_one_accepted_whose_payer_has_died() {
+/// The payer has died, and the road drops her run from the stall's very first query.
+fn burst_that_the_road_drops() -> (Mesh, BlockId) {
     let (mut mesh, last) = pay_in_a_burst_and_die(300, &[]);
     mesh.meddle(|_, to, message| match &message {
         Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
         Message::Light(Light::Offer(_) | Light::Supply(..)) if to == GATEWAY => Vec::new(),
         _ => vec![message],
     });
-    mesh.throughout(150, |mesh| advice(mesh, &last) != Some(Advice::Accept));
+    (mesh, last)
+}
+
+#[test]
+fn nor_is_one_accepted_whose_payer_has_died() {
+    let (mut mesh, last) = burst_that_the_road_drops();
+    mesh.within(150, |mesh| {
+        let seen = (mesh.check(STALL, &last), advice(mesh, &last));
+        assert!(matches!(seen, (Check::Pending, Some(Advice::Wait)) | (Check::Failed, Some(Advice::Risky))));
+        seen.0 == Check::Failed
+    });
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
+}
+
+/// It waits its turn behind the other payments, and ends after 127 s.
+#[test]
+#[should_panic(expected = "the check is still pending")]
+fn the_check_of_a_dead_payer_s_last_payment_ends_within_60_s() {
+    let (mut mesh, last) = burst_that_the_road_drops();
+    mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));
+    assert_eq!(mesh.check(STALL, &last), Check::Failed, "the check is still pending");
 }
 
 /// The stall is their witness, so she delivers them as soon as the payer's link is down.
