@@ -3,6 +3,11 @@
 **How it showed.** A tester merged two valleys of about 2,700 blocks each, with one cheat, on real processes (P11). The ledger had nothing provisional after 40 s. Two light wallets still had hundreds of `unfunded` payments that were not final,
 and settled one or two a second, for some 40 KB each. Six of ten runs took over 300 s, at 7ae947d as well as later, on a loaded machine. After a new ledger key, or an old or empty disk, such a wallet tells no balance meanwhile. No answer was wrong.
 
-**Cause.** It is not known. The tester's guess is that each needs a proof of its own, and that few fit in a report.
+**Cause.** Her leaf shows at most 256 items of each list, and in the test 512 rejected payments are final within a second. She asks for a proof of each of the others, 8 or 16 in a query.
+The reports are then up to 45 KB or more, and each settles about one payment. By reading, such a proof has every block from the send to its payer's leaf (`add_settled` in the proof builder),
+and a report takes no further proof once it has 32 KB (`ENOUGH_BYTES` in `light/src/server/subscription.rs`). The next report brings nearly the same blocks again, so the bytes grow with the square of the count.
+That was traced in the test, and not in the tester's runs, whose rate and report size it matches.
+
+**Test.** `so_are_hundreds_of_rejected_payments` in `device/tests/light/losses.rs` is expected to fail: over 300 of 1,400 are not final after 300 s, on a link of 100 KB/s. Its control has as many applied payments.
 
 **Fix.** None was tried. It was found late.

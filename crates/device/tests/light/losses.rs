@@ -328,3 +328,49 @@ fn payments_that_she_holds_as_applied_are_lost_though_no_node_has_their_signatur
         }
     }
 }
+
+/// She and a stranger have paid each other 1,400 times in a cut-off valley, and the ledger has now settled that.
+/// Returns how many of those payments she does not call final after 300 s at a gateway.
+fn payments_left_open_after_a_merge(verdict: Verdict) -> usize {
+    let mut mesh = Mesh::new("LGll");
+    if verdict == Verdict::Unfunded {
+        [STRANGER, STALL].into_iter().for_each(|payer| _ = mesh.town.send(payer, CHEAT, BALANCE));
+    }
+    let mut sends = Vec::new();
+    for (payer, payee) in [(STRANGER, STALL), (STALL, STRANGER)].repeat(700) {
+        let source = mesh.town.send(payer, payee, 2);
+        mesh.town.sign(payee, Body::Receive { source });
+        sends.push(source);
+    }
+    // She gets her chain from the gateway while it is cut off.
+    mesh.publish_to(GATEWAY);
+    mesh.lose_disk(STALL);
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(1);
+    _ = mesh[STALL].overrule_wait();
+    mesh.wait(60);
+    assert!(sends.iter().all(|send| mesh[STALL].payment(send).is_some_and(|it| !it.is_final)));
+    mesh.cut_off(STALL);
+
+    mesh.town.anchor();
+    mesh.publish();
+    assert!(
+        sends.iter().all(|send| mesh[GATEWAY].payment(send).is_some_and(|it| it.is_final && it.verdict == verdict))
+    );
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.limit_rate(GATEWAY, STALL, 100_000);
+    mesh.wait(300);
+    sends.iter().filter(|send| !mesh[STALL].payment(send).unwrap().is_final).count()
+}
+
+#[test]
+fn hundreds_of_applied_payments_are_final_within_300_s_of_a_merge() {
+    assert_eq!(payments_left_open_after_a_merge(Verdict::Applied), 0);
+}
+
+/// Her leaf shows only some. Each of the others takes a report of its own, with its payer's blocks up to his leaf.
+#[test]
+#[should_panic(expected = "rejected payments are not final")]
+fn so_are_hundreds_of_rejected_payments() {
+    assert_eq!(payments_left_open_after_a_merge(Verdict::Unfunded), 0, "rejected payments are not final");
+}
