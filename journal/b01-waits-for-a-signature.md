@@ -71,4 +71,5 @@ A rebuilt ledger still lacks a last signature in three cases. An old disk then n
 | was settled by an earlier build | None is possible once no device has the signature: the block then [looks like a forgery](b01-replaced-ledger-key.md#what-remains). |
 
 A tester found a fourth case on real processes. `replace-ledger` skips a database whose last checkpoint an earlier side has, and so misses signatures that only the database has. Naming a backup or a mirror first avoids that.
-Reading it all the same would hold a second copy of the whole history in memory. Reading only its signatures was not tried, and no test has this case.
+Reading it all the same would hold a second copy of the whole history in memory. Reading only its signatures was not tried.
+`replaced_ledger_misses_the_signature_in_a_backup` in `regressions/disks.py` shows it, and is expected to fail.

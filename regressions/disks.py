@@ -422,6 +422,38 @@ def old_disk_needs_a_person_after_the_ledger_is_rebuilt(binary, trigger):
 
 
 @case
+def replaced_ledger_misses_the_signature_in_a_backup(binary, trigger):
+    """Her last payment is settled, and only a backup has its signature. Trigger: a level gateway is named before the backup."""
+    with Mesh(binary) as mesh:
+        ledger = mesh.ledger()
+        gateway = mesh.node(1, "all").start(ledger)
+        wallet = mesh.node(3).start(gateway, light=True)
+        wallet.await_final(wallet.pay(mesh.stranger, 1, "before"))
+        wallet.back_up()
+        wallet.await_final(first := wallet.start(gateway, light=True).pay(mesh.stranger, 2, "forgotten"))
+        wallet.lose_disk(to_backup=True)
+        gateway.kill()
+        other = mesh.node(2, "all").start(ledger)
+        other.await_final(first)
+        other.stop(), ledger.stop()
+        backup, new = mesh.folder / "backup", mesh.folder / "new"
+        subprocess.run([binary, "backup", backup, "--data", ledger.data], check=True, capture_output=True)
+        sides = [other.data, backup] if trigger else [backup, other.data]
+        command = ["replace-ledger", new, "--network", mesh.forged / "network.json", "--key", mesh.forged / "keys/0.key"]
+        subprocess.run([binary, *command, "--side", sides[0], "--side", sides[1]], check=True, capture_output=True)
+        shutil.rmtree(ledger.data)
+        (new / "ledger").rename(ledger.data)
+        ledger.flags[ledger.flags.index("--key") + 1] = new / "ledger.key"
+        other.start(ledger.start()).await_final(first)
+        wallet.start(other, light=True)
+        deadline = time.monotonic() + 60
+        rig.wait_for(lambda: (wallet.status() or {}).get("may_sign") or time.monotonic() > deadline, 90, "status")
+        if not wallet.status()["may_sign"]:
+            return f"she still waits for {wallet.status()['waits_for']}"
+        return fork(other, first, wallet.pay(mesh.stranger, 3, "new"))
+
+
+@case
 def old_disk_waits_only_for_its_old_neighbours(binary, trigger):
     """Two neighbours are in range from the start. Trigger: the one that knows less was there when the copy was made."""
     with Mesh(binary) as mesh:
