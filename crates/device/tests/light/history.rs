@@ -490,3 +490,47 @@ fn a_whole_history_holds_up_the_denial_of_an_unknown_payment_for_a_second_at_mos
         mesh.throughout(100, |mesh| mesh[WALLET].look_up_payment(&never_signed) == Lookup::Absent);
     }
 }
+
+/// A stall's client asks about a payment all the time, from before it has reached her. Her node is cut off.
+fn is_seen_though_she_asks(kinds: &str, has_lost_disk: bool, asks: bool) -> bool {
+    const NODE: usize = 1;
+    let mut mesh = Mesh::new(kinds);
+    mesh.chain(&[LEDGER, NODE, WALLET]);
+    if has_lost_disk {
+        let old = mesh.pay(NODE, WALLET, 1);
+        mesh.within(20, |mesh| mesh.is_claimed(WALLET, &old));
+        mesh.wait(20);
+        mesh.lose_disk(WALLET);
+        mesh.configure(WALLET, Config { light_history: 0, ..Config::DEFAULT });
+        mesh.join(NODE, WALLET);
+        mesh.within(130, |mesh| mesh[WALLET].may_sign());
+        mesh.configure(WALLET, Config::DEFAULT);
+    }
+    mesh.wait(10);
+    let send = mesh.pay(PAYER, WALLET, 7);
+    mesh.is_settling = false;
+    let lacks = |mesh: &mut Mesh| {
+        _ = asks.then(|| mesh[WALLET].look_up_payment(&send));
+        mesh[WALLET].payment(&send).is_none()
+    };
+    mesh.throughout(1, lacks);
+    mesh.cut(LEDGER, NODE);
+    mesh.join(PAYER, NODE);
+    (0..2000).any(|_| {
+        mesh.step();
+        !lacks(&mut mesh)
+    })
+}
+
+#[test]
+fn asking_about_a_payment_does_not_keep_it_from_her() {
+    for kinds in ["LFFl", "LGFl"] {
+        assert!(is_seen_though_she_asks(kinds, false, true), "{kinds}");
+    }
+}
+
+#[test]
+fn nor_does_it_if_her_history_is_not_whole() {
+    assert!(is_seen_though_she_asks("LGFl", true, false), "the control");
+    assert!(is_seen_though_she_asks("LGFl", true, true), "she does not see it");
+}

@@ -131,6 +131,11 @@ impl Lookups {
         sought.stage
     }
 
+    /// Whether a client has lately asked about this payment.
+    pub fn has(&self, send: &BlockId) -> bool {
+        self.sought.contains_key(send)
+    }
+
     /// Whether they have had no query for so long that they may join one about watched blocks. On a slow route some of
     /// those are always due.
     pub fn is_passed_over(&self, clock: &Clock) -> bool {
