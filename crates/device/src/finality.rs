@@ -47,6 +47,8 @@ pub(crate) struct EarlierFinality {
     pub has_overruled: bool,
     /// None while the owner may not sign.
     at_ready: Option<AtReady>,
+    /// Whether she has signed in this run, even if her comparison has begun again since.
+    has_signed: bool,
     /// Whether a light wallet has had its first verdicts.
     has_verdicts: bool,
     /// The payments that a node had called final by then, though no proof had come. A relay may have dropped that.
@@ -145,8 +147,12 @@ impl<D: Disk> Device<D> {
             (earlier.is_old_disk, earlier.head_at_start) = (true, Some(head));
             earlier.awaits_income = Some(returned_claims::Wait::default());
             // She may have been ready already. What has come back is no new payment, and no verdict so far was about it.
-            (at_ready, earlier.has_verdicts) = (None, false);
+            // If she has signed in this run it is a rival of hers, and she may not be ready again for minutes.
+            if !earlier.has_signed {
+                (at_ready, earlier.has_verdicts) = (None, false);
+            }
         }
+        earlier.has_signed |= owner.has_signed();
         earlier.at_ready = at_ready;
         let Some(Account { earlier_finality: earlier, .. }) = &self.account else { return };
         let awaited = self.root_of_first_verdicts(earlier);
