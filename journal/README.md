@@ -208,5 +208,6 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | | [The promises, checked a fourth time](promise-check-4.md) |
 | | [The promises, checked a fifth time](promise-check-5.md) |
 | | [The promises, checked a sixth time](promise-check-6.md) |
+| | [The promises, checked a seventh time](promise-check-7.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |

@@ -28,3 +28,5 @@ If the new key voids a checkpoint that the node has counted, it now [switches](.
 If the walker meets a light wallet of the village, that takes the new key at once, and passes it on. Payments whose proofs rest on a leaf under the old key are then signed, but their light payees do not see them until a walker has brought newer leaves or checkpoints.
 No money is lost. This is older than both fixes. `so_does_it_when_she_has_shown_it_to_a_light_wallet` is expected to fail.
 Going on with the old leaves would let [a thief of the old key](b01-replaced-ledger-key.md) invent money, which is what a new key is for. Refusing such an order before it is signed would spare the payer, and was not tried.
+
+A second tester found that any large bundle makes the full node follow the key, even one from another cut-off valley that has no checkpoint. The village is then in the same state. Waiting for a bundle with checkpoints was not tried, and no test has that trigger.

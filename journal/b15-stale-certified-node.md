@@ -22,3 +22,5 @@
 **Cost.** Such a wallet withholds its balance and its earlier provisional payments until the kiosk has that root, a walker brings her leaf, or she overrules after two minutes. She can trade meanwhile.
 
 **Tried against it.** A second tester had her become ready first, beside a kiosk that had never heard of the payment. When that came back she took it for a new one, and her first verdicts still stood. Both are now taken afresh whenever blocks of hers come back. The same test has that order, on both roles.
+
+That stopped the story of `kestrel sim` in every run. The cheat's phone took its owner's rival block for a sign of an old disk, and withheld its verdicts. They are now taken afresh only if she has not signed in this run. `browser/sim.test.js` shows that.

@@ -14,3 +14,10 @@ Most questions about an unknown id are about a payment that is on its way. So it
 ## What remains
 - Her history lacks the payment until somebody asks for its id (`…is_listed_unasked`, expected to fail). Listing it unasked was not tried: leaves or reports would have to name such sends, which changes the protocol.
 - With no route she still answers 404 at once, since nothing tells that id from one that was never signed. So she does on a route that takes over a second, until the node's answer has come.
+
+## Asking about a payment hid it
+**How it showed.** `old_write_off_hides_a_new_loss` failed with this fix, and a tester found the same. A client asked a light stall for a payment's id just before it reached her cut-off node. She then did not see it for two minutes, or for as long as the client went on asking.
+
+**Cause.** A node does not list a payment as incoming if the query names it, and a look-up names it and fetches only a final one. That was already so for a wallet whose history is not whole, and this fix made it so for all.
+
+**Fix.** A payment that is being looked up, and that the node holds as provisional, is taken as listed. The tests are `asking_about_a_payment_does_not_keep_it_from_her` and `nor_does_it_if_her_history_is_not_whole`. It costs nothing. No tester has tried to break it.

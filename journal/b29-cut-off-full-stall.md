@@ -99,3 +99,9 @@ To excuse every `waiting` from a node that is behind the payer's leaf would cure
 
 Money that she has *received* elsewhere since the stall was cut off cannot be spent there, since her wallet has no block of its payer's. In range she is refused before she signs. If she signs out of range, that payment
 is `waiting` at the stall until it has caught up (`money_from_town_that_she_has_signed_away…`, expected to fail). A full node's stand-in asks the question too, but gives no settled blocks.
+
+## A traveller's final money
+A tester of the last fix found, on real processes, that it makes more honest payments Risky. A kiosk that has a traveller's settled blocks judges her send by its own old view, and a stall heeds any warning.
+So her payment is Risky, though final money covers it, if she had that from another traveller who was paid in town, or from a cheat whom the kiosk knows. Before the fix the kiosk had no opinion, and the payment was accepted unchecked.
+
+No money is lost. The fix stays, since without it a cheat who has been to town can spend the same money at every stall. No cure was tried. `a_traveller_s_final_money_is_not_risky…` has the first form, and is expected to fail.

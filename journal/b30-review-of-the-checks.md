@@ -215,6 +215,7 @@ The changes since 7ae947d4, each by a tester who had not written it.
 | e1adaaaa, 4b198b63 | The tests of payouts, and of the guide | Yes, or stricter. |
 | ab4ed714, 0132590a | The simulation's replay before a new key, and its timing of offers | Yes. The old checks were wrong. |
 | febc80df | A light witness counts if it has set aside the unanchored blocks | Yes against the promise. It compares only ids, applies after any void checkpoint, and is not counted. |
+| 0defc296, a6be45c3 | The tests of a cut-off stall | Yes, but for one that had required the restriction which the fix deletes. |
 | 6b15fdae | A stand-in may have forgotten a final payment | Nearly. A pending look-up is accepted and not followed up, and the case is not counted. |
 
 The dead payer's case was put back with the road dropping her run from the start, and failed: the check was `pending` for 127 s, which breaks P54. Its limit was then raised to 150 s, and a reader objected.

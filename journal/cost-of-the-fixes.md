@@ -51,5 +51,30 @@ This is the bounded wait for hearsay that every start has, and it is left as it 
 It can stop only an owner who has not signed since her start, and only within the 120 s that a start gives to all hearsay. The whole of this run lies in that time, for every phone.
 A larger filter would make it rarer, but is another message on every link of the route, and was not tried.
 
+## At the end
+90d92a27 against 30086d5, in turn, three times each, on a machine with 32 cores that ran nothing else. The merge is a tenth of `halves`. Every answer was right, and all 677 orders of each run were saved.
+The later fixes were not timed.
+
+| | 30086d5 | 90d92a27 |
+|---|---|---|
+| `halves` at a tenth: time to agree | 39.1-40.1 s | 39.1-39.7 s |
+| The same: bytes on the link | 680-682 KB | 687-690 KB |
+| 200 phones: time to saved, at the median | 0.12 s | 0.23-0.24 s |
+| The same, at p99 | 0.47-0.52 s | 0.81-0.95 s |
+| Time to final, at the median | 7.8-8.7 s | 7.4-8.1 s |
+| The same, at p99 | 13.8-16.9 s | 14.0-15.7 s |
+| The median light wallet's radio | 55-62 KB | 56-62 KB |
+| The largest light wallet's heap | 2.6-2.7 MB | 3.1 MB |
+
+`road` held every promise on three fresh seeds at that commit. Seed 52361, which had failed, was not run again.
+
+| Seed | All right after the last fault | Orders saved | Median radio | To final: median, p99 | To saved: p99 |
+|---|---|---|---|---|---|
+| 994976 | 77 s | 8,437 of 8,486 | 1.86 MB | 84 s, 176 s | 7.5 s |
+| 86471 | 78 s | 8,423 of 8,457 | 1.50 MB | 68 s, 159 s | 5.8 s |
+| 784791 | 69 s | 8,393 of 8,427 | 1.64 MB | 49 s, 147 s | 5.7 s |
+
+One full-size `halves` merged at 12787837, with every dump right. It took 436 s and 7.5 MB, on a machine that was heavily loaded.
+
 ## Formats
 The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.

@@ -329,6 +329,34 @@ fn money_that_a_traveller_has_received_in_town_is_not_risky_when_it_is_spent_aga
     assert_ne!(check_of_money_spent_again(mesh, BALANCE + 200), Check::Failed, "honest money is risky");
 }
 
+/// She earns money in the village, and passes it on in town to her friend, who comes home with her and spends it.
+fn check_of_money_that_was_settled_in_town(is_paid_in_town: bool) -> Check {
+    let mut mesh = beside_cut_off_kiosk(|_| {});
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 2000);
+    for traveller in [PAYER, FRIEND] {
+        mesh.cut_off(traveller);
+        mesh.join(GATEWAY, traveller);
+    }
+    mesh.wait(130);
+    if is_paid_in_town {
+        pay_and_await_claim(&mut mesh, GATEWAY, PAYER, 5);
+    }
+    pay_and_await_claim(&mut mesh, PAYER, FRIEND, BALANCE + 1500);
+    mesh.wait(130);
+    [PAYER, FRIEND].into_iter().for_each(|traveller| mesh.cut_off(traveller));
+    mesh.chain(&[PAYER, STALL, FRIEND, NEIGHBOUR]);
+    mesh.wait(20);
+    check_of_payment(&mut mesh, PAYER, NEIGHBOUR, 1);
+    check_of_payment(&mut mesh, FRIEND, NEIGHBOUR, BALANCE + 1000)
+}
+
+#[test]
+#[should_panic(expected = "final money is risky")]
+fn a_traveller_s_final_money_is_not_risky_for_where_it_came_from() {
+    assert_ne!(check_of_money_that_was_settled_in_town(false), Check::Failed, "the control");
+    assert_ne!(check_of_money_that_was_settled_in_town(true), Check::Failed, "final money is risky");
+}
+
 #[test]
 fn village_money_is_not_risky_because_she_has_also_received_some_in_town() {
     let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
