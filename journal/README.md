@@ -103,6 +103,7 @@ the fix cost. [The README](../README.md#known-issues) lists what is still open.
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
 | B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |
+| B8 | [Keys that were signed without the marker (open)](b08-keys-signed-without-the-marker.md) |
 | B8 | [The paying node took the cap and the loss from the file](b08-cap-from-the-file.md) |
 | B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
 | B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |

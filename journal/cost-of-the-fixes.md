@@ -78,3 +78,4 @@ One full-size `halves` merged at 12787837, with every dump right. It took 436 s 
 
 ## Formats
 The protocol is at version 3, and does not link to an earlier one. The data folder is at format 7. A folder of format 5 or 6 is read, and the older builds refuse it from then on.
+The agency's node writes `wallet-keys.log` before it signs under a key that an earlier build would not find, and those builds then refuse its folder. The ledger's entries are about half as large again, since they keep signatures.

@@ -344,3 +344,11 @@ Two of the next 6,000 or so seeds, at 1278783, failed too. In both the check was
 
 Each check now accepts one case more, and neither case is counted. With them both seeds pass at 1278783. Later changes have dealt them afresh, so a replay shows nothing.
 The directed tests of that behaviour are `a_witness_delivers_the_blocks_that_rested_on_a_void_leaf…` and `a_rejected_payment_that_her_stand_in_has_forgotten…`, in which the stand-in forgets just after the change.
+
+## The last sweeps, and the planted bugs
+In all, 6 of 30,000 fresh seeds failed at 7ae947d4, and 2 of 14,000 at 12787837. They are the eight above. The aim was 200,000 on the final code, which was not swept beyond the seeds that CI runs.
+Seed 5449078041564 has been dealt afresh and now passes, so its listed test no longer shows that bug.
+
+The planted bugs were run at a0ec090f, with 5,000 seeds each in place of the usual 20,000. Of 68, 58 were caught, nine were not, and `accept-before-comparing` was stopped unfinished. So the simulation is blind to these, or needs more seeds for them. We did not find out which.
+
+`circuit-receipt-at-once`, `damage-ends-the-wait`, `later-block-forgotten-at-restart`, `checkpoint-is-no-evidence`, `new-key-not-in-answer`, `evidence-not-read`, `bounded-proof`, `report-replayed`, `accept-while-pending`
