@@ -65,7 +65,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 
 ## Bugs
 The reviews of commit 30086d5 found some eighty bugs, which were grouped as B1 to B32. Each entry says how one showed, its cause, its fix, its tests and what
-the fix cost. [The README](../README.md#known-issues) lists what is still open.
+the fix cost. [The known-issues page](../docs/known-issues.md) lists what is still open.
 
 | Bug | Entry |
 |---|---|

@@ -233,7 +233,7 @@ fn finds_a_payment_behind_a_false_route(pages: usize) -> bool {
     (mesh.now - began).as_secs() < 300
 }
 
-/// B26 in the README's known issues.
+/// B26 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the look-up takes over five minutes")]
 fn a_look_up_ends_in_five_minutes_behind_a_false_route() {

@@ -868,7 +868,7 @@ fn a_village_trades_on_when_a_walker_has_shown_its_full_node_a_new_key() {
     assert!(village_trades_after_a_visit('F', true));
 }
 
-/// B6 in the README's known issues.
+/// B6 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the stall does not see the payment")]
 fn so_does_it_when_she_has_shown_it_to_a_light_wallet() {

@@ -183,7 +183,7 @@ fn a_mule_s_claim_does_not_crowd_that_source_out() {
     assert_eq!(verdict(&mesh, 1, &spent), Some(Verdict::Unfunded));
 }
 
-/// B27 in the README's known issues.
+/// B27 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "her payment waits")]
 fn nor_does_a_flood_keep_out_a_source_that_is_far_along_its_branch() {
@@ -414,7 +414,7 @@ fn two_killed_starts_in_a_row_do_not_give_up_an_honest_merge() {
     assert_eq!([0, 1, 2].map(finishes_merge_after), [true; 3]);
 }
 
-/// B22 in the README's known issues.
+/// B22 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it was given up")]
 fn three_killed_starts_in_a_row_do_not_give_up_an_honest_merge() {

@@ -129,7 +129,7 @@ fn payments_to_invented_addresses_stop_at_the_cap() {
     assert_eq!(pair.taker.lattice.store().addresses() - before, MOST_NEW_PAYEES);
 }
 
-/// The taker stands for the ledger. B27 in the README's known issues.
+/// The taker stands for the ledger. B27 in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it took them all")]
 fn two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors() {
