@@ -24,7 +24,7 @@ cases with no cure, two disks at once and a witness that is away, and such a run
 **Tests.** On the code from before [the rule for signing](../docs/wallet.md), 27 of the seeds 0 to 999 fail the new check: 17 sign on a wiped disk with no word from the
 ledger, 7 forget a proved block at a restart, 2 sign while a holder is in reach, and 1 while its question is open. With the rule, none does.
 Four new planted bugs undo the rule piece by piece, and each is caught: `lost-chain-not-noticed`, `restored-by-a-cut-off-node`,
-`later-block-forgotten-at-restart` and `first-answer-is-enough`. `testing/sim/src/check/tests.rs` doctors a record for each rule of `kestrel sim`.
+`later-block-forgotten-at-restart` and `first-answer-is-enough`. `crates/sim/src/check/tests.rs` doctors a record for each rule of `kestrel sim`.
 
 The `seeds` test then found two bugs, which are fixed. In seeds 153 and 330 a wiped full node waited minutes for the ledger, and then 120 s more for a
 forger's bundle that had long been overdue; a bundle now gets one wait. In seed 272 a restored light wallet read its claim of a payment to itself before the

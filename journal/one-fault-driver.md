@@ -37,7 +37,7 @@ jumped, and is not yet that of a whole backlog. It cannot see an admission that 
 The storms could kill a node that was paused or cut off. Aimed faults strike a node one at a time, and `chaos` overlaps them.
 
 ## Where each check went
-Files are in `testing/sim/src/`, and those with no folder in `check/`.
+Files are in `crates/sim/src/`, and those with no folder in `check/`.
 
 | Old check | Now |
 |---|---|
