@@ -1,5 +1,4 @@
 //! Losses, and the audit of an export, on lattices that are built by hand.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_agency::audit::{Audit, Finding};
 use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};

@@ -1,5 +1,4 @@
 //! Files of losses, decisions and forfeits from one export after another, and what each pays.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
 use kestrel_agency::grants::{Fault, GrantFile, Purpose};

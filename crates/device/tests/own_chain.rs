@@ -1,5 +1,4 @@
 //! What a wallet with an old disk is told of its own chain.
-#![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 

@@ -1,7 +1,5 @@
 //! Which root a full node proves at, and which roots it passes on.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use kestrel_device::{FullNeighbour, Roots};

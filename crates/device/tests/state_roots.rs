@@ -1,7 +1,5 @@
 //! State roots on their way from the ledger, through a gateway, to a light wallet.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use kestrel_device::{Action, Device, Message, SettlementState};

@@ -1,10 +1,6 @@
 //! A thief has the ledger's old key. Once a device knows that the key is replaced, its word must prove nothing.
-#![allow(clippy::unwrap_used)]
 
-#[allow(dead_code)]
-#[path = "light/rig.rs"]
-mod rig;
-
+use crate::rig::{BALANCE, LEDGER, Mesh};
 use kestrel_device::{Action, Lane, Message};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
@@ -18,7 +14,6 @@ use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::cap::MOST_UNHELD_CLAIMS;
 use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Config, MissingSet, Peer, session};
-use rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const PHONE: usize = 2;

@@ -1,5 +1,4 @@
 //! No peer can give a wallet log back, so its bytes change only on purpose, and with the store's `FORMAT`.
-#![allow(clippy::unwrap_used)]
 
 use expect_test::expect_file;
 use kestrel_lattice::fixture::{Fixture, mint, send};

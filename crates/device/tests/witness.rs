@@ -1,5 +1,4 @@
 //! A receipt is worth something only if the witness could pass the block on, and all that it rests on.
-#![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 

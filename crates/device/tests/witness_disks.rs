@@ -1,19 +1,14 @@
 //! What a witness has signed a receipt for outlasts a change of role, a damaged log and a new format. What a device has
 //! called final outlasts a full disk.
-#![allow(clippy::unwrap_used)]
-
-#[allow(dead_code)]
-#[path = "light/rig.rs"]
-mod rig;
 
 use std::time::Duration;
 
+use crate::rig::{LEDGER, Mesh};
 use kestrel_device::Device;
 use kestrel_lattice::BlockId;
 use kestrel_lattice::fixture::Fixture;
 use kestrel_store::{Disk, Error, File, MemoryDisk, UPGRADE_MARKER};
 use kestrel_wallet::Identity;
-use rig::{LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const PAYER: usize = 2;

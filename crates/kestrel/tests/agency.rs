@@ -1,7 +1,4 @@
 //! The agency's commands, against real processes. The console's page is tested in `browser/`.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::collections::BTreeMap;
 use std::fs;

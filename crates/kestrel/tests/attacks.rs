@@ -1,5 +1,4 @@
 //! Enrolled keys try to stop finality on real processes. `journal/attacks.md` says what each attack once did.
-#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 

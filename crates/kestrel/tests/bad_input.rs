@@ -1,7 +1,4 @@
 //! Bad input to real processes gets a clear error and changes nothing.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;

@@ -2,7 +2,6 @@
 //!
 //! `journal/carried-bundles.md` says what each attack once did. Those that need several keys or minutes of waiting run
 //! on virtual time, in `crates/device/tests/merge/carried_attacks.rs`.
-#![allow(clippy::unwrap_used)]
 
 use std::sync::mpsc;
 use std::time::{Duration, Instant};

@@ -1,7 +1,4 @@
 //! Node certificates from the agency's command to a running node, and a new key's first start.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -21,13 +18,13 @@ const FIRST_START: &str = "first start of a new key";
 
 /// A forged network with keys for accounts 0 to 3, of which only 1 is certified.
 struct Site {
-    dir: rig::Folder,
+    dir: crate::rig::Folder,
     host: Ipv4Addr,
 }
 
 impl Site {
     fn new() -> Self {
-        let site = Self { dir: rig::Folder::new(), host: own_host() };
+        let site = Self { dir: crate::rig::Folder::new(), host: own_host() };
         fs::write(site.path("trace.csv"), format!("{TRACE_HEADER}0,all,0,1,5000,1\n")).unwrap();
         site.run("forge trace.csv net --keys 0,1,2,3 --certify 1");
         site

@@ -1,5 +1,4 @@
 //! Real processes against a cheat who floods, a log that has rotted, and a disk that is full.
-#![allow(clippy::unwrap_used)]
 
 use std::fs;
 use std::time::Duration;

@@ -1,5 +1,4 @@
 //! Cheats and their accomplices try to take goods from a stall, and money from the agency, on real processes.
-#![allow(clippy::unwrap_used)]
 
 use std::cmp::Reverse;
 use std::fs;

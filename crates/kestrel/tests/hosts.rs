@@ -1,9 +1,5 @@
 //! A scenario in shares, with loopback addresses for machines.
 
-#![allow(clippy::unwrap_used)]
-
-mod rig;
-
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 

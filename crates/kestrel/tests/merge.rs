@@ -1,9 +1,6 @@
 //! Real phones die in the middle of a large merge, and little crosses the link twice.
 //!
 //! The link is a relay that stops after a set number of bytes, so "the middle" does not depend on the machine's speed.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::fs;
 use std::net::UdpSocket;

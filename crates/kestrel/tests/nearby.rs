@@ -1,8 +1,5 @@
 //! Phones that find each other by mDNS. Each has a network namespace of its own, joined to the others by a bridge in
 //! one more, so no packet touches this machine's real interfaces.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -14,7 +11,7 @@ use serde_json::Value;
 use crate::rig::{BINARY, Patience, Process, TRACE_HEADER};
 
 const PATIENCE: Patience = Patience { seconds: 90, pause_ms: 200 };
-const TEST: &str = "phones_on_one_local_network_find_each_other";
+const TEST: &str = "nearby::phones_on_one_local_network_find_each_other";
 /// Set for the copy of this test that runs inside the namespaces.
 const INSIDE: &str = "KESTREL_TEST_INSIDE_NAMESPACE";
 /// Its own processes too, so that none can outlive it.

@@ -1,9 +1,5 @@
 //! Real processes under load and faults. Each run draws a fresh seed, which a failure prints.
 
-#![allow(clippy::unwrap_used)]
-
-mod rig;
-
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};

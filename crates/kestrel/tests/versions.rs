@@ -1,5 +1,4 @@
 //! Real processes that were not updated together. `browser/wallet.test.js` checks what their pages then say.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_adversary::cheat::{Cheat, keep, minute, send};
 use kestrel_adversary::cluster::{Cluster, Process, agree, eventually};

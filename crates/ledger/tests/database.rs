@@ -1,14 +1,12 @@
 //! What the databases refuse, and how a mirror makes up for a bad disk.
 
-mod rig;
-
 use std::fs;
 use std::path::Path;
 
+use crate::rig::*;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, StoredProof};
 use kestrel_ledger::*;
-use rig::*;
 
 fn settle(economy: &mut Economy, database: &mut dyn Database) -> Process {
     let mut process = Process::new(&economy.fixture);

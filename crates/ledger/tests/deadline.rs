@@ -1,14 +1,11 @@
 //! Which time counts towards the deadline of a send whose money has not come.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::time::Duration;
 
+use crate::rig::*;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::*;
 use kestrel_ledger::*;
-use rig::*;
 
 const SHORT: Settings = Settings { cheat_deadline: Duration::from_secs(100), ..SETTINGS };
 

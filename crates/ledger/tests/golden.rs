@@ -2,12 +2,10 @@
 //!
 //! `entries.txt` has those that the first release of this format wrote, and never changes. `written.txt` has this build's.
 
-mod rig;
-
+use crate::rig::*;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, Body, StoredProof};
 use kestrel_ledger::{Database, Sqlite};
-use rig::*;
 
 /// Every kind of block, a loser as evidence, and a late credit.
 #[test]

@@ -1,15 +1,12 @@
 //! Ledgers that share a key go separate ways, and a new key brings every node back to one set of verdicts.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::path::Path;
 
+use crate::rig::*;
 use kestrel_lattice::*;
 use kestrel_ledger::*;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use rig::*;
 
 type Node = Lattice<MemoryStore>;
 

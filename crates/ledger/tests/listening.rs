@@ -1,14 +1,11 @@
 //! When a ledger that has just started may sign. Any start may be on a snapshot that nobody has announced.
-#![allow(clippy::unwrap_used)]
-
-mod rig;
 
 use std::time::Duration;
 
+use crate::rig::*;
 use kestrel_lattice::Address;
 use kestrel_ledger::*;
 use kestrel_node::{GatewayAnswer, GatewayList};
-use rig::*;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 

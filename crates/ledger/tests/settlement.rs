@@ -1,15 +1,13 @@
 //! Settlement under crashes, rivals and forgetful databases, on every database to hand.
 
-mod rig;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::rig::*;
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::*;
 use kestrel_ledger::*;
 use rand::Rng;
-use rig::*;
 
 /// A database whose every append reports failure, whether or not it `lands`.
 struct Doubtful<'a> {

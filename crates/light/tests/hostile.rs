@@ -1,5 +1,4 @@
 //! Attacks that need the ledger's checkpoints in an exact order. The rest are in `kestrel/tests/light_attacks.rs`.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Run, Verdict};

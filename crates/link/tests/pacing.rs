@@ -1,9 +1,7 @@
 //! The pacer fills links that it is told nothing about, without filling their queues. Time is simulated.
 
-mod rig;
-
+use crate::rig::*;
 use kestrel_link::Lane;
-use rig::*;
 
 /// Runs bulk both ways, and requires most of what the slower direction can carry, and a short queue.
 #[track_caller]

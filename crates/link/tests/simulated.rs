@@ -1,13 +1,11 @@
 //! What links promise, checked in simulated time.
 
-mod rig;
-
 use std::time::Instant;
 
+use crate::rig::*;
 use kestrel_link::{Lane, MAX_MESSAGE, Route, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::*;
 
 const CLEAN: Profile = Profile { loss: 0.0, ..STANDARD };
 const FAST: Profile = Profile { rate: 20e6, delay: 0.002, loss: 0.0, jitter: 0.0, queue: 0.1 };

@@ -1,12 +1,10 @@
 //! The shell, on real sockets.
 
-mod rig;
-
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::rig::{Badge, FIRST};
 use kestrel_link::{Error, Event, Lane, LinkId, Links};
-use rig::{Badge, FIRST};
 use tokio::sync::mpsc::Receiver;
 
 type Events = Receiver<Event<u8>>;

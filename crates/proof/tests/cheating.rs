@@ -1,7 +1,5 @@
 //! A wallet that knows of a fork or a second receive hands on proofs that give a stranger its own verdicts.
 
-#![allow(clippy::unwrap_used)]
-
 use kestrel_lattice::fixture::mint;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Amount, BlockId, Body, Run, Verdict};

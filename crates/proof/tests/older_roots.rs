@@ -1,7 +1,5 @@
 //! The state tree and the full prover at an older root, against a lattice that has no later checkpoint.
 
-#![allow(clippy::unwrap_used)]
-
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 

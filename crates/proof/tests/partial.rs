@@ -1,7 +1,5 @@
 //! Light wallets against a full node, in economies where evidence of every age is passed from hand to hand.
 
-#![allow(clippy::unwrap_used)]
-
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 

@@ -1,7 +1,6 @@
 //! A flip costs what it changes, however much else is held. On the real log, so that its reads are timed too:
 //!
-//!     cargo test --release -p kestrel-store --test flips -- --ignored --nocapture
-#![allow(clippy::unwrap_used)]
+//!     cargo test --release -p kestrel-store --test main flips:: -- --ignored --nocapture
 
 use std::time::{Duration, Instant};
 

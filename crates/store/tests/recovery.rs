@@ -1,5 +1,4 @@
 //! A crash at any byte, a flip of any bit, and a full disk.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};

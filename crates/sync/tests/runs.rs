@@ -1,5 +1,4 @@
 //! A run is taken whole or not at all, and only under its owner's signature.
-#![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, Body, Inadmissible, Lattice, MemoryStore, Ref, StoredProof};

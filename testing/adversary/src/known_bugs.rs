@@ -22,8 +22,8 @@ fn listed_bug(test: &str) -> Option<String> {
         return None;
     }
     for line in std::fs::read_to_string(LIST).unwrap().lines() {
-        if let [bug, _suite, name] = line.split_whitespace().collect::<Vec<_>>()[..]
-            && name == test
+        if let [bug, module, name] = line.split_whitespace().collect::<Vec<_>>()[..]
+            && format!("{module}::{name}") == test
         {
             return Some(bug.to_owned());
         }

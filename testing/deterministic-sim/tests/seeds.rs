@@ -1,5 +1,4 @@
 //! The promises hold for every seed, the seeds reach every kind of event, and a seed replays exactly.
-#![allow(clippy::unwrap_used)]
 
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;

@@ -9,8 +9,8 @@ use kestrel_light::Message as Light;
 use kestrel_proof::Judgement;
 use kestrel_sync::{Config, gossip};
 
-use crate::floor::{Routes, spoil};
-use crate::ledger_key::replace_ledger_with_repeats;
+use super::floor::{Routes, spoil};
+use super::ledger_key::replace_ledger_with_repeats;
 use crate::rig::{LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

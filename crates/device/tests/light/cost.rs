@@ -1,5 +1,5 @@
 //! A wallet's work for one payment, with a short unsettled chain and a long one. Run it with
-//! `cargo test --release -p kestrel-device --test light cost -- --ignored --nocapture`.
+//! `cargo test --release -p kestrel-device --test main light::cost -- --ignored --nocapture`.
 
 use std::time::Duration;
 

@@ -9,8 +9,8 @@ use kestrel_store::MemoryDisk;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::{Check, Refusal};
 
-use crate::behind::advice;
-use crate::catching_up::new_node;
+use super::behind::advice;
+use super::catching_up::new_node;
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ledger_key::replace_ledger;
+use super::ledger_key::replace_ledger;
 use crate::rig::{LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

@@ -3,7 +3,7 @@
 use kestrel_device::{GatewayAnswer, GatewayList, Message, SettlementReport, SettlementState};
 use kestrel_lattice::Address;
 
-use crate::ledger_key::replace_ledger;
+use super::ledger_key::replace_ledger;
 use crate::rig::{LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

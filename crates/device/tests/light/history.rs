@@ -12,7 +12,7 @@ use kestrel_store::RecordLog;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Check, HeadReply};
 
-use crate::floor::{Routes, spoil};
+use super::floor::{Routes, spoil};
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

@@ -103,7 +103,7 @@ fn nor_does_she_sign_over_a_second_block_that_the_ledger_gets_after_answering_a_
         let mut mesh = Mesh::new(kinds);
         mesh.is_settling = false;
         let [first, second] = forget_two_payments(&mut mesh);
-        crate::floor::spoil(&mut mesh, kinds.len(), crate::floor::Routes::BlackHole, 0);
+        super::floor::spoil(&mut mesh, kinds.len(), super::floor::Routes::BlackHole, 0);
         mesh.chain(&[node, RELAY, OWNER]);
         mesh.within(200, |mesh| mesh[OWNER].may_sign());
         let pass_on = |mesh: &mut Mesh, holder, to, block| {

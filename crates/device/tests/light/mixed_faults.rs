@@ -8,7 +8,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_sync::Config;
 use kestrel_wallet::Order;
 
-use crate::ledger_key::replace_ledger;
+use super::ledger_key::replace_ledger;
 use crate::rig::{Dice, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

@@ -11,7 +11,7 @@ use kestrel_wallet::Keep;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
-use crate::ledger_key::replace_ledger;
+use super::ledger_key::replace_ledger;
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

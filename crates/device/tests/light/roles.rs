@@ -206,7 +206,7 @@ fn a_proof_that_the_lattice_cannot_hold_yet_is_not_dropped() {
         let before = Vec::from_iter(before.map(|at| (settled.id(at), settled.block(at), settled.stored_proof(at))));
 
         change_role(&mut mesh);
-        crate::ledger_key::replace_ledger(&mut mesh);
+        super::ledger_key::replace_ledger(&mut mesh);
         mesh.chain(&[LEDGER, GATEWAY, OWNER]);
         let is_honest = |mesh: &mut Mesh| !mesh[OWNER].has_compared() || mesh.balance(OWNER) == BALANCE + 2000;
         mesh.throughout(300, is_honest); // The block log had her chain, so the disk does not pass for an old one.

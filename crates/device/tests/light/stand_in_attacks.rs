@@ -13,8 +13,8 @@ use kestrel_wallet::page::Limit;
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Keep, Message as Owner, Readiness, Refusal};
 
-use crate::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
-use crate::ledger_key::{replace_ledger, replace_ledger_with_repeats};
+use super::catching_up::{finish_download, hold_up_download, is_served, new_node, trade};
+use super::ledger_key::{replace_ledger, replace_ledger_with_repeats};
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;

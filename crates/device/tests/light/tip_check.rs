@@ -208,7 +208,7 @@ fn a_gateway_that_has_the_last_checkpoint_or_a_later_one_opens_every_link_at_onc
 fn a_gateway_catches_up_from_a_listening_ledger_whose_key_is_new_to_it() {
     let mut mesh = Mesh::new("LGGG");
     settle(&mut mesh, KNOWING, 2);
-    crate::ledger_key::replace_ledger(&mut mesh);
+    super::ledger_key::replace_ledger(&mut mesh);
     mesh.is_settling = false;
     let network = mesh[LEDGER].network().clone();
     mesh[LEDGER].sync().unwrap();
@@ -285,11 +285,11 @@ fn a_wiped_wallet_s_flooded_query_reaches_a_listening_ledger_whose_key_is_new_to
     const OWNER: usize = 3;
     for kinds in ["Llll", "LGll"] {
         let mut mesh = Mesh::new(kinds);
-        crate::ledger_key::replace_ledger(&mut mesh);
+        super::ledger_key::replace_ledger(&mut mesh);
         mesh.is_settling = false;
         mesh[LEDGER].set_settlement(SettlementState::Listening);
         mesh.lose_disk(OWNER);
-        crate::floor::spoil(&mut mesh, kinds.len(), crate::floor::Routes::BlackHole, 0);
+        super::floor::spoil(&mut mesh, kinds.len(), super::floor::Routes::BlackHole, 0);
         mesh.chain(&[LEDGER, 1, 2, OWNER]);
         mesh.within(300, |mesh| mesh[OWNER].may_sign());
         assert!(mesh[LEDGER].linked_gateways().all(|(_, answer)| answer.is_some()));

@@ -842,7 +842,7 @@ fn an_old_disk_whose_only_witness_stays_away_does_not_fork() {
 }
 
 /// She has an old disk, and the ledger gets her last block 20 s after it has answered. Says whether she then waits or holds it.
-fn follows_a_block_that_the_ledger_gets_late(kinds: &str, routes: Option<crate::floor::Routes>) -> bool {
+fn follows_a_block_that_the_ledger_gets_late(kinds: &str, routes: Option<super::floor::Routes>) -> bool {
     let mut mesh = Mesh::new(kinds);
     mesh.is_settling = false;
     let old = mesh.backup(OWNER);
@@ -851,7 +851,7 @@ fn follows_a_block_that_the_ledger_gets_late(kinds: &str, routes: Option<crate::
     mesh.within(5, |mesh| mesh.is_saved(OWNER, &saved));
     mesh.start_from(OWNER, old);
     if let Some(routes) = routes {
-        crate::floor::spoil(&mut mesh, NO_DEVICE, routes, 0);
+        super::floor::spoil(&mut mesh, NO_DEVICE, routes, 0);
     }
     mesh.chain(&[LEDGER, KIOSK, RELAY, OWNER]);
     mesh.within(200, |mesh| mesh[OWNER].may_sign());
@@ -867,7 +867,7 @@ fn follows_a_block_that_the_ledger_gets_late(kinds: &str, routes: Option<crate::
 fn a_ledger_that_gets_her_block_only_after_it_has_answered_a_flooded_query_tells_her() {
     let roles = ["LGGll", "LGGlF"];
     assert_eq!(roles.map(|kinds| follows_a_block_that_the_ledger_gets_late(kinds, None)), [true; 2]);
-    let routes = Some(crate::floor::Routes::BlackHole);
+    let routes = Some(super::floor::Routes::BlackHole);
     let followed = roles.map(|kinds| follows_a_block_that_the_ledger_gets_late(kinds, routes));
     assert_eq!(followed, [true; 2], "she may sign one sequence number twice");
 }

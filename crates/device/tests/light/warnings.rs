@@ -5,7 +5,7 @@ use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
-use crate::catching_up::{finish_download, hold_up_download};
+use super::catching_up::{finish_download, hold_up_download};
 use crate::rig::{LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
@@ -246,7 +246,7 @@ fn a_stand_in_s_failed_check_stays_failed_on_a_light_wallet() {
     mesh.join(LEDGER, AWARE);
     mesh.lose_disk(OWNER);
     go_over_to_stand_in(&mut mesh);
-    mesh.within(200, crate::catching_up::is_served);
+    mesh.within(200, super::catching_up::is_served);
     mesh.cut_off(LEDGER);
     let (hidden, network, key) =
         (mesh.address(forker), mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone());

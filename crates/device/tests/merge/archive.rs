@@ -3,8 +3,8 @@
 use kestrel_lattice::{Acct, Checkpoint, StoredProof, plain};
 use kestrel_sync::Config;
 
-use crate::SHARED;
-use crate::rig::{FAST, Mesh, PEOPLE};
+use super::SHARED;
+use super::rig::{FAST, Mesh, PEOPLE};
 
 const KEEPER: usize = 0;
 

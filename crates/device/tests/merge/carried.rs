@@ -10,8 +10,8 @@ use kestrel_lattice::{Checkpoint, Ref};
 use kestrel_sync::transfer::{self, BundleId};
 use kestrel_sync::{Peer, session};
 
-use crate::rig::{FAST, History, Mesh, PEOPLE, SLOW};
-use crate::{SHARED, VALLEYS};
+use super::rig::{FAST, History, Mesh, PEOPLE, SLOW};
+use super::{SHARED, VALLEYS};
 
 /// What has been sent of advertisements and bundles.
 #[derive(Default)]

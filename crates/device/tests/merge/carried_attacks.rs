@@ -13,9 +13,9 @@ use kestrel_sync::{Peer, session, transfer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::SHARED;
-use crate::carried::{agree, chain, mesh, wait};
-use crate::rig::{FAST, Mesh, SLOW};
+use super::SHARED;
+use super::carried::{agree, chain, mesh, wait};
+use super::rig::{FAST, Mesh, SLOW};
 
 /// The honest full nodes.
 const PACKER: usize = 0;

@@ -7,9 +7,9 @@ use kestrel_store::Log;
 use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNHELD_CLAIMS};
 use kestrel_sync::gossip;
 
-use crate::floods::{CHEAT, MULE, VICTIM, account, anchor, cents, give, holds, invented, wait};
-use crate::rig::{FAST, Mesh};
-use crate::{SHARED, carried};
+use super::floods::{CHEAT, MULE, VICTIM, account, anchor, cents, give, holds, invented, wait};
+use super::rig::{FAST, Mesh};
+use super::{SHARED, carried};
 
 /// A light wallet walks from phone 0 to phone 1 and back, so many times.
 fn walk(mesh: &mut Mesh, trips: usize) {
@@ -398,7 +398,7 @@ fn payments_to_invented_addresses_stop_at_a_cap() {
 
 /// The phone is killed in an honest merge, and so many of its starts are killed too.
 fn finishes_merge_after(killed_starts: usize) -> bool {
-    let mut mesh = crate::half_admitted();
+    let mut mesh = super::half_admitted();
     for _ in 0..killed_starts {
         let mut log = Log::open(&mut mesh.disks[0], &mesh.fixture.network).unwrap();
         log.begin_resuming(&mut mesh.disks[0]);

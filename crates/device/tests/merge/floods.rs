@@ -9,8 +9,8 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Domain, Hash, Ref, Run, Signed, StoredProof, Verdict};
 use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_CLAIMS_A_PAYER, MOST_LOSERS, MOST_UNHELD_CLAIMS};
 
-use crate::SHARED;
-use crate::rig::{FAST, Mesh, PEOPLE};
+use super::SHARED;
+use super::rig::{FAST, Mesh, PEOPLE};
 
 const AGENCY: u64 = 0;
 pub const CHEAT: u64 = PEOPLE - 1;
@@ -155,7 +155,7 @@ fn a_start_in_mid_merge_leaves_out_what_the_merge_would_have() {
 
 #[test]
 fn a_start_gives_up_at_once_a_merge_in_which_an_older_build_was_flooded() {
-    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&crate::VALLEYS[0])]);
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&super::VALLEYS[0])]);
     mesh.join(0, 1, FAST);
     mesh.until(|mesh| mesh.phones[0].is_admitting());
     give(&mut mesh, 0, CHEAT, SHARED.heads[&CHEAT], invented(5 * MOST_UNHELD_CLAIMS, 1));

@@ -6,9 +6,9 @@ use kestrel_device::{Device, Message};
 use kestrel_lattice::{Checkpoint, Handover, Hash, Ref, SecretKey, Successor};
 use kestrel_sync::{Config, Peer, gossip};
 
-use crate::SHARED;
-use crate::floods::wait;
-use crate::rig::{FAST, History, Mesh, PEOPLE};
+use super::SHARED;
+use super::floods::wait;
+use super::rig::{FAST, History, Mesh, PEOPLE};
 
 const SLICE: u32 = Config::DEFAULT.slice_blocks as u32;
 static FOUR_SLICES: LazyLock<History> = LazyLock::new(|| SHARED.trade(0..PEOPLE, 2 * u64::from(SLICE)));
@@ -80,8 +80,8 @@ fn nor_does_a_start_with_one() {
 #[test]
 fn starts_on_a_full_disk_do_not_count_as_killed_ones() {
     for start in [start_with_new_key, |mesh: &mut Mesh| mesh.restart(0)] {
-        let mut mesh = out_of_room(&crate::VALLEYS[0]);
+        let mut mesh = out_of_room(&super::VALLEYS[0]);
         (0..4).for_each(|_| start(&mut mesh));
-        assert!(has_all(&mesh, &crate::VALLEYS[0]), "the merge was given up");
+        assert!(has_all(&mesh, &super::VALLEYS[0]), "the merge was given up");
     }
 }

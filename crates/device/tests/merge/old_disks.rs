@@ -4,9 +4,9 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, StoredProof};
 use kestrel_store::MemoryDisk;
 
-use crate::SHARED;
-use crate::carried::{agree, mesh, settle, wait};
-use crate::rig::{Mesh, PEOPLE, SLOW};
+use super::SHARED;
+use super::carried::{agree, mesh, settle, wait};
+use super::rig::{Mesh, PEOPLE, SLOW};
 
 const READER: usize = 0;
 const PACKER: usize = 1;

@@ -3,9 +3,9 @@
 use kestrel_device::{Message, SettlementState};
 use kestrel_sync::{Config, session, transfer};
 
-use crate::carried::{agree, settle, wait};
-use crate::rig::{FAST, History, Mesh, as_keep};
-use crate::{SHARED, VALLEYS};
+use super::carried::{agree, settle, wait};
+use super::rig::{FAST, History, Mesh, as_keep};
+use super::{SHARED, VALLEYS};
 
 const LEDGER: usize = 0;
 const GATEWAY: usize = 1;

@@ -9,8 +9,8 @@ use kestrel_lattice::Checkpoint;
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
 
-use crate::SHARED;
-use crate::rig::{History, Mesh, SLOW, as_keep};
+use super::SHARED;
+use super::rig::{History, Mesh, SLOW, as_keep};
 
 const LEDGER: usize = 0;
 

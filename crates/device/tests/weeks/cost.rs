@@ -1,10 +1,10 @@
 //! What a day of trade costs a wallet. Run it with
-//! `cargo test -p kestrel-device --test weeks cost -- --ignored --nocapture`.
+//! `cargo test -p kestrel-device --test main weeks::cost -- --ignored --nocapture`.
 
 use std::time::Duration;
 
+use super::valley::{GATEWAY, Valley};
 use crate::rig::Dice;
-use crate::valley::{GATEWAY, Valley};
 
 const PEOPLE: std::ops::Range<usize> = 4..34;
 const CERTIFIED: usize = 3;

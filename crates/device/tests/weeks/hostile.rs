@@ -11,8 +11,8 @@ use kestrel_proof::{Base, Evidence};
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::Keep;
 
+use super::valley::{GATEWAY, Valley, WALKER};
 use crate::rig::{BALANCE, Mesh};
-use crate::valley::{GATEWAY, Valley, WALKER};
 
 /// The attacker's link, which is a wallet's oldest. What is sent on it goes nowhere.
 pub const LINK: Peer = Peer(0);

@@ -8,8 +8,8 @@ use kestrel_lattice::BlockId;
 use kestrel_sync::transfer::{self, PieceStore};
 use kestrel_sync::{Config, session};
 
+use super::valley::{GATEWAY, Valley, WALKER};
 use crate::rig::{BALANCE, Dice, LEDGER};
-use crate::valley::{GATEWAY, Valley, WALKER};
 
 const STALL: usize = 3;
 const ALICE: usize = 4;

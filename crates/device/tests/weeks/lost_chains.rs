@@ -8,10 +8,10 @@ use kestrel_light::{Distances, Errand, ErrandKind, Hello, Item, Message as Light
 use kestrel_proof::{Base, Evidence, Span};
 use kestrel_sync::Config;
 
-use crate::hostile::{LINK, link_attacker, made_up, say};
+use super::hostile::{LINK, link_attacker, made_up, say};
+use super::signing::trade;
+use super::valley::Valley;
 use crate::rig::Mesh;
-use crate::signing::trade;
-use crate::valley::Valley;
 
 const WIPED: usize = 3;
 const OTHER: usize = 4;

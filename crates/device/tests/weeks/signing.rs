@@ -5,8 +5,8 @@ use kestrel_lattice::BlockId;
 use kestrel_light::{Item, Message as Light};
 use kestrel_wallet::Refusal;
 
+use super::valley::{GATEWAY, Valley, WALKER};
 use crate::rig::{BALANCE, LEDGER};
-use crate::valley::{GATEWAY, Valley, WALKER};
 
 const STALL: usize = 3;
 const ALICE: usize = 4;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
+use super::{PATIENCE, Valley, settled};
 use crate::rig::{Node, TRACE_HEADER};
-use crate::{PATIENCE, Valley, settled};
 
 const SMALL: &str = "--segment-blocks 100";
 const DAYS: u16 = 5;

@@ -8,8 +8,8 @@ use kestrel_adversary::cheat::Cheat;
 use kestrel_adversary::cluster::{Cluster, eventually};
 use serde_json::{Value, json};
 
+use super::{PATIENCE, Valley, settled};
 use crate::rig::{BINARY, Node};
-use crate::{PATIENCE, Valley, settled};
 
 const FLAGS: &str = "--mirror mirror";
 /// After an ordinary crash, this ledger gives up on a gateway within seconds.

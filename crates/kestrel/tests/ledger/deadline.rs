@@ -9,8 +9,8 @@ use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log};
 use serde_json::{Value, json};
 
+use super::{PATIENCE, Valley};
 use crate::rig::Node;
-use crate::{PATIENCE, Valley};
 
 /// Gives gateway 1 blocks of account 2, which has 10.00: so many claims of one invented source, and a send of 15.00.
 fn overspend(valley: &Valley, claims: usize) -> BlockId {

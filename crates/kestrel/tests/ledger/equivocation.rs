@@ -9,8 +9,8 @@ use kestrel_node::files;
 use kestrel_store::{Folder, Log};
 use serde_json::{Value, json};
 
+use super::{PATIENCE, Valley, settled};
 use crate::rig::{Node, TRACE_HEADER};
-use crate::{PATIENCE, Valley, settled};
 
 /// What the stallholder is told of her grant.
 fn advice(phone: &Node) -> Value {

@@ -10,7 +10,7 @@ use kestrel_light::{Message as Light, Query};
 use kestrel_node::Message;
 use serde_json::Value;
 
-use crate::{
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
     cluster, first_advice, has_advice, invented, light, mainland, overruled, page, ready,
 };

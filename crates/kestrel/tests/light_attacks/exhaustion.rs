@@ -9,7 +9,7 @@ use kestrel_light::{Item, Message as Light};
 use kestrel_node::Message;
 use kestrel_proof::Evidence;
 
-use crate::{
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, blocks, cluster,
     first_advice, invented, light, mainland, payment, ready, show_pages,
 };

@@ -13,9 +13,9 @@ use kestrel_node::Message;
 use kestrel_proof::Evidence;
 use serde_json::Value;
 
-use crate::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_to, take_report};
-use crate::third_audit::{happens_within, relay, spend_the_grant};
-use crate::{
+use super::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_to, take_report};
+use super::third_audit::{happens_within, relay, spend_the_grant};
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
     first_advice, has_advice, invented, light, mainland, overruled, page, payment, ready, show_pages,
 };

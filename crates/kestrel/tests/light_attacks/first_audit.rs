@@ -8,7 +8,7 @@ use kestrel_lattice::{Aggregate, BlockId, Body, Hash, Proof};
 use kestrel_light::{Item, Message as Light, Want};
 use kestrel_sync::Run;
 
-use crate::{
+use super::{
     BYSTANDER, CHEAT, MULE, STALL, after, await_signing, blocks, cluster, light, mainland, page, payment, ready,
     show_pages,
 };

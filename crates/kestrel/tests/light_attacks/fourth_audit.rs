@@ -13,8 +13,8 @@ use kestrel_node::Message;
 use kestrel_proof::Evidence;
 use serde_json::Value;
 
-use crate::third_audit::{happens_within, relay, spend_the_grant};
-use crate::{
+use super::third_audit::{happens_within, relay, spend_the_grant};
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
     first_advice, has_advice, invented, light, mainland, page, payment, ready, show_pages,
 };

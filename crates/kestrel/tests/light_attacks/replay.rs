@@ -8,7 +8,7 @@ use kestrel_lattice::{BlockId, Body, Hash};
 use kestrel_light::{Item, Message as Light};
 use kestrel_proof::{Base, Evidence, StateRoot};
 
-use crate::{
+use super::{
     BYSTANDER, CHEAT, GATEWAY, STALL, account, after, await_applied_for_good, await_signing, blocks, cluster,
     first_advice, light, mainland, payment, ready,
 };

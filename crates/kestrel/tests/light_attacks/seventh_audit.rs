@@ -16,11 +16,11 @@ use kestrel_light::circuit::{Cell, CircuitId, Data, Salt, Stream};
 use kestrel_light::{Confirmation, Destination, Message as Light, Report, Route};
 use kestrel_node::Message;
 
-use crate::fifth_audit::{MIDDLE, during, pay_again, sees_finality};
-use crate::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_to, take_report};
-use crate::sixth_audit::{FAR, Tap, every, row};
-use crate::third_audit::{happens_within, relay, spend_the_grant};
-use crate::{
+use super::fifth_audit::{MIDDLE, during, pay_again, sees_finality};
+use super::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_to, take_report};
+use super::sixth_audit::{FAR, Tap, every, row};
+use super::third_audit::{happens_within, relay, spend_the_grant};
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
     first_advice, invented, light, mainland, page, payment, ready,
 };

@@ -12,10 +12,10 @@ use kestrel_lattice::Address;
 use kestrel_light::{Destination, Item, Message as Light, Route, Want};
 use kestrel_node::Message;
 
-use crate::fifth_audit::{MIDDLE, during, pay_again, sees_finality};
-use crate::fourth_audit::{NEAR, cut_off_village, pass_on, query, route_to, take_report};
-use crate::third_audit::{happens_within, relay, spend_the_grant};
-use crate::{
+use super::fifth_audit::{MIDDLE, during, pay_again, sees_finality};
+use super::fourth_audit::{NEAR, cut_off_village, pass_on, query, route_to, take_report};
+use super::third_audit::{happens_within, relay, spend_the_grant};
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, cluster, invented, light, mainland,
     page, ready, show_pages,
 };

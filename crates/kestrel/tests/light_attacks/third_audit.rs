@@ -13,7 +13,7 @@ use kestrel_node::Message;
 use kestrel_proof::{Base, Evidence};
 use kestrel_wallet::Message as Owner;
 
-use crate::{
+use super::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, blocks, cluster,
     first_advice, invented, light, mainland, payment, ready, show_pages,
 };

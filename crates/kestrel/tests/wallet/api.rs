@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::{Value, json};
 
-use crate::Town;
+use super::Town;
 
 /// Makes calls, and holds each answer against the description.
 struct Examiner {
@@ -116,7 +116,7 @@ fn the_description_is_true() {
     let order = |amount| json!({ "to": stall, "amount": amount });
     api.post("payments", order(0), 422);
     api.check(api.request("post /v1/payments").json(&order(7)), 400);
-    crate::PATIENCE.until(|| {
+    super::PATIENCE.until(|| {
         api.request("post /v1/payments").header("Idempotency-Key", "one").json(&order(7)).send().unwrap().status()
             == 201
     });
@@ -175,8 +175,8 @@ fn the_description_of_the_console_is_true() {
     for operation in api.untried.clone() {
         api.check(api.bare(&operation.replace(['{', '}'], "")), 401);
     }
-    crate::PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
-    crate::PATIENCE.until(|| api.get("double-spends", 200)["count"] == 1);
+    super::PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
+    super::PATIENCE.until(|| api.get("double-spends", 200)["count"] == 1);
 
     let cheat = town.run("key address --key net/keys/1.key");
     api.get(&format!("double-spends/{cheat}/2"), 200);
@@ -205,12 +205,12 @@ fn the_description_of_the_console_is_true() {
 fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
     town.start("mule", &format!("key = 'net/keys/4.key'\ndata = 'net/a'\npeer = ['{neighbour}']"));
     town.start("other", &format!("key = 'net/keys/5.key'\ndata = 'net/b'\npeer = ['{neighbour}']"));
-    crate::PATIENCE.until(|| api.bare("get /metrics").send().unwrap().text().unwrap().contains("known_cheats 1"));
+    super::PATIENCE.until(|| api.bare("get /metrics").send().unwrap().text().unwrap().contains("known_cheats 1"));
     let owner = town.run("key address --key net/keys/1.key");
     let open = |api: &mut Examiner, key: &str| api.check(api.request(&format!("put /v1/requests/{key}")), 200);
     assert_eq!(["a", "a", "b"].map(|key| open(api, key)["was_open"] == true), [false, true, false]);
     let id = town.json(&format!("pay {owner} 9 --config mule.toml"))["id"].as_str().unwrap().to_owned();
-    crate::PATIENCE.until(|| api.get("history?limit=1", 200)["payments"][0]["withheld"] == true);
+    super::PATIENCE.until(|| api.get("history?limit=1", 200)["payments"][0]["withheld"] == true);
     assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 200)["claimed"], true);
     assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 422)["code"], "not-claimable");
 

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use crate::{PATIENCE, Town};
+use super::{PATIENCE, Town};
 
 /// A wallet that has lost its disk listens to its neighbours for 12 s.
 const LONGER_THAN_LISTENING: Duration = Duration::from_secs(14);

@@ -9,8 +9,8 @@ use kestrel_proof::StateRoot;
 use kestrel_store::{Folder, RecordLog};
 use serde_json::{Value, json};
 
+use super::{PATIENCE, Town};
 use crate::rig::{Node, Process, TRACE_HEADER, copy, own_host};
-use crate::{PATIENCE, Town};
 
 const THREE_DAYS: u32 = 3 * 24 * 60;
 

@@ -3,7 +3,7 @@
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Forcing, Hash, Lattice, MemoryStore, Verdict, plain};
 
-use crate::{anchor, empty};
+use super::{anchor, empty};
 
 const AGENCY: usize = 0;
 const CHEAT: usize = 1;

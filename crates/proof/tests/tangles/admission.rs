@@ -17,9 +17,9 @@ use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, StateRoot};
 use proptest::prelude::proptest;
 use rand::prelude::*;
 
-use crate::cases;
-use crate::mesh::Wallet;
-use crate::world::*;
+use super::cases;
+use super::mesh::Wallet;
+use super::world::*;
 
 /// The order of Ed25519's group, in little-endian bytes.
 const GROUP_ORDER: [u8; 32] = [

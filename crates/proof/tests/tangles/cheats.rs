@@ -5,10 +5,10 @@ use kestrel_proof::{Base, Builder, Evidence, Prover, Sources};
 use proptest::prelude::proptest;
 use rand::prelude::*;
 
-use crate::cases;
-use crate::mesh::{Wallet, recent_send};
-use crate::properties::{check_compaction, check_proof, decided};
-use crate::world::*;
+use super::cases;
+use super::mesh::{Wallet, recent_send};
+use super::properties::{check_compaction, check_proof, decided};
+use super::world::*;
 
 const STEPS: usize = 40;
 

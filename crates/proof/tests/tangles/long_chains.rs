@@ -4,9 +4,9 @@ use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::{Block, BlockId, Body, Hash, Keyring, Run, Verdict};
 use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, Sources, State, StateRoot, TooLarge, prove};
 
-use crate::mesh::Wallet;
-use crate::properties::hand_over;
-use crate::world::*;
+use super::mesh::Wallet;
+use super::properties::hand_over;
+use super::world::*;
 
 const PAGE: usize = Run::PAGE as usize;
 

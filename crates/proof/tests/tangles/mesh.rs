@@ -6,7 +6,7 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::{Builder, Changes, Evidence, PartialLattice, Prover, Sources, Verified};
 use rand::prelude::*;
 
-use crate::world::*;
+use super::world::*;
 
 const WALLETS: usize = 3;
 const STEPS: usize = 40;

@@ -7,9 +7,9 @@ use kestrel_proof::{Builder, Judgement, PartialLattice, Prover, Sources};
 use proptest::prelude::proptest;
 use rand::prelude::*;
 
-use crate::cases;
-use crate::mesh::{Wallet, recent_send, run};
-use crate::world::*;
+use super::cases;
+use super::mesh::{Wallet, recent_send, run};
+use super::world::*;
 
 fn outcome(judged: Judgement) -> (Verdict, u64) {
     (judged.verdict, judged.moved)

@@ -9,7 +9,7 @@ use expect_test::expect_file;
 use kestrel_lattice::fixture::Fixture;
 use kestrel_store::{Disk, Error, FORMAT, File, Log, MemoryDisk, UPGRADE_MARKER, WalletLog, mark_upgraded};
 
-use crate::world::*;
+use super::world::*;
 
 const STEPS: u32 = 130;
 

@@ -7,7 +7,7 @@ use kestrel_sync::{BadRun, Config, Run};
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, copy, ids, missing, pack, unpack};
+use super::world::{Device, World, copy, ids, missing, pack, unpack};
 
 const PEOPLE: usize = 150;
 

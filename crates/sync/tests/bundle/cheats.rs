@@ -7,7 +7,7 @@ use kestrel_lattice::{Block, BlockId, Body, Hash, Ref, StoredProof};
 use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Decoded, Draft, Error, LONGEST_SEGMENT};
 
-use crate::world::{Device, World, copy, ids, missing, pack, unpack};
+use super::world::{Device, World, copy, ids, missing, pack, unpack};
 
 /// Two rivals after `prev` whose hashes are alike to `short`.
 fn colliding(world: &World, prev: &BlockId, short: impl Fn(&Hash) -> &[u8]) -> [Block; 2] {

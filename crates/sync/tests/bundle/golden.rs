@@ -5,7 +5,7 @@ use kestrel_lattice::{Address, Block, BlockId, Body, Hash};
 use kestrel_sync::Config;
 use kestrel_sync::bundle::Draft;
 
-use crate::world::{Device, World, ids, missing, unpack};
+use super::world::{Device, World, ids, missing, unpack};
 
 #[test]
 fn golden_bundles() {
@@ -37,7 +37,7 @@ fn golden_bundles() {
     world.hear(&mut packer, &rival);
     give("checkpoints, most without their signatures, and a loser", &packer, &mut peer);
 
-    let mut third = crate::world::copy(&peer);
+    let mut third = super::world::copy(&peer);
     let nowhere = BlockId { account: Address([7; 32]), seq: 9, hash: Hash([8; 32]) };
     world.hear(&mut packer, &Block::after(&fixture.network.id(&rival), send(nowhere.account, 1)));
     world.extend(&mut packer, 1, Body::Receive { source: nowhere });

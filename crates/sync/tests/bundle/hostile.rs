@@ -7,8 +7,8 @@ use kestrel_sync::bundle::{Decoded, Error};
 use proptest::prelude::{ProptestConfig, prop_assert, proptest};
 use rand::prelude::*;
 
-use crate::tangles::Tangle;
-use crate::world::{Device, World, after_bodies, check, copy, ids, pack, unpack};
+use super::tangles::Tangle;
+use super::world::{Device, World, after_bodies, check, copy, ids, pack, unpack};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(150))]

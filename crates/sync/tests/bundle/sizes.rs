@@ -3,7 +3,7 @@
 use kestrel_lattice::Body;
 use rand::prelude::*;
 
-use crate::world::{World, after_bodies, copy, pack, unpack};
+use super::world::{World, after_bodies, copy, pack, unpack};
 
 #[test]
 fn one_payment_costs_little_more_than_its_signatures() {

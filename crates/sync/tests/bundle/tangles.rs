@@ -6,7 +6,7 @@ use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, check, copy, ids, missing, pack, reconcile, unpack};
+use super::world::{Device, World, check, copy, ids, missing, pack, reconcile, unpack};
 
 /// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears them late or never,
 /// anchors receives that still wait, and may err.

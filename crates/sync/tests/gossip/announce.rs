@@ -5,7 +5,7 @@ use kestrel_lattice::{BlockId, Ref};
 use kestrel_sync::gossip::{Answer, Message, Name};
 use kestrel_sync::{Peer, Run};
 
-use crate::Node;
+use super::Node;
 
 const TELLER: Peer = Peer(3);
 const UPSTREAM: Peer = Peer(4);

@@ -6,8 +6,8 @@ use kestrel_sync::Run;
 use kestrel_sync::cap::{LONGEST_CLAIMED_BRANCH, MOST_LOSERS, MOST_NEW_PAYEES, MOST_UNANCHORED, MOST_UNHELD_CLAIMS};
 use kestrel_sync::gossip::{Message, Name};
 
-use crate::Node;
-use crate::fetch::{CHEAT, GIVER, Pair};
+use super::Node;
+use super::fetch::{CHEAT, GIVER, Pair};
 
 const MULE: u64 = 5;
 

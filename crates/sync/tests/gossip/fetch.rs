@@ -8,7 +8,7 @@ use kestrel_sync::bundle::LONGEST_SEGMENT;
 use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
 use kestrel_sync::{Peer, Run};
 
-use crate::Node;
+use super::Node;
 
 pub const GIVER: Peer = Peer(1);
 pub const TAKER: Peer = Peer(2);

@@ -7,8 +7,8 @@ use kestrel_sync::reconcile::Outcome;
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::Rng;
 
-use crate::town;
-use crate::world::{Device, Wire, World, reconcile};
+use super::town;
+use super::world::{Device, Wire, World, reconcile};
 
 /// Signs rivals for the place after an account's `open`, each with a branch of `length`. Returns the branches.
 fn rivals(world: &mut World, account: usize, count: usize, length: usize) -> Vec<Vec<usize>> {

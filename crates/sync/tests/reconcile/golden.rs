@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use kestrel_sync::Config;
 use kestrel_sync::reconcile::{Error, Message, Reconciliation};
 
-use crate::town;
-use crate::world::{Device, Wire};
+use super::town;
+use super::world::{Device, Wire};
 
 fn parts(message: &Message) -> (bool, Vec<u8>) {
     postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()

@@ -5,8 +5,8 @@ use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stag
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
 
-use crate::signing::order;
-use crate::{Wallet, claim_all, record, wallet};
+use super::signing::order;
+use super::{Wallet, claim_all, record, wallet};
 
 const CONTEXT: AdviceContext =
     AdviceContext { caught_up: true, may_have_claimed: false, equivocation: false, at_risk: 0, limit: 100 };

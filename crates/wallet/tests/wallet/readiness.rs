@@ -5,8 +5,8 @@ use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
 use kestrel_wallet::{LogEntry, Readiness, Refusal};
 
-use crate::signing::order;
-use crate::{Wallet, record, wallet};
+use super::signing::order;
+use super::{Wallet, record, wallet};
 
 /// The next blocks of account 1, which the lattice does not hold, each with its signature.
 fn lost_blocks(town: &Town, count: usize) -> Vec<(BlockId, Run)> {

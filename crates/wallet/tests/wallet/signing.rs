@@ -2,7 +2,7 @@ use kestrel_lattice::town::Town;
 use kestrel_lattice::{BlockId, Body, Hash};
 use kestrel_wallet::{Order, Refusal};
 
-use crate::{claim_all, record, wallet};
+use super::{claim_all, record, wallet};
 
 pub fn order(town: &Town, key: u8, payee: usize, cents: u64) -> Order {
     Order { request: Hash([key; 32]), to: town.heads[payee].account, amount: cents.try_into().unwrap(), minute: 0 }

@@ -6,8 +6,8 @@ use kestrel_lattice::town::Town;
 use kestrel_sync::{Clock, Peer};
 use kestrel_wallet::{Answer, Keeping, Store, Witnessing};
 
-use crate::signing::order;
-use crate::{HOUR, Wallet, record, wallet};
+use super::signing::order;
+use super::{HOUR, Wallet, record, wallet};
 
 /// Account 1 pays a cent to account 2.
 fn pay(town: &mut Town, wallet: &mut Wallet, key: u8) -> BlockId {

@@ -1,5 +1,4 @@
 //! Compaction must change no answer, whatever the disk does meanwhile or afterwards.
-#![allow(clippy::unwrap_used)]
 
 mod formats;
 mod world;

@@ -1,7 +1,5 @@
 //! The incremental rule against the plain one, on fork graphs with no structure, in any order, with gaps and repeats.
 
-#![allow(clippy::unwrap_used)]
-
 mod archived;
 mod cases;
 mod lien;

@@ -1,5 +1,4 @@
 //! The bytes of every kind of message, and of record in a wallet's logs. `docs/versions.md` says what to do when they change.
-#![allow(clippy::unwrap_used)]
 
 mod samples;
 

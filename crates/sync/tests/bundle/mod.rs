@@ -1,7 +1,5 @@
 //! Bundles: what goes in comes out, in few bytes, and nothing else does.
 
-#![allow(clippy::unwrap_used)]
-
 mod aggregates;
 mod cheats;
 mod golden;

@@ -1,5 +1,4 @@
 //! Whole devices merging, on virtual time.
-#![allow(clippy::unwrap_used)]
 
 mod archive;
 mod carried;

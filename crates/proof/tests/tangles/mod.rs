@@ -2,8 +2,6 @@
 //!
 //! `PROPTEST_CASES` sets the number of cases for a long run.
 
-#![allow(clippy::unwrap_used)]
-
 mod admission;
 mod cheats;
 mod long_chains;

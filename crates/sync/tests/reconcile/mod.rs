@@ -1,7 +1,5 @@
 //! Reconciliations against a naive difference of sets, and against a peer or a link that misbehaves.
 
-#![allow(clippy::unwrap_used)]
-
 mod cheats;
 mod golden;
 mod world;

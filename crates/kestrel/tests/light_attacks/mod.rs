@@ -9,7 +9,6 @@
 //! | `replay` | be paid again for what is over: `encore`, and staggered forks |
 //!
 //! `journal/light-wallet-attacks.md` says what each of the named attacks once did, and which bug makes its test fail.
-#![allow(clippy::unwrap_used)]
 
 mod delivery;
 mod eclipse;

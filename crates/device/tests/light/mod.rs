@@ -1,5 +1,4 @@
 //! Light wallets among whole devices, on in-memory disks and virtual time.
-#![allow(clippy::unwrap_used)]
 
 mod advice;
 mod answers;
@@ -33,7 +32,6 @@ mod reports;
 mod restarts;
 mod retries;
 mod returned_claims;
-mod rig;
 mod roles;
 mod routes;
 mod stand_in_attacks;

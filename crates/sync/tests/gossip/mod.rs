@@ -1,5 +1,4 @@
 //! Gossip by itself, with no reconciliation or feed behind it to make up for what it misses.
-#![allow(clippy::unwrap_used)]
 
 mod announce;
 mod caps;

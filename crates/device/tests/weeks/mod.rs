@@ -1,10 +1,5 @@
 //! Weeks with no path to the ledger, in which blocks move only with people who walk. Nobody cheats, no disk fails, and
 //! every limit has its default. Each test that fails has a control beside it, which passes.
-#![allow(clippy::unwrap_used)]
-
-#[allow(dead_code)]
-#[path = "../light/rig.rs"]
-mod rig;
 
 mod cost;
 mod full_nodes;

@@ -1,11 +1,8 @@
 //! The wallet's commands and its API, against real processes. The page is tested in `browser/`.
-#![allow(clippy::unwrap_used)]
 
 mod api;
 mod commands;
 mod light;
-#[path = "../rig/mod.rs"]
-mod rig;
 
 use std::io::Write;
 use std::process::{Command, Output, Stdio};

@@ -1,5 +1,4 @@
 //! An owner's signing, history and advice, on lattices that are built by hand.
-#![allow(clippy::unwrap_used)]
 
 mod history;
 mod provenance;

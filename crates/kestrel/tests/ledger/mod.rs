@@ -1,14 +1,11 @@
 //! Real ledger processes come back with old, empty and corrupt disks.
 //!
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
-#![allow(clippy::unwrap_used)]
 
 mod archive;
 mod backup;
 mod deadline;
 mod equivocation;
-#[path = "../rig/mod.rs"]
-mod rig;
 
 use std::fs;
 use std::path::PathBuf;
@@ -22,7 +19,7 @@ const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 20 };
 const SIDES: u16 = 7;
 
 struct Valley {
-    root: rig::Folder,
+    root: crate::rig::Folder,
     host: String,
 }
 
@@ -39,7 +36,7 @@ impl Valley {
 
     fn of(trace: &str, keys: &str) -> Self {
         let host = own_host().to_string();
-        let valley = Self { root: rig::Folder::new(), host };
+        let valley = Self { root: crate::rig::Folder::new(), host };
         fs::write(valley.path("trace.csv"), trace).unwrap();
         valley.output(&format!("forge trace.csv net --keys {keys} --certify {keys}")).unwrap();
         valley
@@ -50,7 +47,7 @@ impl Valley {
     }
 
     fn command(&self, line: &str) -> Command {
-        rig::kestrel(self.root.path(), line)
+        crate::rig::kestrel(self.root.path(), line)
     }
 
     fn output(&self, line: &str) -> Result<String, String> {
@@ -88,7 +85,7 @@ impl Valley {
     }
 
     fn copy(&self, from: &str, to: &str) {
-        rig::copy(&self.path(from), &self.path(to));
+        crate::rig::copy(&self.path(from), &self.path(to));
     }
 }
 

@@ -1,0 +1,17 @@
+//! The crate's integration tests. They are one binary, so that the crate's generic code is compiled and linked once.
+#![allow(clippy::unwrap_used)]
+
+mod golden;
+mod known_faults;
+mod light;
+mod light_beliefs;
+mod merge;
+mod own_chain;
+mod rig;
+mod roots;
+mod state_roots;
+mod stolen_ledger_key;
+mod wallet_log;
+mod weeks;
+mod witness;
+mod witness_disks;

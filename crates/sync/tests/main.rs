@@ -1,0 +1,9 @@
+//! The crate's integration tests. They are one binary, so that the crate's generic code is compiled and linked once.
+#![allow(clippy::unwrap_used)]
+
+mod bundle;
+mod feed;
+mod gossip;
+mod reconcile;
+mod runs;
+mod transfer;
