@@ -45,12 +45,16 @@ struct Shared {
 impl Links {
     /// Listens on `listen`. Must be called inside a tokio runtime. An owner that takes events slowly slows its peers.
     pub fn start<G: Gate>(listen: SocketAddr, gate: G) -> Result<(Self, Events<G::Peer>), Error> {
-        let socket = Socket::bind(listen).map_err(|error| Error::Listen(listen, error))?;
+        Self::start_on(Socket::bind(listen)?, gate)
+    }
+
+    /// The same on a socket that is bound already.
+    pub fn start_on<G: Gate>(socket: Socket, gate: G) -> Result<(Self, Events<G::Peer>), Error> {
         let (running, stopped) = mpsc::channel(1);
         let (events, receiver) = mpsc::channel(EVENTS);
         let links = Self(Arc::new(Shared {
             hub: Mutex::new(Hub::new(&gate)?),
-            address: socket.udp.local_addr().map_err(|error| Error::Listen(listen, error))?,
+            address: socket.address,
             runtime: Handle::current(),
             wake: Notify::new(),
             stop: Notify::new(),
@@ -237,18 +241,29 @@ async fn sleep_until(deadline: Option<Instant>) {
 }
 
 /// A UDP socket that knows which of our addresses each datagram came to.
-struct Socket {
+pub struct Socket {
+    address: SocketAddr,
     udp: UdpSocket,
     state: UdpSocketState,
 }
 
 impl Socket {
-    fn bind(address: SocketAddr) -> io::Result<Self> {
+    /// Must be called inside a tokio runtime.
+    pub fn bind(address: SocketAddr) -> Result<Self, Error> {
+        Self::open(address).map_err(|error| Error::Listen(address, error))
+    }
+
+    /// The address that it is bound to.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn open(address: SocketAddr) -> io::Result<Self> {
         let udp = std::net::UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         // A smaller buffer only costs speed.
         let _ = state.set_recv_buffer_size((&udp).into(), SOCKET_BYTES);
-        Ok(Self { udp: UdpSocket::from_std(udp)?, state })
+        Ok(Self { address: udp.local_addr()?, udp: UdpSocket::from_std(udp)?, state })
     }
 
     fn receive(&self, buffer: &mut [u8]) -> io::Result<RecvMeta> {

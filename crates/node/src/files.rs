@@ -7,10 +7,11 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
+use kestrel_phone::atomic_file::create;
+pub use kestrel_phone::atomic_file::replace;
 use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
 use crate::api::Token;
 
@@ -152,34 +153,6 @@ pub fn read_api(data: &Path) -> Result<(String, String), BadFile> {
     Ok((read("api-address")?, token))
 }
 
-/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one. A symbolic link
-/// stays, and the file that it leads to is replaced.
-pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
-    let path = match path.canonicalize() {
-        Ok(target) => target,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => path.into(),
-        Err(error) => return Err(error),
-    };
-    draft_beside(&path, mode, bytes)?.persist(&path)?;
-    sync_parent(&path)
-}
-
-/// [`replace`] for a new file. It fails if the name is taken, even by another process at the same moment.
-fn create(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
-    draft_beside(path, mode, bytes)?.persist_noclobber(path)?;
-    sync_parent(path)
-}
-
-/// A durable file under a name that nothing else has. Dropping it removes it.
-fn draft_beside(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<NamedTempFile> {
-    let folder = std::path::absolute(path)?.with_file_name("");
-    let mut draft =
-        tempfile::Builder::new().prefix(".draft-").permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_data()?;
-    Ok(draft)
-}
-
 /// Waits until no other process has this file locked, and locks it until the result is dropped. A command that reads a
 /// file in order to replace it takes this first, so that two at once do not lose each other's change.
 pub fn lock(path: &Path) -> Result<fs::File, BadFile> {
@@ -193,11 +166,6 @@ pub fn lock(path: &Path) -> Result<fs::File, BadFile> {
             }
         }
     })
-}
-
-/// Makes it durable that this file was created, renamed or removed.
-pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
 pub(crate) fn at<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> Result<T, BadFile> {

@@ -1,7 +1,7 @@
 //! A phone, a gateway, or the lattice half of a ledger.
 //!
-//! [`Device`] is the whole protocol as a state machine, with no sockets, threads or clock. [`Node`] is the shell that
-//! runs one on a real disk, real links and an HTTP API. A gateway is a node that dials the ledger.
+//! [`Node`] hosts a [`kestrel_phone::Phone`] as a process. It adds key files, a UDP socket, discovery, signals and the
+//! HTTP API. A gateway is a node that dials the ledger.
 
 pub mod api;
 pub mod files;
@@ -12,4 +12,5 @@ pub use kestrel_device::{
     Action, Device, GATEWAYS_FILE, GatewayAnswer, GatewayList, GatewayMessage, Lane, Lookup, Message, ROOTS_FILE,
     SettlementReport, SettlementState, Uplink, stand_in_log,
 };
-pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};
+pub use kestrel_phone::{Handle, Stopped, VERSIONS, fetch_voucher, lane};
+pub use shell::{Error, Node, Options};

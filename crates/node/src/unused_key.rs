@@ -43,7 +43,7 @@ pub fn take(key_file: &Path) -> Result<bool, BadFile> {
                 format!("delete this file by hand, since Kestrel cannot: {error}"),
             ));
         }
-        files::sync_parent(&marker)?;
+        kestrel_phone::atomic_file::sync_parent(&marker)?;
         Ok(recorded == fingerprint(key_file)?.as_bytes())
     })
 }

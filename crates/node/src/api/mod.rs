@@ -1,4 +1,4 @@
-//! The HTTP API. Handlers parse, ask the device, and print.
+//! The HTTP API. Handlers parse, call the [`Phone`], and print.
 //!
 //! Other crates add their routes and pages as a [`Site`], and get the same guard, errors and description.
 
@@ -17,7 +17,8 @@ use std::sync::Arc;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-pub use payments::{await_look_up, await_witness, hash_of_key, minute};
+use kestrel_phone::Phone;
+pub use kestrel_phone::{await_witness, hash_of_key, minute};
 pub use problem::Problem;
 pub use token::Token;
 use tokio::net::TcpListener;
@@ -25,8 +26,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::reports::Counts;
-
-use crate::Handle;
 
 const LARGEST_BODY: usize = 16 << 10;
 
@@ -63,12 +62,12 @@ impl Site {
 }
 
 /// What every node answers.
-pub(crate) fn of_node(handle: Handle) -> Site {
+pub(crate) fn of_node(phone: &Phone) -> Site {
     let calls = OpenApiRouter::new()
         .routes(routes!(reports::status))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
         .routes(routes!(payments::find_order))
         .routes(routes!(payments::look_up));
-    metrics::measure(calls.with_state(handle.clone()), handle)
+    metrics::measure(calls.with_state(phone.clone()), phone.handle().clone())
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
+use kestrel_phone::Error;
 use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -42,38 +43,6 @@ impl Problem {
         Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None, signed: None }
     }
 
-    /// In place of an answer that would be wrong if the device's disk were old or empty.
-    pub fn not_caught_up() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another").code("not-ready")
-    }
-
-    /// In place of 404, while a device asks about a payment that it may have had and lost.
-    pub fn looking_up() -> Self {
-        let detail = "this device may have lost its record of that payment, and is asking others; try again";
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("looking-up")
-    }
-
-    /// In place of a final verdict or a balance, while [`crate::Device::keep_final`] finds no room to make that durable.
-    pub fn not_durable() -> Self {
-        let detail = "the disk is full, so this device cannot record what has become final; free some room";
-        Self::new(StatusCode::INSUFFICIENT_STORAGE, detail).code("storage-full")
-    }
-
-    /// The same in answer to an order that is paid. A client takes a 507 to mean that nothing was signed.
-    pub(super) fn paid_and_not_durable() -> Self {
-        Self::paid(Self::not_durable().detail)
-    }
-
-    /// In place of an order's payment that is not final, while the disk may be an old one.
-    pub(super) fn paid_and_not_caught_up() -> Self {
-        let detail = "this key has signed a payment, but this device must catch up before it can say how that stands";
-        Self::paid(detail)
-    }
-
-    fn paid(detail: impl ToString) -> Self {
-        Self { signed: Some(true), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, detail).code("not-ready") }
-    }
-
     /// Names the cause, so that a page can say it in another language.
     pub fn code(self, code: &'static str) -> Self {
         Self { code: Some(code), ..self }
@@ -84,6 +53,30 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.status).expect("it was made from a status");
         (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Refused(refusal) => refusal.into(),
+            Error::Stopped(stopped) => stopped.into(),
+            Error::NotCaughtUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready"),
+            Error::LookingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("looking-up"),
+            Error::NotDurable | Error::NotWritten(_) => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full")
+            }
+            // A client takes a 507 to mean that nothing was signed.
+            Error::PaidButNotDurable | Error::PaidButNotCaughtUp => {
+                Self { signed: Some(true), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready") }
+            }
+            Error::LeftHistory => {
+                Self::new(StatusCode::GONE, format!("{error}; /v1/payments has its verdict")).code("left-history")
+            }
+            Error::NotOwnAccount => Self::new(StatusCode::NOT_FOUND, error),
+            Error::BadCursor | Error::StaleCursor => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::NotAnAnswer => Self::new(StatusCode::CONFLICT, error),
+        }
     }
 }
 

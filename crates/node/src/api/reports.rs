@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kestrel_lattice::{Address, BlockStore, Hash, Lattice, Verdict};
-use kestrel_store::{File, Folder, Log};
-use kestrel_wallet::{Readiness, View};
+use kestrel_lattice::{BlockStore, Hash, Verdict};
+use kestrel_phone::{Account, Phone};
+use kestrel_store::Folder;
+use kestrel_wallet::Readiness;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Problem;
-use crate::{Device, Handle};
+use crate::Device;
 
 #[derive(Serialize, ToSchema)]
 pub struct Status {
@@ -120,18 +121,6 @@ struct Merge {
     seconds_left: Option<u64>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub struct Account {
-    /// In cents, after all its winners.
-    balance: u64,
-    /// In cents, after its anchored blocks, and without the money of a receive whose send is not anchored yet.
-    final_balance: u64,
-    /// Whether it has signed two blocks with one sequence number.
-    forked: bool,
-    /// Whether it has done that, or has signed two receives of one send.
-    cheat: bool,
-}
-
 /// How much a device holds. A light wallet judges only its owner's payments, so it counts only those as provisional
 /// or waiting.
 pub(crate) struct Counts {
@@ -161,8 +150,8 @@ impl Counts {
 
 /// What this node holds
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Cheap to poll", body = Status)))]
-pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
-    let status = handle.with(|device| {
+pub async fn status(State(phone): State<Phone>) -> Result<Json<Status>, Problem> {
+    let status = phone.handle().with(|device| {
         let (lattice, light) = (device.lattice_if_full(), device.light_wallet());
         let store = lattice.map(|lattice| lattice.store());
         let counts = Counts::of(device);
@@ -224,51 +213,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     (status = 503, description = "This node has not caught up since it started, or is behind and does not know the account"),
     (status = 507, description = "The disk is full, and the final balance might not outlast a crash"),
 ))]
-pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
-    let address: Address = address.parse()?;
-    let account = handle.with(move |device| {
-        let is_owners = address == device.identity().address();
-        let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
-        let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
-        // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
-        let is_beyond_stand_in =
-            !is_owners && !is_known || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());
-        let may_lack_it = !is_known && device.is_behind();
-        if !may_answer || may_lack_it || device.has_gone_back_in_time() || device.has_stand_in() && is_beyond_stand_in {
-            return Err(Problem::not_caught_up());
-        }
-        if !device.keep_final() {
-            return Err(Problem::not_durable());
-        }
-        match device.owners_wallet() {
-            Some(light) if is_owners || !device.has_stand_in() => own_account(&light.view(), is_owners),
-            _ => any_account(device.lattice(), &address),
-        }
-    });
-    account.await?.map(Json)
-}
-
-fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
-    if !view.is_balance_known() {
-        return Err(Problem::not_caught_up());
-    }
-    if !is_owners {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
-    }
-    let (balance, forked) = (view.balance(), view.is_forked());
-    Ok(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat: forked })
-}
-
-fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Account, Problem> {
-    if !lattice.store().is_caught_up() {
-        return Err(Problem::not_caught_up());
-    }
-    let account = lattice.enrolled(address);
-    let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
-    Ok(Account {
-        balance: lattice.balance(account),
-        final_balance: lattice.final_balance(account),
-        forked: lattice.is_forked(account),
-        cheat: lattice.is_cheat(account),
-    })
+pub async fn account(State(phone): State<Phone>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
+    let account = phone.account(address.parse()?).await?;
+    account.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))
 }

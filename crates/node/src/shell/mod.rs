@@ -1,36 +1,23 @@
 //! Runs a device as a process. The device has a thread to itself; links and HTTP share another.
 
-mod drive;
-mod fair_queue;
-mod gate;
-mod inbox;
 mod nearby;
-mod restore;
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::thread::JoinHandle;
 
-pub use drive::{Handle, Stopped, lane};
 use kestrel_lattice::{Network, NodeCertificate};
-use kestrel_link::{Links, Versions};
+use kestrel_link::Socket;
+use kestrel_phone::{Config, Handle, Phone, Recovered, Running, StartError};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
-pub use restore::fetch_voucher;
+use nearby::Nearby;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::files::{self, BadFile};
 use crate::{Device, api, unused_key};
-
-/// The versions of the protocol that this build speaks.
-pub const VERSIONS: Versions = versions(&kestrel_sync::Config::DEFAULT);
-
-const fn versions(config: &kestrel_sync::Config) -> Versions {
-    Versions { oldest: config.oldest_version, newest: config.newest_version }
-}
 
 /// How to run a node.
 #[derive(Clone)]
@@ -65,17 +52,9 @@ pub enum Error {
     /// One of the small files in the data folder cannot be used.
     #[error(transparent)]
     File(#[from] BadFile),
-    /// No peer would accept its identity.
-    #[error("that key is not enrolled in this network: a kiosk must enrol it first")]
-    NotEnrolled,
-    /// No wallet would accept its certificate.
-    #[error(
-        "this network's agency did not sign that node certificate for this key: ask it to run `kestrel certify-node`"
-    )]
-    BadCertificate,
-    /// That data folder cannot be opened.
-    #[error("{}: {}", .0.display(), .1)]
-    Store(PathBuf, kestrel_store::Error),
+    /// The device cannot start.
+    #[error(transparent)]
+    Start(#[from] StartError),
     /// The check given to [`Node::start_if`] failed.
     #[error("{0}")]
     Refused(String),
@@ -96,9 +75,7 @@ pub enum Error {
 /// A node that has recovered its state and opened its sockets.
 pub struct Node {
     runtime: Runtime,
-    handle: Handle,
-    device: JoinHandle<io::Result<()>>,
-    links: Links,
+    running: Running,
     listener: TcpListener,
     token: api::Token,
     signals: [Signal; 2],
@@ -119,21 +96,11 @@ impl Node {
         let _inside = runtime.enter();
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
-        let (network, identity) = (config.network.clone(), config.identity.clone());
-        if !identity.belongs_to(&network) {
-            return Err(Error::NotEnrolled);
-        }
-        let certificate = checked_certificate(config)?;
-        let open = if config.light { Device::open_light } else { Device::open };
-        let mut device = Folder::create(&config.data)
-            .and_then(|folder| open(folder, &network, identity.clone(), rand::random()))
-            .map_err(|error| Error::Store(config.data.clone(), error))?;
-        check(&device).map_err(Error::Refused)?;
-        device.set_config(config.sizes);
-        if let Some(certificate) = certificate {
-            device.certify(certificate);
-        }
-        tracing::info!(address = %identity.address(), blocks = api::Counts::of(&device).blocks, "started");
+        let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
+        let mut recovered = Recovered::open(Config { network, identity, certificate, data, light, sizes })?;
+        check(recovered.device()).map_err(Error::Refused)?;
+        let identity = &config.identity;
+        tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 
         // A client that can connect must find the token and the address written. For their order, see `files::read_api`.
         let socket = bind(config.api).map_err(|error| Error::Api(config.api, error))?;
@@ -141,71 +108,52 @@ impl Node {
         let token = files::write_token(&config.data, &identity.key, socket.local_addr()?.port())?;
         let listener =
             runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
-        let (returning, look_ups) = restore::Returning::new();
-        let (links, events) = Links::start(
-            config.listen,
-            gate::Enrolled { network, identity, returning, versions: versions(&config.sizes) },
-        )?;
-        config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
-        if config.discover {
-            runtime.spawn(nearby::Nearby::start(&config.network, &config.identity.address(), links.clone())?.run());
-        }
+        let udp = Socket::bind(config.listen)?;
+        let nearby = if config.discover {
+            Some(Nearby::start(&config.network, &identity.address(), udp.address())?)
+        } else {
+            None
+        };
         // This comes late, so that a start that fails keeps the marker. A full node removes it too, since it will sign.
-        if let Some(key_file) = &config.key_file {
-            let is_unused = unused_key::take(key_file)?;
-            if is_unused {
-                tracing::info!("this is the first start of a new key");
-                device.declare_new_key()?;
-            }
+        if let Some(key_file) = &config.key_file
+            && unused_key::take(key_file)?
+        {
+            recovered.declare_new_key()?;
         }
-        let (handle, device) = drive::spawn(device, links.clone(), events)?;
-        runtime.spawn(look_ups.run(handle.clone()));
-        Ok(Self { runtime, handle, device, links, listener, token, signals })
+        let running = recovered.start(udp)?;
+        config.dial.iter().for_each(|address| _ = running.links().dial(address.clone()));
+        if let Some(nearby) = nearby {
+            runtime.spawn(nearby.run(running.links().clone()));
+        }
+        Ok(Self { runtime, running, listener, token, signals })
     }
 
-    /// A way to reach the device from other threads.
+    /// The device's calls.
+    pub fn phone(&self) -> Phone {
+        self.running.phone().clone()
+    }
+
+    /// A way to reach the device itself from other threads.
     pub fn handle(&self) -> Handle {
-        self.handle.clone()
+        self.running.phone().handle().clone()
     }
 
     /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk. `more` is served beside its own API.
     pub fn run(self, more: api::Site) -> Result<(), Error> {
-        let Self { runtime, handle, device, links, listener, token, signals: [mut terminate, mut interrupt] } = self;
-        runtime.block_on(async {
+        let Self { runtime, running, listener, token, signals: [mut terminate, mut interrupt] } = self;
+        let stopped = runtime.block_on(async {
+            let phone = running.phone();
             tokio::select! {
-                served = api::of_node(handle.clone()).merge(more).serve(listener, token) => served?,
-                () = handle.stopped() => {}
+                served = api::of_node(phone).merge(more).serve(listener, token) => served?,
+                () = phone.handle().stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
-            handle.stop();
-            links.shutdown().await;
-            io::Result::Ok(())
-        })?;
+            running.stop().await
+        });
         runtime.shutdown_background();
-        Ok(device.join().expect("a panic on the device's thread is a bug")?)
+        Ok(stopped?)
     }
-}
-
-/// The certificate to run with. One that seems to have expired is kept, since wallets judge that by the ledger's clock.
-fn checked_certificate(config: &Options) -> Result<Option<NodeCertificate>, Error> {
-    let Some(certificate) = config.certificate else { return Ok(None) };
-    if config.light {
-        return Ok(None);
-    }
-    if !certificate.is_signed_for(&config.network, &config.identity.address()) {
-        return Err(Error::BadCertificate);
-    }
-    let now = api::minute();
-    if now < certificate.expires {
-        tracing::info!(days_left = (certificate.expires - now) / (24 * 60), "this is a certified node");
-    } else {
-        tracing::warn!(
-            "this node's certificate has expired, so light wallets will not rely on it: ask the agency to run \
-             `kestrel certify-node` again, install the answer with `kestrel key accept`, and restart"
-        );
-    }
-    Ok(Some(certificate))
 }
 
 /// The connections that may wait for the API to accept them.

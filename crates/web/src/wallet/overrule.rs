@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
-use kestrel_wallet::history::{Direction, History};
+use kestrel_phone::LastKnownPayment;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,31 +33,13 @@ pub struct Overruled {
 #[derive(Serialize, ToSchema)]
 pub struct LastKnown {
     /// Null if the wallet knows of none.
-    last_known_payment: Option<Made>,
-}
-
-/// It has no verdict, since the wallet may have forgotten that.
-#[derive(Serialize, ToSchema)]
-#[schema(as = LastKnownPayment)]
-struct Made {
-    id: String,
-    /// The payee's address.
-    with: String,
-    amount: u64,
-    /// The payer's clock, in seconds since 1970.
-    time: Option<u64>,
+    last_known_payment: Option<LastKnownPayment>,
 }
 
 /// The last payment of the owner's that the wallet knows of, even if it has not caught up
 #[utoipa::path(get, path = "/v1/wallet/overrule", responses((status = 200, description = "As of now", body = LastKnown)))]
 pub async fn last_known(State(wallet): State<Arc<Wallet>>) -> Result<Json<LastKnown>, Problem> {
-    let last = wallet.look(|view| {
-        let (number, _) = view.history().before(History::END).find(|(_, entry)| entry.direction == Direction::Out)?;
-        let row = view.page.row(number);
-        let time = row.minute.map(|minute| u64::from(minute) * 60);
-        Some(Made { id: row.id.to_string(), with: row.with.to_string(), amount: row.cents, time })
-    });
-    Ok(Json(LastKnown { last_known_payment: last.await? }))
+    Ok(Json(LastKnown { last_known_payment: wallet.phone.last_known_payment().await? }))
 }
 
 /// Stop waiting for the ledger, or else for a later block of the owner's or the signature of her last
@@ -76,16 +58,5 @@ pub async fn overrule(State(wallet): State<Arc<Wallet>>, body: Bytes) -> Result<
     let Ok(Request { confirm: true, wait: shown }) = serde_json::from_slice(&body) else {
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, r#"the body must be {"confirm": true}"#));
     };
-    let overruled = wallet.handle.with(move |device| {
-        let signing_wait = device.readiness().and_then(|readiness| readiness.waits_for());
-        let wait = if device.can_give_up_income() { Some("income") } else { signing_wait };
-        if shown.is_some() && shown.as_deref() != wait {
-            return Ok(None);
-        }
-        device.overrule_wait().map(|has_ended| if has_ended { wait } else { None })
-    });
-    match overruled.await? {
-        Ok(overruled) => Ok(Json(Overruled { overruled })),
-        Err(error) => Err(Problem::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full")),
-    }
+    Ok(Json(Overruled { overruled: wallet.phone.overrule(shown).await? }))
 }

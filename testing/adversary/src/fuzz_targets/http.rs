@@ -34,7 +34,7 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
         })
     });
     filled.unwrap();
-    let site = kestrel_web::wallet::site(node.handle(), folder.path(), config.identity.address());
+    let site = kestrel_web::wallet::site(node.phone());
     std::thread::spawn(|| node.run(site));
     // Its files are open by now, so the folder can go.
     files::read_api(folder.path()).unwrap()

@@ -21,15 +21,13 @@ pub struct Nearby {
     daemon: ServiceDaemon,
     events: Receiver<ServiceEvent>,
     network: String,
-    links: Links,
-    dials: [usize; DIALS],
     choice: Choice,
 }
 
 impl Nearby {
     /// Announces the links' socket, on the interfaces that it listens on.
-    pub fn start(network: &Network, owner: &Address, links: Links) -> Result<Self, Error> {
-        let (listen, network) = (links.address(), network.name().to_string());
+    pub fn start(network: &Network, owner: &Address, listen: SocketAddr) -> Result<Self, Error> {
+        let network = network.name().to_string();
         let interfaces = match listen.ip() {
             ip if ip.is_unspecified() => IfKind::IPv4,
             ip @ IpAddr::V4(_) => IfKind::Addr(ip),
@@ -44,25 +42,26 @@ impl Nearby {
         daemon.disable_interface(IfKind::All)?;
         daemon.enable_interface(interfaces)?;
         daemon.register(service.enable_addr_auto())?;
-        let (events, dials) = (daemon.browse(SERVICE)?, [(); DIALS].map(|()| links.spare_dial()));
-        Ok(Self { daemon, events, network, links, dials, choice: Choice::new(name) })
+        let events = daemon.browse(SERVICE)?;
+        Ok(Self { daemon, events, network, choice: Choice::new(name) })
     }
 
     /// Keeps the spare dials aimed at phones that are there.
-    pub async fn run(mut self) {
-        let Err(error) = self.follow().await;
+    pub async fn run(mut self, links: Links) {
+        let Err(error) = self.follow(&links).await;
         tracing::error!(%error, "no more phones will be found nearby");
     }
 
-    async fn follow(&mut self) -> Result<std::convert::Infallible, Error> {
+    async fn follow(&mut self, links: &Links) -> Result<std::convert::Infallible, Error> {
+        let dials = [(); DIALS].map(|()| links.spare_dial());
         let (began, mut searched, mut tick) = (Instant::now(), Instant::now(), tokio::time::interval(TICK));
         loop {
             tokio::select! {
                 event = self.events.recv_async() => self.hear(event.map_err(|error| Error::Msg(error.to_string()))?),
                 _ = tick.tick() => {
-                    let linked = self.dials.map(|dial| self.links.is_linked(dial));
+                    let linked = dials.map(|dial| links.is_linked(dial));
                     let aims = self.choice.aim(began.elapsed(), linked, &mut rand::rng());
-                    self.dials.iter().zip(aims).for_each(|(&dial, addresses)| self.links.aim(dial, addresses));
+                    dials.iter().zip(aims).for_each(|(&dial, addresses)| links.aim(dial, addresses));
                     if linked.contains(&false) && searched.elapsed() > SEARCH_GAP {
                         searched = Instant::now();
                         self.search_again()?;

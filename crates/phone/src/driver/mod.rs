@@ -1,10 +1,14 @@
 //! The device's thread: sleep until something is due, take a batch of events, flush once, then act.
 
+mod fair_queue;
+mod inbox;
+
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use kestrel_device::{Action, Device, Lane, Message};
 use kestrel_lattice::{BlockId, PublicKey};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_store::Folder;
@@ -12,14 +16,15 @@ use kestrel_sync::Peer;
 use kestrel_sync::session::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
-use super::fair_queue::FairQueue;
-use super::inbox::Inbox;
-use crate::{Action, Device, Lane, Message};
+use self::fair_queue::FairQueue;
+use self::inbox::Inbox;
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// A batch ends after this long, so that a busy link cannot keep a client waiting.
 const BATCH: Duration = Duration::from_millis(10);
+/// After this long with no witness, the client is told that its payment is not saved yet.
+const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 const QUEUE: usize = 256;
 
 /// Work for the device's thread. What it returns is run after the next flush.
@@ -74,6 +79,11 @@ impl Handle {
     pub async fn stopped(&self) {
         self.calls.closed().await;
     }
+}
+
+/// Waits a short while for a payment to be saved. Take `saved` from [`Handle::saved`] before it is signed.
+pub async fn await_witness(mut saved: broadcast::Receiver<BlockId>, id: BlockId) {
+    _ = tokio::time::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
 }
 
 fn call<T: Send + 'static>(
@@ -141,7 +151,7 @@ impl Driver {
                 () = tokio::time::sleep(sleep) => Woken::Timer,
             };
             self.device.set_time(self.started.elapsed());
-            self.device.set_minute(crate::api::minute());
+            self.device.set_minute(crate::minute());
             let mut replies = Vec::new();
             match woken {
                 Woken::Job(finished) => self.device.finish(finished),

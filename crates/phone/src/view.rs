@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::BlockId;
-use kestrel_node::api::Problem;
-use kestrel_node::{Device, Lookup};
+use kestrel_device::{Device, Lookup};
+use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, History};
+use kestrel_wallet::history::{Advice, Direction, History, Stage};
 use kestrel_wallet::page::{Limit, Page, Row};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::limit::Setting;
+use crate::Error;
+use crate::calls::limit::Setting;
+use crate::text::{optional_text, text};
 
 /// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
@@ -22,122 +23,151 @@ pub struct View<'a> {
     limit: Limit,
 }
 
-#[derive(Clone, PartialEq, Serialize, ToSchema)]
+/// The owner's money, and whether the wallet can pay.
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
 #[schema(as = Wallet)]
 pub struct Summary {
-    address: String,
+    /// The owner's address.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub address: Address,
     /// Whose payments are grants.
-    agency: String,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub agency: Address,
     /// Set on a light wallet.
     pub light: Option<Light>,
     /// Missing after each start until this device has caught up, since it could be wrong.
-    money: Option<Money>,
+    pub money: Option<Money>,
     /// Until then, the balance that its disk shows, if it shows one. It may be out of date.
-    last_known_balance: Option<u64>,
+    pub last_known_balance: Option<u64>,
     /// How much provisional money the owner will hold, in cents.
-    limit: u64,
+    pub limit: u64,
     /// The `number` that the next payment will get. On a full node, that is how many the history has.
-    payments: u32,
+    pub payments: u32,
     /// How many payments to the owner the history cannot list for now. See its `undecided`.
-    undecided: usize,
+    pub undecided: usize,
     /// False after each start, until another device has confirmed the owner's last block.
-    may_sign: bool,
+    pub may_sign: bool,
     /// If she may not, what she waits for, as in `GET /v1/status`.
-    waits_for: Option<&'static str>,
+    pub waits_for: Option<&'static str>,
     /// Whether she can end that wait with `POST /v1/wallet/overrule`.
-    can_overrule: bool,
+    pub can_overrule: bool,
     /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
-    waiting: bool,
+    pub waiting: bool,
     /// If one of her payments is not saved, why: `alone`, `no-room` on any neighbour, or still `asking` them.
-    unsaved: Option<&'static str>,
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub unsaved: Option<Unsaved>,
     /// Whether the owner's own key has signed two blocks with one sequence number.
-    forked: bool,
-    peers: usize,
+    pub forked: bool,
+    /// Links that are up.
+    pub peers: usize,
     /// How many phones nearby are too old to link to this one.
-    older_peers: usize,
+    pub older_peers: usize,
     /// How many this one is too old to link to.
-    newer_peers: usize,
-    storage_full: bool,
+    pub newer_peers: usize,
+    /// Whether the last write to the disk failed.
+    pub storage_full: bool,
     /// Whether the ledger has contradicted itself.
     pub equivocation: bool,
 }
 
-#[derive(Clone, PartialEq, Serialize, ToSchema)]
+/// What a light wallet can reach.
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
 #[schema(as = LightWallet)]
 pub struct Light {
     /// Whether there is a path to a full node, through other light wallets or not.
-    full_node_in_reach: bool,
+    pub full_node_in_reach: bool,
     /// Whether that node is the ledger or a certified node, whose answers count as checks.
-    certified_node_in_reach: bool,
+    pub certified_node_in_reach: bool,
 }
 
 /// In cents.
-#[derive(Clone, PartialEq, Serialize, ToSchema)]
-struct Money {
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
+pub struct Money {
     /// What can be spent: `final` and `provisional` together.
-    balance: u64,
+    pub balance: u64,
     /// What is left whichever of the owner's payments flip. Unlike an account's `final_balance`, it
     /// leaves out what she has spent since the last checkpoint.
     #[serde(rename = "final")]
-    safe: u64,
-    provisional: u64,
+    pub safe: u64,
+    /// The rest of the balance.
+    pub provisional: u64,
     /// Paid to the owner, and not yet in the balance. Payments that are `withheld` are left out.
-    unclaimed: u64,
+    pub unclaimed: u64,
     /// What flips have taken from her, less what was recovered. Setting the limit writes off the part that is final.
-    lost: u64,
+    pub lost: u64,
     /// `provisional`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
-    at_risk: u64,
+    pub at_risk: u64,
 }
 
-#[derive(Hash, Serialize, ToSchema)]
-#[schema(as = HistoryEntry)]
-pub struct Payment {
+/// A payment made by or to the owner.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct HistoryEntry {
     /// The id of its send.
-    pub id: String,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub id: BlockId,
     /// Counts payments as they reach this device, from 0.
     pub number: u32,
     /// Where it falls in the owner's own chain. The history is in the order of this, and then of `number`.
     pub turn: u32,
     /// `in`, `out` or `mint`.
-    pub direction: &'static str,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub direction: Direction,
     /// The address at its other end.
-    pub with: String,
-    amount: u64,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub with: Address,
+    /// In cents.
+    pub amount: u64,
     /// The cents that it took from the payer: all of `amount`, or of a rejected payment what was recovered for the payee.
-    moved: u64,
+    pub moved: u64,
     /// The payer's clock, in seconds since 1970. A mint has none.
-    time: Option<u64>,
+    pub time: Option<u64>,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
-    pub stage: &'static str,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub stage: Stage,
     /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`.
-    verdict: &'static str,
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub verdict: Verdict,
     /// Whether the verdict can still change, in either direction.
-    can_flip: bool,
+    pub can_flip: bool,
     /// Whether it is durable on two devices, this one among them. Unknown if it was made on a phone since lost.
-    saved: Option<bool>,
+    pub saved: Option<bool>,
     /// Whether `moved` is in the payee's balance. A light wallet seldom learns that of its owner's payments to others.
-    claimed: bool,
+    pub claimed: bool,
     /// Whether the wallet leaves this payment to the owner unclaimed, because it is risky. It is claimed once it is final
     /// or found to be safe, or by `POST /v1/history/{id}/claim`.
-    withheld: bool,
+    pub withheld: bool,
     /// Whether the payer is known to have signed two blocks with one sequence number, or two receives of one send, ever.
-    payer_forked: bool,
+    pub payer_forked: bool,
     /// For a payment to the owner, the cents of it that the payer's settled money covers, after her earlier payments.
-    covered: Option<u64>,
+    pub covered: Option<u64>,
     /// For a payment to the owner, what is known of the rest: `clean`; `cheat` if it depends on money that has passed
     /// through a known cheat; or `untraced`. The payments of one answer share a bound on that search, so if a list says
     /// `untraced`, ask for the one payment.
-    origin: Option<&'static str>,
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub origin: Option<Origin>,
     /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a
     /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `failed`: a certified
     /// node does not confirm it. `unchecked`: none has answered. `outdated`: none has, and its proof is over a day older
     /// than the newest state root. `maybe-claimed`: the owner cannot tell it from an old payment that she has claimed.
     /// A full node gives only `pending`, while it waits for a backlog.
-    check: Option<&'static str>,
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub check: Option<Check>,
     /// Unless its check has passed, the date of the oldest proof that it rests on, in seconds since 1970, if it has one.
-    proof_time: Option<u64>,
+    pub proof_time: Option<u64>,
     /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
-    advice: Option<&'static str>,
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub advice: Option<Advice>,
 }
 
 impl<'a> View<'a> {
@@ -194,8 +224,8 @@ impl<'a> View<'a> {
         // A balance that lacks blocks in her wallet log may be one that she was never shown.
         let last_known = last_known.filter(|_| !device.owner().is_some_and(|owner| owner.has_unheld_blocks()));
         Summary {
-            address: device.identity().address().to_string(),
-            agency: device.network().agency().address().to_string(),
+            address: device.identity().address(),
+            agency: device.network().agency().address(),
             light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
@@ -213,11 +243,7 @@ impl<'a> View<'a> {
             waits_for: account.readiness.waits_for(),
             can_overrule: device.can_overrule(),
             waiting: account.has_waiting_send,
-            unsaved: account.unsaved.map(|why| match why {
-                Unsaved::Alone => "alone",
-                Unsaved::NoRoom => "no-room",
-                Unsaved::Asking => "asking",
-            }),
+            unsaved: account.unsaved,
             forked: account.is_forked,
             peers: device.peers().len(),
             older_peers: device.incompatible_peers().older,
@@ -235,59 +261,39 @@ impl<'a> View<'a> {
     }
 
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
-    pub fn payment(&self, number: u32) -> Result<Payment, Problem> {
+    pub fn payment(&self, number: u32) -> Result<HistoryEntry, Error> {
         let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
             self.page.row(number);
         if !state.status.is_final && !self.device.may_show_provisional(&id) {
-            return Err(Problem::not_caught_up());
+            return Err(Error::NotCaughtUp);
         }
         let (trace, advice) = advice.unzip();
         // A full node has a check only while it waits for a backlog.
         let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check == Check::Pending);
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
-        Ok(Payment {
-            id: id.to_string(),
+        Ok(HistoryEntry {
+            id,
             number,
             turn,
-            direction: DIRECTIONS[direction as usize],
-            with: with.to_string(),
+            direction,
+            with,
             amount: cents,
             moved: state.moved,
             time: minute.map(seconds),
-            stage: STAGES[state.stage() as usize],
-            verdict: state.status.verdict.name(),
+            stage: state.stage(),
+            verdict: state.status.verdict,
             can_flip: !state.status.is_final,
             saved: state.saved,
             claimed: state.claimed,
             withheld: is_withheld,
             payer_forked: state.payer_cheated,
             covered: trace.map(|trace| trace.funds.settled),
-            origin: trace.map(|trace| match trace.funds.origin {
-                Origin::Clean => "clean",
-                Origin::Untraced => "untraced",
-                Origin::Cheat => "cheat",
-            }),
-            check: checked.map(|trace| match trace.check {
-                Check::Passed => "passed",
-                Check::Pending => "pending",
-                Check::Failed => "failed",
-                Check::Unchecked => "unchecked",
-                Check::Outdated => "outdated",
-                Check::MaybeClaimed => "maybe-claimed",
-            }),
+            origin: trace.map(|trace| trace.funds.origin),
+            check: checked.map(|trace| trace.check),
             // A proof that starts at an `open` may have no date.
             proof_time: unchecked.and_then(|trace| trace.funds.proof_date).filter(|minute| *minute > 0).map(seconds),
-            advice: advice.map(|advice| match advice {
-                Advice::Accept => "accept",
-                Advice::Wait => "wait",
-                Advice::Risky => "risky",
-                Advice::Refuse => "refuse",
-            }),
+            advice,
         })
     }
 }
-
-/// In the order of their enums.
-pub const STAGES: [&str; 5] = ["sending", "saved", "provisional", "final", "rejected"];
-pub const DIRECTIONS: [&str; 3] = ["out", "in", "mint"];

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_wallet::history::{Direction, History, State};
 
-use super::view::View;
+use crate::view::View;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Each look takes so many of the latest payments to the owner, and as many of those that are not settled, in turn.
@@ -105,7 +105,7 @@ impl AdviceChanges {
     /// Looks at one payment. Call it for each that a client is told of, or a change back would go unnoticed.
     pub fn note(&mut self, view: &View<'_>, number: u32) {
         let payment = view.payment(number).ok();
-        let hash = self.hasher.hash_one(&payment);
+        let hash = self.hasher.hash_one(postcard::to_stdvec(&payment).expect("plain data always serialises"));
         if self.seen.get(&number).is_none_or(|seen| seen.hash != hash) {
             self.version += 1;
             self.seen.insert(number, Seen { hash, changed: self.version });

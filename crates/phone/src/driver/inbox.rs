@@ -4,11 +4,10 @@
 
 use std::sync::Arc;
 
+use kestrel_device::Message;
 use kestrel_lattice::PublicKey;
 use kestrel_link::{Event, Events};
 use tokio::sync::{Notify, mpsc};
-
-use crate::Message;
 
 /// Each can be a message of the largest size.
 const ROOM: usize = 16;

@@ -1,15 +1,23 @@
 //! Who may link to this node: any enrolled key, and the ledger.
 
 use kestrel_lattice::{Network, PublicKey};
+use kestrel_link::Versions;
 use kestrel_wallet::{Credential, Identity};
 
-use super::restore::Returning;
+use crate::restore::Returning;
+
+/// The versions of the protocol that this build speaks.
+pub const VERSIONS: Versions = versions(&kestrel_sync::Config::DEFAULT);
+
+pub const fn versions(config: &kestrel_sync::Config) -> Versions {
+    Versions { oldest: config.oldest_version, newest: config.newest_version }
+}
 
 pub struct Enrolled {
     pub network: Network,
     pub identity: Identity,
     pub returning: Returning,
-    pub versions: kestrel_link::Versions,
+    pub versions: Versions,
 }
 
 impl kestrel_link::Gate for Enrolled {
@@ -29,7 +37,7 @@ impl kestrel_link::Gate for Enrolled {
         self.identity.key.public() == *self.network.ledger()
     }
 
-    fn versions(&self) -> kestrel_link::Versions {
+    fn versions(&self) -> Versions {
         self.versions
     }
 }

@@ -5,18 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
 
-use axum::Json;
-use axum::extract::State;
-use axum::http::StatusCode;
 use kestrel_lattice::BlockId;
-use kestrel_node::api::Problem;
-use kestrel_node::files;
-use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
-use utoipa::ToSchema;
 
-use super::Wallet;
-use super::view::Summary;
+use crate::{Error, Phone, atomic_file};
 
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
@@ -57,28 +49,18 @@ impl LimitFile {
         let path = self.path.blocking_lock();
         let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
         let lines = Vec::from_iter([cents.to_string()].into_iter().chain(written_off.iter().map(BlockId::to_string)));
-        files::replace(&path, 0o600, lines.join("\n").as_bytes())?;
+        atomic_file::replace(&path, 0o600, lines.join("\n").as_bytes())?;
         self.current.send_replace(Arc::new(Setting { cents, written_off }));
         Ok(())
     }
 }
 
-#[derive(Deserialize, ToSchema)]
-#[schema(as = Limit)]
-pub struct NewLimit {
-    /// In cents. With 0, only a final payment is good enough.
-    limit: u64,
-}
-
-/// Set how much provisional money the owner will hold, and write off her final losses so far
-#[utoipa::path(put, path = "/v1/wallet/limit", operation_id = "set_limit", responses(
-    (status = 200, description = "It is set, and on the disk", body = Summary),
-    (status = 507, description = "It could not be written, and the old limit stands"),
-))]
-pub async fn set(State(wallet): State<Arc<Wallet>>, Json(new): Json<NewLimit>) -> Result<Json<Summary>, Problem> {
-    let (losses, writer) = (wallet.look(|view| view.page.final_losses()).await?, wallet.clone());
-    let written = tokio::task::spawn_blocking(move || writer.limit.set(new.limit, losses));
-    let written = written.await.unwrap_or_else(|stopped| Err(stopped.into()));
-    written.map_err(|error| Problem::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full"))?;
-    super::summary(State(wallet)).await
+impl Phone {
+    /// Durably sets how many cents of provisional money the owner will hold, and writes off the final losses so far.
+    /// With 0, only a final payment is good enough.
+    pub async fn set_limit(&self, cents: u64) -> Result<(), Error> {
+        let (losses, limit) = (self.look(|view| view.page.final_losses()).await?, self.limit.clone());
+        let written = tokio::task::spawn_blocking(move || limit.set(cents, losses));
+        written.await.unwrap_or_else(|stopped| Err(stopped.into())).map_err(Error::NotWritten)
+    }
 }

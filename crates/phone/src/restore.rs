@@ -9,14 +9,14 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use kestrel_device::Message;
 use kestrel_lattice::{Body, Enrolment, Network, PublicKey, SecretKey};
 use kestrel_link::{Event, Links};
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_wallet::Credential;
 use tokio::sync::mpsc;
 
-use super::{Error, Handle};
-use crate::Message;
+use crate::{Handle, StartError};
 
 /// How many returning keys may wait to be looked up, and how many are remembered afterwards.
 const AT_ONCE: usize = 16;
@@ -69,7 +69,7 @@ pub fn fetch_voucher(
     key: &SecretKey,
     peers: &[String],
     patience: Duration,
-) -> Result<Option<Enrolment>, Error> {
+) -> Result<Option<Enrolment>, StartError> {
     let needs_v6 = peers.iter().flat_map(|peer| peer.to_socket_addrs()).flatten().any(|address| address.is_ipv6());
     let any: SocketAddr = if needs_v6 { (Ipv6Addr::UNSPECIFIED, 0).into() } else { (Ipv4Addr::UNSPECIFIED, 0).into() };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -88,7 +88,7 @@ pub fn fetch_voucher(
                         }
                     }
                     Event::Incompatible { versions, .. } => {
-                        tracing::warn!("a peer speaks protocol version {versions}, and this build {}", super::VERSIONS)
+                        tracing::warn!("a peer speaks protocol version {versions}, and this build {}", crate::VERSIONS)
                     }
                     Event::Down { .. } => {}
                 }
@@ -125,6 +125,6 @@ impl kestrel_link::Gate for WithoutVoucher {
     }
 
     fn versions(&self) -> kestrel_link::Versions {
-        super::VERSIONS
+        crate::VERSIONS
     }
 }

@@ -1,0 +1,76 @@
+//! Any account's balance.
+
+use kestrel_lattice::{Address, Lattice};
+use kestrel_store::{File, Log};
+use kestrel_wallet::View;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{Error, Phone};
+
+/// An account's balance and standing.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct Account {
+    /// In cents, after all its winners.
+    pub balance: u64,
+    /// In cents, after its anchored blocks, and without the money of a receive whose send is not anchored yet.
+    pub final_balance: u64,
+    /// Whether it has signed two blocks with one sequence number.
+    pub forked: bool,
+    /// Whether it has done that, or has signed two receives of one send.
+    pub cheat: bool,
+}
+
+impl Phone {
+    /// An account, as far as this device knows. None if no such account is known here.
+    pub async fn account(&self, address: Address) -> Result<Option<Account>, Error> {
+        let account = self.handle.with(move |device| {
+            let is_owners = address == device.identity().address();
+            let is_known = device.lattice_if_full().is_some_and(|lattice| lattice.enrolled(&address).is_some());
+            let may_answer = if is_known && !is_owners { device.has_met_peer() } else { device.has_compared() };
+            // A stand-in knows only its owner, and a full node that started empty tells no balance until it has caught up.
+            let is_beyond_stand_in = !is_owners && !is_known
+                || device.lattice_if_full().is_some_and(|lattice| !lattice.store().is_caught_up());
+            let may_lack_it = !is_known && device.is_behind();
+            if !may_answer
+                || may_lack_it
+                || device.has_gone_back_in_time()
+                || device.has_stand_in() && is_beyond_stand_in
+            {
+                return Err(Error::NotCaughtUp);
+            }
+            if !device.keep_final() {
+                return Err(Error::NotDurable);
+            }
+            match device.owners_wallet() {
+                Some(light) if is_owners || !device.has_stand_in() => own_account(&light.view(), is_owners),
+                _ => any_account(device.lattice(), &address),
+            }
+        });
+        account.await?
+    }
+}
+
+fn own_account(view: &dyn View, is_owners: bool) -> Result<Option<Account>, Error> {
+    if !view.is_balance_known() {
+        return Err(Error::NotCaughtUp);
+    }
+    if !is_owners {
+        return Err(Error::NotOwnAccount);
+    }
+    let (balance, forked) = (view.balance(), view.is_forked());
+    Ok(Some(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat: forked }))
+}
+
+fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Option<Account>, Error> {
+    if !lattice.store().is_caught_up() {
+        return Err(Error::NotCaughtUp);
+    }
+    let Some(account) = lattice.enrolled(address) else { return Ok(None) };
+    Ok(Some(Account {
+        balance: lattice.balance(account),
+        final_balance: lattice.final_balance(account),
+        forked: lattice.is_forked(account),
+        cheat: lattice.is_cheat(account),
+    }))
+}

@@ -1,0 +1,186 @@
+//! Making a payment, and asking how one stands.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use kestrel_device::{Device, Lookup};
+use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
+use kestrel_proof::Judgement;
+use kestrel_store::Folder;
+use kestrel_wallet::Refusal;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::text::text;
+use crate::{Error, Phone, await_witness};
+
+/// A call waits this long for a light wallet to get another device's answer,
+pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
+/// and looks for that answer this often.
+pub(super) const ASK_AGAIN: Duration = Duration::from_millis(25);
+
+/// An order to pay.
+#[derive(Debug, Clone, Copy)]
+pub struct Order<'a> {
+    /// The idempotency key. One key never signs two payments, across crashes too. Store it before the first call.
+    pub key: &'a [u8],
+    /// The payee.
+    pub to: Address,
+    /// How much.
+    pub amount: Amount,
+    /// After [`Refusal::MaybePaid`], the payment that it named, if the owner knows that this is a different one.
+    pub distinct_from: Option<BlockId>,
+}
+
+/// How a payment stands.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct Payment {
+    /// `ADDRESS.SEQ.HASH`.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub id: BlockId,
+    /// Whether a second device has it on its disk. Known only to the payer's device.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved: Option<bool>,
+    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub verdict: Verdict,
+    /// The verdict that the owner's page shows.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub shown: Verdict,
+    /// Whether the verdict can no longer flip.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
+    pub moved: u64,
+    /// Set in every answer about an order, if a light wallet could ask nobody whether the payee is enrolled, and has
+    /// not learnt that since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payee_unchecked: Option<bool>,
+}
+
+impl Phone {
+    /// Pays from the owner's account, or returns the payment that this order's key has signed before.
+    ///
+    /// It waits up to 2 s for a witness. A payment that is not `saved` by then is signed all the same.
+    pub async fn pay(&self, order: Order<'_>) -> Result<Payment, Error> {
+        let (earlier, order) = (order.distinct_from, self.dated(order));
+        let saved = self.handle.saved();
+        let pay = move |device: &mut Device<Folder>| {
+            let is_repeat = device.already_paid(&order)?.is_some();
+            let id = device.pay_distinct(&order, earlier)?;
+            let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
+            Ok((id, payment, payee_unchecked(device, &order)))
+        };
+        let began = Instant::now();
+        let (id, payment, payee_unchecked) = loop {
+            match self.handle.with(pay).await? {
+                Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_ANSWER => {
+                    tokio::time::sleep(ASK_AGAIN).await
+                }
+                paid => break paid?,
+            }
+        };
+        let mut payment = payment?;
+        if payment.saved != Some(true) {
+            await_witness(saved, id).await;
+            payment = self.handle.with(move |device| describe_paid(device, &id)).await??;
+        }
+        Ok(Payment { payee_unchecked, ..payment })
+    }
+
+    /// The payment that this order's key has signed, if any. It signs nothing.
+    pub async fn find_order(&self, order: Order<'_>) -> Result<Option<Payment>, Error> {
+        let order = self.dated(order);
+        let find = move |device: &mut Device<Folder>| {
+            if let Some(id) = device.already_paid(&order)? {
+                let payee_unchecked = payee_unchecked(device, &order);
+                return Ok(Some(Payment { payee_unchecked, ..describe_repeat(device, &id)? }));
+            }
+            match device.maybe_paid(&order)? {
+                Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
+                None => Ok(None),
+            }
+        };
+        self.handle.with(find).await?
+    }
+
+    /// How any payment stands. None if this device holds no such payment.
+    pub async fn payment(&self, id: BlockId) -> Result<Option<Payment>, Error> {
+        self.await_look_up(id).await?;
+        let payment = self.handle.with(move |device| match device.look_up_payment(&id) {
+            Lookup::Found(judgement) if judgement.is_final || device.may_show_provisional(&id) => {
+                describe(device, &id, judgement).map(Some).ok_or(Error::NotDurable)
+            }
+            Lookup::Absent if device.has_compared() => Ok(None),
+            Lookup::Pending if device.has_compared() => Err(Error::LookingUp),
+            _ => Err(Error::NotCaughtUp),
+        });
+        payment.await?
+    }
+
+    /// Waits a short while for a light wallet to look up a payment that its history lacks. None if the device holds it.
+    pub(super) async fn await_look_up(&self, id: BlockId) -> Result<Option<Lookup>, Error> {
+        let look = move |device: &mut Device<Folder>| {
+            let lookup = if device.payment(&id).is_some() { None } else { Some(device.look_up_payment(&id)) };
+            (lookup, device.has_compared() && device.route().is_some())
+        };
+        let began = Instant::now();
+        loop {
+            match self.handle.with(look).await? {
+                (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_ANSWER => {
+                    tokio::time::sleep(ASK_AGAIN).await
+                }
+                (lookup, _) => return Ok(lookup),
+            }
+        }
+    }
+
+    fn dated(&self, Order { key, to, amount, .. }: Order<'_>) -> kestrel_wallet::Order {
+        kestrel_wallet::Order { request: hash_of_key(key), to, amount, minute: minute() }
+    }
+}
+
+/// This device's clock, in minutes since 1970.
+pub fn minute() -> u32 {
+    let minutes = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / 60);
+    u32::try_from(minutes).unwrap_or(u32::MAX)
+}
+
+/// What a device knows a client's key by.
+pub fn hash_of_key(key: &[u8]) -> Hash {
+    Hash(blake3::hash(key).into())
+}
+
+fn payee_unchecked(device: &Device<Folder>, order: &kestrel_wallet::Order) -> Option<bool> {
+    if device.is_paid_unchecked(order) { Some(true) } else { None }
+}
+
+/// The payment that a key has signed before. It may have been shown as final on a later disk than this one.
+fn describe_repeat(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {
+    let payment = describe_paid(device, id)?;
+    if payment.is_final || device.may_show_provisional(id) { Ok(payment) } else { Err(Error::PaidButNotCaughtUp) }
+}
+
+fn describe_paid(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {
+    // A payment of ours is not in the lattice while a damaged log is being repaired.
+    describe(device, id, device.payment(id).unwrap_or(Judgement::WAITING)).ok_or(Error::PaidButNotDurable)
+}
+
+/// None if it is final, and a full disk keeps that from being durable.
+fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> Option<Payment> {
+    let Judgement { verdict, is_final, moved } = judgement;
+    if is_final && !device.keep_final() {
+        return None;
+    }
+    Some(Payment {
+        id: *id,
+        saved: device.is_saved(id),
+        verdict,
+        shown: verdict,
+        is_final,
+        moved,
+        payee_unchecked: None,
+    })
+}

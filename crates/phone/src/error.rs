@@ -1,0 +1,53 @@
+//! Why a call has no answer.
+
+use std::io;
+
+use kestrel_wallet::Refusal;
+
+use crate::Stopped;
+
+const NOT_DURABLE: &str = "the disk is full, so this device cannot record what has become final; free some room";
+
+/// Why a call of [`Phone`](crate::Phone) has no answer. The text says what happened and what to do, in English.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The wallet would not sign, or not yet.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The answer would be wrong if the device's disk were old or empty. Try again once it has met a peer.
+    #[error("this device has not yet caught up with another")]
+    NotCaughtUp,
+    /// The device is asking about a payment that it may have had and lost.
+    #[error("this device may have lost its record of that payment, and is asking others; try again")]
+    LookingUp,
+    /// There is no room to make a final verdict durable, so a crash could take it back.
+    #[error("{NOT_DURABLE}")]
+    NotDurable,
+    /// The order is paid, and its payment meets [`Error::NotDurable`]. Ask again with the same key.
+    #[error("{NOT_DURABLE}")]
+    PaidButNotDurable,
+    /// The order is paid, and its payment meets [`Error::NotCaughtUp`]. Ask again with the same key.
+    #[error("this key has signed a payment, but this device must catch up before it can say how that stands")]
+    PaidButNotCaughtUp,
+    /// The owner's decision could not be written.
+    #[error(transparent)]
+    NotWritten(io::Error),
+    /// A light wallet no longer lists that payment. [`Phone::payment`](crate::Phone::payment) has its verdict.
+    #[error("that payment is final, and has left this wallet's history")]
+    LeftHistory,
+    /// A light wallet was asked about somebody else's account.
+    #[error("a light wallet knows only its owner's balance")]
+    NotOwnAccount,
+    /// That text is not the cursor of a page of the history.
+    #[error("`before` must be a page's `next`")]
+    BadCursor,
+    /// That cursor belongs to an earlier history.
+    #[error("the history has begun again since that page, as after a restart: start from the first page")]
+    StaleCursor,
+    /// That payment is not among the request's new arrivals.
+    #[error("that payment may be an old one, or has answered another request")]
+    NotAnAnswer,
+    /// The device has stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}

@@ -1,0 +1,41 @@
+//! A running Kestrel device, for a program to embed.
+//!
+//! [`Phone`]'s calls hold every rule about what may be shown and when. A client only presents their answers: the HTTP
+//! API is one such client, and an app would be another.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `start` | recovering a device from its folder, running it, and stopping it |
+//! | `calls` | the calls, one file for each subject |
+//! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
+//! | `error`, `text` | why a call has no answer, and how answers are written as JSON |
+//! | `driver` | the device's thread |
+//! | `gate`, `restore` | who may link to this device |
+
+mod advice_changes;
+pub mod atomic_file;
+mod calls;
+mod driver;
+mod error;
+mod gate;
+mod restore;
+mod start;
+mod text;
+mod view;
+
+pub use calls::Phone;
+pub use calls::account::Account;
+pub use calls::changes::{Change, Changes};
+pub use calls::history::{HistoryFilter, HistoryPage};
+pub use calls::overrule::LastKnownPayment;
+pub use calls::pay::{Order, Payment, hash_of_key, minute};
+pub use calls::payee::{PayeeCheck, PaymentToPayee, PaymentsToPayee};
+pub use calls::request::Request;
+pub use calls::till::{Arrival, OpenRequest};
+pub use driver::{Handle, Stopped, await_witness, lane};
+pub use error::Error;
+pub use gate::VERSIONS;
+pub use restore::fetch_voucher;
+pub use start::{Config, Recovered, Running, StartError};
+pub use text::{DIRECTIONS, STAGES, Text};
+pub use view::{HistoryEntry, Light, Money, Summary};

@@ -1,0 +1,152 @@
+//! Recovering a device from its folder, running it, and stopping it.
+
+use std::io;
+use std::path::PathBuf;
+use std::thread::JoinHandle;
+
+use kestrel_device::Device;
+use kestrel_lattice::{Network, NodeCertificate};
+use kestrel_link::{Links, Socket};
+use kestrel_store::Folder;
+use kestrel_wallet::Identity;
+
+use crate::restore::Returning;
+use crate::{Phone, driver, gate};
+
+/// What a device starts from.
+#[derive(Clone)]
+pub struct Config {
+    /// The network.
+    pub network: Network,
+    /// This device's key.
+    pub identity: Identity,
+    /// The agency's certificate for this key, which makes a full node a certified node. A light wallet ignores it.
+    pub certificate: Option<NodeCertificate>,
+    /// Its data folder, which is created if it is missing.
+    pub data: PathBuf,
+    /// Whether to run as a light wallet.
+    pub light: bool,
+    /// The sizes at which the protocol and the store change their ways.
+    pub sizes: kestrel_sync::Config,
+}
+
+/// Why a device could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// No peer would accept its identity.
+    #[error("that key is not enrolled in this network: a kiosk must enrol it first")]
+    NotEnrolled,
+    /// No wallet would accept its certificate.
+    #[error(
+        "this network's agency did not sign that node certificate for this key: ask it to run `kestrel certify-node`"
+    )]
+    BadCertificate,
+    /// That data folder cannot be opened.
+    #[error("{}: {}", .0.display(), .1)]
+    Store(PathBuf, kestrel_store::Error),
+    /// Links cannot be started.
+    #[error(transparent)]
+    Links(#[from] kestrel_link::Error),
+    /// A thread or the disk failed.
+    #[error("the system failed")]
+    System(#[from] io::Error),
+}
+
+/// A device that has locked its folder and recovered its state. It has no links yet.
+pub struct Recovered {
+    device: Device<Folder>,
+    config: Config,
+}
+
+impl Recovered {
+    /// Reads the data folder. This blocks, and on a full node it can take seconds.
+    pub fn open(config: Config) -> Result<Self, StartError> {
+        if !config.identity.belongs_to(&config.network) {
+            return Err(StartError::NotEnrolled);
+        }
+        let certificate = checked_certificate(&config)?;
+        let open = if config.light { Device::open_light } else { Device::open };
+        let mut device = Folder::create(&config.data)
+            .and_then(|folder| open(folder, &config.network, config.identity.clone(), rand::random()))
+            .map_err(|error| StartError::Store(config.data.clone(), error))?;
+        device.set_config(config.sizes);
+        if let Some(certificate) = certificate {
+            device.certify(certificate);
+        }
+        Ok(Self { device, config })
+    }
+
+    /// What was recovered.
+    pub fn device(&self) -> &Device<Folder> {
+        &self.device
+    }
+
+    /// Records that this key has never signed, so that its empty folder is not taken for a lost one.
+    ///
+    /// Call it at most once in a key's life. For a key that has signed elsewhere, it could fork the account.
+    pub fn declare_new_key(&mut self) -> io::Result<()> {
+        tracing::info!("this is the first start of a new key");
+        self.device.declare_new_key()
+    }
+
+    /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
+    pub fn start(self, socket: Socket) -> Result<Running, StartError> {
+        let Self { device, config: Config { network, identity, data, sizes, .. } } = self;
+        let owner = identity.address();
+        let (returning, look_ups) = Returning::new();
+        let gate = gate::Enrolled { network, identity, returning, versions: gate::versions(&sizes) };
+        let (links, events) = Links::start_on(socket, gate)?;
+        let (handle, thread) = driver::spawn(device, links.clone(), events)?;
+        tokio::spawn(look_ups.run(handle.clone()));
+        Ok(Running { phone: Phone::new(handle, &data, owner), links, thread })
+    }
+}
+
+/// A device that is running.
+pub struct Running {
+    phone: Phone,
+    links: Links,
+    thread: JoinHandle<io::Result<()>>,
+}
+
+impl Running {
+    /// Its calls.
+    pub fn phone(&self) -> &Phone {
+        &self.phone
+    }
+
+    /// Its links, by which the host adds and removes peers.
+    pub fn links(&self) -> &Links {
+        &self.links
+    }
+
+    /// Says goodbye to the peers, makes everything durable and unlocks the folder. If a failure of the disk has stopped
+    /// the device already, this returns it.
+    pub async fn stop(self) -> io::Result<()> {
+        let Self { phone, links, thread } = self;
+        phone.handle().stop();
+        links.shutdown().await;
+        tokio::task::spawn_blocking(|| thread.join().expect("a panic on the device's thread is a bug")).await?
+    }
+}
+
+/// The certificate to run with. One that seems to have expired is kept, since wallets judge that by the ledger's clock.
+fn checked_certificate(config: &Config) -> Result<Option<NodeCertificate>, StartError> {
+    let Some(certificate) = config.certificate else { return Ok(None) };
+    if config.light {
+        return Ok(None);
+    }
+    if !certificate.is_signed_for(&config.network, &config.identity.address()) {
+        return Err(StartError::BadCertificate);
+    }
+    let now = crate::minute();
+    if now < certificate.expires {
+        tracing::info!(days_left = (certificate.expires - now) / (24 * 60), "this is a certified node");
+    } else {
+        tracing::warn!(
+            "this node's certificate has expired, so light wallets will not rely on it: ask the agency to run \
+             `kestrel certify-node` again, install the answer with `kestrel key accept`, and restart"
+        );
+    }
+    Ok(Some(certificate))
+}
