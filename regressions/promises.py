@@ -11,7 +11,6 @@ import itertools
 import json
 import os
 import pty
-import random
 import shutil
 import subprocess
 import sys
@@ -986,7 +985,7 @@ def old_disk_denies_a_claimed_payment(binary, trigger):
 
 
 def attempt(name, binary, trigger):
-    rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
+    rig.HOST = rig.own_host()
     try:
         return CASES[name](binary, trigger)
     except rule.Wrong as wrong:

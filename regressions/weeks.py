@@ -10,7 +10,6 @@ import contextlib
 import os
 import shutil
 import struct
-import subprocess
 import sys
 import tempfile
 import threading
@@ -20,54 +19,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
 import rig
+from rigs.world import build_clock
 
 GRANT = 10_000
 GATEWAY, AID_WORKER, ALICE, BOB, STALL, WALKER = ACCOUNTS = range(1, 7)
 CONTACT_S, PARTING_S = 25, 3
 # A child that is being started holds the socket with which another thread has just tried a port.
 STARTING = threading.Lock()
-
-# Adds the seconds in a file to both clocks. Rust's timed waits name a moment, so those are moved back again.
-CLOCK = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <linux/futex.h>
-#include <stdarg.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-static volatile long *ahead;
-static int (*real_clock)(clockid_t, struct timespec *);
-static long (*real_syscall)(long, ...);
-__attribute__((constructor)) static void start(void) {
-    real_clock = dlsym(RTLD_NEXT, "clock_gettime");
-    real_syscall = dlsym(RTLD_NEXT, "syscall");
-    ahead = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(getenv("CLOCK_FILE"), O_RDONLY), 0);
-}
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    if (!ahead) start();
-    int result = real_clock(clock, time);
-    if (clock == CLOCK_MONOTONIC || clock == CLOCK_REALTIME) time->tv_sec += *ahead;
-    return result;
-}
-long syscall(long number, ...) {
-    long a[6];
-    struct timespec until;
-    va_list list;
-    if (!ahead) start();
-    va_start(list, number);
-    for (int i = 0; i < 6; i++) a[i] = va_arg(list, long);
-    va_end(list);
-    if (number == SYS_futex && (a[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET && a[3]) {
-        until = *(struct timespec *)a[3];
-        until.tv_sec = until.tv_sec > *ahead ? until.tv_sec - *ahead : 0;
-        a[3] = (long)&until;
-    }
-    return real_syscall(number, a[0], a[1], a[2], a[3], a[4], a[5]);
-}
-"""
 
 
 def within(seconds, condition):
@@ -87,7 +45,7 @@ class Valley:
         self.addresses = rig.forge(binary, folder / "trace.csv", self.folder, ACCOUNTS, ["--settled-all"], [GATEWAY, AID_WORKER])
         self.clock = folder / "clock"
         self.clock.write_bytes(bytes(8))
-        subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-xc", "-", "-o", folder / "clock.so"], input=CLOCK, text=True, check=True)
+        build_clock(folder)
         wrapper = folder / "kestrel"
         wrapper.write_text(f'#!/bin/sh\nCLOCK_FILE="{self.clock}" LD_PRELOAD="{folder}/clock.so" exec "{binary}" "$@"\n')
         wrapper.chmod(0o755)
