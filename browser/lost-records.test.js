@@ -5,7 +5,7 @@ import { cpSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
+import { AT_ONCE, PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
 const NOW = Math.floor(Date.now() / 1000);
 const GRANTS = [1, 2, 3].map((account) => `${NOW - 3 * 3600},all,0,${account},5000,1`);
@@ -64,7 +64,7 @@ async function emptyDisk(rig, phone) {
   return data;
 }
 
-describe("lost records", { concurrency: 2 }, () => {
+describe("lost records", { concurrency: AT_ONCE }, () => {
   for (const [kind, flags] of KINDS) {
     for (const lost of ["the browser's storage", "the whole phone"]) {
       test(`a payment with no answer is not made twice when ${lost} is lost, on a ${kind}`, async (t) => {

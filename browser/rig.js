@@ -7,7 +7,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { availableParallelism, tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -15,6 +15,8 @@ import { chromium } from "playwright-core";
 
 export const KESTREL = resolve(process.env.KESTREL ?? new URL("../target/debug/kestrel", import.meta.url).pathname);
 export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
+/** How many tests of a long file run at once. They mostly wait. */
+export const AT_ONCE = Math.max(2, Math.floor(availableParallelism() / 8));
 const PATIENCE_MS = 60_000;
 /** A wallet that has lost its disk listens to its neighbours for 12 s. */
 const LONGER_THAN_LISTENING_MS = 14_000;

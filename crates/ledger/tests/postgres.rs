@@ -1,5 +1,5 @@
 //! What only PostgreSQL can get wrong. The tests take turns, because they change the settings of the whole (throw-away) server.
-//! For the same reason no other suite may use that server meanwhile, and `./test` runs this one alone.
+//! For the same reason no other suite may use that server meanwhile, so `./test` runs this one alone, and CI gives each test a server.
 
 mod rig;
 
