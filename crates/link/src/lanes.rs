@@ -5,18 +5,30 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
-use crate::{Lane, MAX_MESSAGE, MAX_QUEUED};
+use crate::shares::Shares;
+use crate::{DATAGRAM, Lane, MAX_MESSAGE, MAX_QUEUED};
 
 /// What a waiting message costs beyond its bytes, so that a heap of tiny ones is bounded too.
 const BOOKKEEPING: usize = 64;
+
+/// More than the bytes of a datagram that are not a lane's: headers, an acknowledgement and a report.
+const OVERHEAD: usize = 100;
 
 /// The lanes can carry no more: a bound was passed, or the peer broke the protocol.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Broken;
 
 /// Messages waiting to be sent.
+///
+/// QUIC sends what it holds by strict priority, and does not say how much that is. So it is handed only about two datagrams'
+/// worth at a time, and the lanes' shares decide whose bytes those are.
 pub(crate) struct Outbox {
     lanes: [Waiting; 3],
+    shares: Shares,
+    /// An estimate of the bytes that QUIC has yet to send. It errs high, so that QUIC runs dry now and then, which corrects it.
+    unsent: usize,
+    /// The bytes that QUIC had lost at the last look. It sends those again.
+    lost: u64,
 }
 
 struct Waiting {
@@ -32,7 +44,7 @@ impl Outbox {
             connection.send_stream(stream).set_priority(priority).ok()?;
             Some(Waiting { stream, messages: VecDeque::new(), bytes: 0 })
         };
-        Some(Self { lanes: [open(2)?, open(1)?, open(0)?] })
+        Some(Self { lanes: [open(2)?, open(1)?, open(0)?], shares: Shares::default(), unsent: 0, lost: 0 })
     }
 
     pub(crate) fn queued(&self) -> [usize; 3] {
@@ -50,26 +62,49 @@ impl Outbox {
         Ok(())
     }
 
-    /// Tops QUIC up to `window` unacknowledged bytes. QUIC fills each packet by priority.
+    /// Hands QUIC the bytes for its next datagram. It holds about `window` unacknowledged bytes at most.
     pub(crate) fn feed(&mut self, connection: &mut Connection, window: u64) -> Result<(), Broken> {
-        // A write takes up the window until the last of it is acknowledged.
-        let piece_bytes = window as usize / 16;
-        // The window is shared, so each lane gets more of it than all the lanes after it can use up.
-        for (lane, share) in self.lanes.iter_mut().zip([3, 2, 1]) {
-            connection.set_send_window(window * share);
-            while let Some(message) = lane.messages.front_mut() {
-                let piece = &message[..message.len().min(piece_bytes)];
-                let written = match connection.send_stream(lane.stream).write(piece) {
-                    Ok(written) => written,
-                    Err(WriteError::Blocked) => break,
-                    Err(_) => return Err(Broken),
-                };
-                lane.bytes -= written;
-                message.advance(written);
-                lane.messages.pop_front_if(|message| message.is_empty());
-            }
+        let lost = connection.stats().path.lost_bytes;
+        self.unsent += (lost - self.lost) as usize;
+        self.lost = lost;
+        while self.unsent < 2 * DATAGRAM {
+            let Some((lane, bytes)) = self.write_next(connection, window)? else { break };
+            self.shares.charge(lane, bytes);
+            self.unsent += bytes;
         }
         Ok(())
+    }
+
+    /// QUIC has made a datagram of so many bytes, or of none. If that is not full, it has nothing left to send.
+    pub(crate) fn note_sent(&mut self, bytes: usize) {
+        if bytes > DATAGRAM - OVERHEAD {
+            self.unsent = self.unsent.saturating_sub(DATAGRAM - OVERHEAD);
+            return;
+        }
+        self.unsent = 0;
+        if self.queued() == [0; 3] {
+            self.shares = Shares::default();
+        }
+    }
+
+    /// Writes some bytes of the first lane in turn that can send any. Returns that lane, and their number.
+    fn write_next(&mut self, connection: &mut Connection, window: u64) -> Result<Option<(usize, usize)>, Broken> {
+        for index in self.shares.order() {
+            let lane = &mut self.lanes[index];
+            let Some(message) = lane.messages.front_mut() else { continue };
+            // The window is shared, so an urgent message gets more of it than the other lanes can use up.
+            connection.set_send_window(if index == Lane::Urgent as usize { 2 * window } else { window });
+            let written = match connection.send_stream(lane.stream).write(&message[..message.len().min(DATAGRAM)]) {
+                Ok(written) => written,
+                Err(WriteError::Blocked) => continue,
+                Err(_) => return Err(Broken),
+            };
+            lane.bytes -= written;
+            message.advance(written);
+            lane.messages.pop_front_if(|message| message.is_empty());
+            return Ok(Some((index, written)));
+        }
+        Ok(None)
     }
 }
 
@@ -84,22 +119,25 @@ fn frame(message: &[u8]) -> Vec<u8> {
 #[derive(Default)]
 pub(crate) struct Inbox {
     lanes: Vec<(StreamId, Partial)>,
+    shares: Shares,
 }
 
 impl Inbox {
-    /// The next whole message, from the most urgent lane that has one.
+    /// The next whole message, from the first lane in turn that has one.
     pub(crate) fn next(&mut self, connection: &mut Connection) -> Result<Option<Vec<u8>>, Broken> {
         // QUIC admits three streams, and yields them in the order in which they were opened.
         while let Some(stream) = connection.streams().accept(Dir::Uni) {
             self.lanes.push((stream, Partial::default()));
         }
-        for (stream, partial) in &mut self.lanes {
+        for lane in self.shares.order() {
+            let Some((stream, partial)) = self.lanes.get_mut(lane) else { continue };
             let mut stream = connection.recv_stream(*stream);
             let mut chunks = stream.read(true).map_err(|_| Broken)?;
             loop {
                 match chunks.next(partial.wanted()) {
                     Ok(Some(chunk)) => {
                         if let Some(message) = partial.take(&chunk.bytes)? {
+                            self.shares.charge(lane, message.len() + BOOKKEEPING);
                             return Ok(Some(message));
                         }
                     }
@@ -108,6 +146,7 @@ impl Inbox {
                 }
             }
         }
+        self.shares = Shares::default();
         Ok(None)
     }
 }

@@ -7,6 +7,7 @@ use kestrel_link::{Lane, MAX_MESSAGE, Route, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+const LANES: [Lane; 3] = [Lane::Urgent, Lane::News, Lane::Bulk];
 const CLEAN: Profile = Profile { loss: 0.0, ..STANDARD };
 const FAST: Profile = Profile { rate: 20e6, delay: 0.002, loss: 0.0, jitter: 0.0, queue: 0.1 };
 
@@ -27,7 +28,7 @@ fn each_lane_is_whole_and_in_order_under_loss() {
     let mut rig = Rig::connected(Profile { loss: 0.25, rate: 200_000.0, ..STANDARD }, 1);
     let mut sent = Vec::new();
     for _ in 0..300 {
-        let lane = [Lane::Urgent, Lane::News, Lane::Bulk][random.random_range(0..3)];
+        let lane = LANES[random.random_range(0..3)];
         let mut message = vec![lane as u8; 1 + (random.random_range(0..20_000) >> random.random_range(0..12))];
         random.fill(&mut message[1..]);
         (0..2).for_each(|side| rig.send(side, lane, &message));
@@ -53,6 +54,52 @@ fn urgent_and_news_overtake_a_large_message() {
     assert!(rig.until(0.5, |rig| !rig.sides[0].inbox.is_empty()).is_some());
     rig.run(5.5);
     assert_eq!(rig.sides[0].inbox.iter().map(Vec::len).collect::<Vec<_>>(), [0, 100_000]);
+}
+
+/// A gateway that is behind passes its wallets' queries on. Their reports fill its uplink until its bundle has come.
+#[test]
+fn a_bundle_crosses_an_uplink_that_reports_keep_full() {
+    let mut rig = Rig::connected(SATELLITE, 0);
+    (0..3000).for_each(|_| rig.send(1, Lane::News, &[0; 1500]));
+    rig.run(20.0);
+    (0..10).for_each(|_| rig.send(1, Lane::Bulk, &[0; BULK]));
+    let pieces = |rig: &Rig| rig.sides[0].inbox.iter().filter(|message| message.len() == BULK).count();
+    rig.run(60.0);
+    assert_eq!(pieces(&rig), 10);
+}
+
+#[test]
+fn busy_lanes_share_a_link_four_to_two_to_one() {
+    let mut rig = Rig::connected(STANDARD, 0);
+    for lane in LANES {
+        (0..2000).for_each(|_| rig.send(1, lane, &[lane as u8; 1000]));
+    }
+    rig.run(100.0);
+    assert_shares(rig.sides[0].inbox.make_contiguous());
+}
+
+#[test]
+fn a_reader_that_has_fallen_behind_reads_the_lanes_in_the_same_shares() {
+    let mut rig = Rig::connected(FAST, 0);
+    rig.sides[0].reading = false;
+    for lane in LANES {
+        (0..1000).for_each(|_| rig.send(1, lane, &[lane as u8; 1000]));
+    }
+    rig.run(10.0);
+    rig.sides[0].reading = true;
+    rig.run(1.0);
+    assert_shares(&rig.sides[0].inbox.make_contiguous()[..1400]);
+}
+
+/// Each message begins with the number of its lane. The first 500 cover the lanes' head starts.
+#[track_caller]
+fn assert_shares(messages: &[Vec<u8>]) {
+    let messages = &messages[500..];
+    for (lane, sevenths) in LANES.into_iter().zip([4.0, 2.0, 1.0]) {
+        let count = messages.iter().filter(|message| message[0] == lane as u8).count();
+        let share = count as f64 / messages.len() as f64;
+        assert!((share - sevenths / 7.0).abs() < 0.02, "{lane:?} got a share of {share:.2}");
+    }
 }
 
 #[test]
