@@ -19,7 +19,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
     "failover-margin"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
-    "light" "light-chaos" "light-disks" "light-village" "road"
+    "light" "light-chaos" "light-disks" "light-village" "road" "long-outage"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
 );
 
