@@ -442,7 +442,7 @@ fn show_forged_chain(mesh: &mut Mesh, withholds_gap: bool) -> BlockId {
     mesh.meddle(move |_, _, message| {
         let Message::Light(kestrel_light::Message::Query { query, .. }) = &message else { return vec![message] };
         let is_of_gap = |want: &Want| matches!(want.item, Item::Tail(last, _) if last.seq < head.seq);
-        if withholds_gap && query.question.wants.iter().any(is_of_gap) { Vec::new() } else { vec![message] }
+        if withholds_gap && query.question.wants().iter().any(is_of_gap) { Vec::new() } else { vec![message] }
     });
     mesh.join(LEDGER, PHONE);
     mesh.within(130, |mesh| mesh.is_final(PHONE, &head));

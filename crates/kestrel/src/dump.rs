@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use kestrel_lattice::Keyring;
 use kestrel_lattice::{
-    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Ref,
+    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Purpose, Ref,
 };
 use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_light::Record;
@@ -116,13 +116,19 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
-    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited")?;
+    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face,name")?;
     for Row { id, block, anchor, judgement: Judgement { verdict, is_final, moved }, forfeited } in rows {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
-            Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
+            Body::Mint { amount, .. } => ("mint", String::new(), amount.cents().to_string()),
             Body::Send { to, amount, .. } => ("send", name(to), amount.cents().to_string()),
             Body::Receive { .. } => ("receive", String::new(), String::new()),
+            Body::Close(ref order) => ("close", name(order.heir), String::new()),
+        };
+        let purpose = match block.body.purpose() {
+            None => ",,".to_owned(),
+            Some(Purpose::Repays { send, face }) => format!("{},{},", text(Some(send)), face.cents()),
+            Some(Purpose::Name(name)) => format!(",,{name}"),
         };
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
@@ -131,7 +137,7 @@ fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> R
         writeln!(
             out,
             "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved},\
-             {forfeited}"
+             {forfeited},{purpose}"
         )?;
     }
     Ok(out.flush()?)

@@ -9,7 +9,7 @@ use kestrel_adversary::cheat::{Cheat, keep, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::drip::Drip;
 use kestrel_lattice::{Address, Aggregate, BlockId, Body, Checkpoint, Hash, Proof};
-use kestrel_light::{Item, Message as Light, Query, Question, Want};
+use kestrel_light::{Item, Message as Light, Query, Question, Request, Want, WatchRequest};
 use kestrel_node::Message;
 use kestrel_proof::{Evidence, StateRoot};
 use kestrel_sync::Run;
@@ -448,16 +448,8 @@ fn future_requests_with_the_last_possible_numbers_crash_no_node() {
                 wire.wait_for(|it| matches!(it, Message::Light(Light::Supply(..))).then_some(())).unwrap();
             }
             let (asker, leaf, blocks) = (cheat.head.account, Some(Hash::MAX), ids.to_vec());
-            let question = Question {
-                challenge: [0; 16],
-                asker,
-                is_retry: true,
-                pause_seconds: 0,
-                leaf,
-                blocks,
-                wants,
-                payees: vec![],
-            };
+            let request = Request::Watch(WatchRequest { leaf, blocks, wants, ..WatchRequest::default() });
+            let question = Question { challenge: [0; 16], asker, request };
             let query = Query::sign(&member.network, &member.identity.key, question, Evidence::default());
             wire.send(Light::Query { label: u32::MAX, hops_left: u8::MAX, query: query.into() });
             wire.wait_for(|it| matches!(it, Message::Light(Light::Report(..))).then_some(())).unwrap();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Amount, BlockId, Hash, PublicKey, Signature};
+use crate::{Address, Amount, BlockId, ClosingOrder, Hash, PublicKey, Signature};
 
 /// One link in an account's chain. It carries no balance and no signature.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +17,9 @@ pub struct Block {
     pub body: Body,
 }
 
-/// The four kinds of block.
+/// The five kinds of block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedBody", into = "EncodedBody")]
 pub enum Body {
     /// Starts an account. The voucher is outside the hash, so an account has one `open`.
     Open(Box<Enrolment>),
@@ -26,6 +27,8 @@ pub enum Body {
     Mint {
         /// How much.
         amount: Amount,
+        /// Its name, if it has one.
+        purpose: Option<Box<Purpose>>,
     },
     /// A payment.
     Send {
@@ -35,12 +38,96 @@ pub enum Body {
         amount: Amount,
         /// The signer's clock, in minutes since 1970. For people to read; the rule never uses it.
         minute: u32,
+        /// What it is for. An ordinary payment does not say.
+        purpose: Option<Box<Purpose>>,
     },
     /// Claims a payment.
     Receive {
         /// The send.
         source: BlockId,
     },
+    /// Takes the account from its key, and moves nothing. Only a checkpoint proves it, or any block after it.
+    Close(Box<ClosingOrder>),
+}
+
+/// What a send or a mint is for. Its block's hash covers it, and the rule never reads it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It pays all or part of what a rejected send failed to move.
+    Repays {
+        /// The rejected send.
+        send: BlockId,
+        /// The amount of the original order.
+        face: Amount,
+    },
+    /// The agency's name for a grant or a mint, by which its chain shows what it has paid.
+    Name(Hash),
+}
+
+/// A [`Body`] as it is stored and sent. Blocks with a purpose are variants of their own, so that the others take no
+/// extra byte, and read the same in every format.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Body")]
+enum EncodedBody {
+    Open(Box<Enrolment>),
+    Mint { amount: Amount },
+    Send { to: Address, amount: Amount, minute: u32 },
+    Receive { source: BlockId },
+    MintWithPurpose { amount: Amount, purpose: Box<Purpose> },
+    SendWithPurpose { to: Address, amount: Amount, minute: u32, purpose: Box<Purpose> },
+    Close(Box<ClosingOrder>),
+}
+
+impl From<Body> for EncodedBody {
+    fn from(body: Body) -> Self {
+        match body {
+            Body::Open(enrolment) => Self::Open(enrolment),
+            Body::Mint { amount, purpose: None } => Self::Mint { amount },
+            Body::Mint { amount, purpose: Some(purpose) } => Self::MintWithPurpose { amount, purpose },
+            Body::Send { to, amount, minute, purpose: None } => Self::Send { to, amount, minute },
+            Body::Send { to, amount, minute, purpose: Some(purpose) } => {
+                Self::SendWithPurpose { to, amount, minute, purpose }
+            }
+            Body::Receive { source } => Self::Receive { source },
+            Body::Close(order) => Self::Close(order),
+        }
+    }
+}
+
+impl From<EncodedBody> for Body {
+    fn from(body: EncodedBody) -> Self {
+        match body {
+            EncodedBody::Open(enrolment) => Self::Open(enrolment),
+            EncodedBody::Mint { amount } => Self::mint(amount),
+            EncodedBody::MintWithPurpose { amount, purpose } => Self::Mint { amount, purpose: Some(purpose) },
+            EncodedBody::Send { to, amount, minute } => Self::send(to, amount, minute),
+            EncodedBody::SendWithPurpose { to, amount, minute, purpose } => {
+                Self::Send { to, amount, minute, purpose: Some(purpose) }
+            }
+            EncodedBody::Receive { source } => Self::Receive { source },
+            EncodedBody::Close(order) => Self::Close(order),
+        }
+    }
+}
+
+impl Body {
+    /// An ordinary payment.
+    pub fn send(to: Address, amount: Amount, minute: u32) -> Self {
+        Self::Send { to, amount, minute, purpose: None }
+    }
+
+    /// A mint with no name.
+    pub fn mint(amount: Amount) -> Self {
+        Self::Mint { amount, purpose: None }
+    }
+
+    /// What it is for, if it says.
+    pub fn purpose(&self) -> Option<Purpose> {
+        match self {
+            Self::Mint { purpose, .. } | Self::Send { purpose, .. } => purpose.as_deref().copied(),
+            Self::Open(_) | Self::Receive { .. } | Self::Close(_) => None,
+        }
+    }
 }
 
 /// A key, and the word of the agency or a registrar that it may hold an account.

@@ -1,6 +1,6 @@
 //! A network whose every key follows from one public number. For tests and `kestrel forge`, never for money.
 
-use crate::{Address, Amount, Block, Body, Enrolment, Network, SecretKey};
+use crate::{Address, Amount, Block, BlockId, Body, ClosingOrder, Enrolment, Hash, Network, Purpose, SecretKey};
 
 /// A test network. Accounts are numbered, and 0 is the agency.
 #[derive(Clone)]
@@ -40,6 +40,11 @@ impl Fixture {
         self.network.enrol(&self.agency, None, key.public())
     }
 
+    /// The body that closes an account, under an order that never lapses.
+    pub fn close(&self, account: Address, heir: Address) -> Body {
+        Body::Close(Box::new(ClosingOrder::sign(&self.network, &self.agency, account, heir, u64::MAX)))
+    }
+
     /// An account's first block.
     pub fn open(&self, account: u64) -> Block {
         Block::open(self.enrolment(account))
@@ -48,12 +53,24 @@ impl Fixture {
 
 /// The body of a mint. Panics unless `cents` is an [`Amount`].
 pub fn mint(cents: u64) -> Body {
-    Body::Mint { amount: Amount::try_from(cents).expect("a test mints a possible amount") }
+    Body::mint(Amount::try_from(cents).expect("a test mints a possible amount"))
 }
 
 /// The body of a send. Panics unless `cents` is an [`Amount`].
 pub fn send(to: Address, cents: u64) -> Body {
-    Body::Send { to, amount: Amount::try_from(cents).expect("a test sends a possible amount"), minute: 0 }
+    Body::send(to, Amount::try_from(cents).expect("a test sends a possible amount"), 0)
+}
+
+/// The body of a send that repays all of another. Panics unless `cents` is an [`Amount`].
+pub fn repayment(to: Address, cents: u64, send: BlockId) -> Body {
+    let amount = Amount::try_from(cents).expect("a test repays a possible amount");
+    Body::Send { to, amount, minute: 0, purpose: Some(Box::new(Purpose::Repays { send, face: amount })) }
+}
+
+/// The body of a named send. Panics unless `cents` is an [`Amount`].
+pub fn named_send(to: Address, cents: u64, name: Hash) -> Body {
+    let amount = Amount::try_from(cents).expect("a test grants a possible amount");
+    Body::Send { to, amount, minute: 0, purpose: Some(Box::new(Purpose::Name(name))) }
 }
 
 fn derive(seed: u64, role: u8, number: u64) -> SecretKey {

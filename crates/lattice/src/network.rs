@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, PublicKey, SecretKey, Successor,
+    Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, PublicKey, Purpose, SecretKey,
+    Successor,
 };
 
 /// Why a block may not be held, whoever signed it.
@@ -15,9 +16,15 @@ pub enum Inadmissible {
     /// An `open` has no good voucher.
     #[error("the key is not enrolled in this network")]
     NotEnrolled,
-    /// A mint is in another account than the agency's.
-    #[error("only the agency may mint")]
+    /// A mint or a named send is in another account than the agency's.
+    #[error("only the agency may mint, or name a payment")]
     NotAgency,
+    /// A mint says that it repays a send.
+    #[error("only a send can be a repayment")]
+    MintRepays,
+    /// A `close` has no good order.
+    #[error("the agency has not ordered this account closed")]
+    NotOrdered,
 }
 
 /// One relief programme. Every hash is keyed by it, so nothing signed for one network means anything in another.
@@ -123,14 +130,22 @@ impl Network {
         hasher.update(&block.account.0).update(&block.seq.to_le_bytes()).update(&block.prev.0);
         match &block.body {
             Body::Open(_) => hasher.update(b"o"),
-            Body::Mint { amount } => hasher.update(b"m").update(&amount.cents().to_le_bytes()),
-            Body::Send { to, amount, minute } => {
+            Body::Mint { amount, .. } => hasher.update(b"m").update(&amount.cents().to_le_bytes()),
+            Body::Send { to, amount, minute, .. } => {
                 hasher.update(b"s").update(&to.0).update(&amount.cents().to_le_bytes()).update(&minute.to_le_bytes())
             }
-            Body::Receive { source } => {
-                hasher.update(b"r").update(&source.account.0).update(&source.seq.to_le_bytes()).update(&source.hash.0)
+            Body::Receive { source } => hash_id(hasher.update(b"r"), source),
+            Body::Close(order) => {
+                hasher.update(b"c").update(&order.heir.0).update(&order.last_checkpoint.to_le_bytes())
             }
         };
+        match block.body.purpose() {
+            None => {}
+            Some(Purpose::Repays { send, face }) => {
+                _ = hash_id(hasher.update(b"p"), &send).update(&face.cents().to_le_bytes())
+            }
+            Some(Purpose::Name(name)) => _ = hasher.update(b"n").update(&name.0),
+        }
         BlockId { account: block.account, seq: block.seq, hash: Hash(hasher.finalize().into()) }
     }
 
@@ -146,12 +161,18 @@ impl Network {
 
     /// Checks all that a block must satisfy by itself. Its owner's signature is the caller's business.
     pub fn admits(&self, block: &Block) -> Result<(), Inadmissible> {
+        let (is_agency, purpose) = (block.account == self.agency_address, block.body.purpose());
         match &block.body {
             Body::Open(enrolment) if *block != Block::open((**enrolment).clone()) => Err(Inadmissible::Misplaced),
             Body::Open(enrolment) if !self.enrols(enrolment) => Err(Inadmissible::NotEnrolled),
             Body::Open(_) => Ok(()),
             _ if block.seq == 0 => Err(Inadmissible::Misplaced),
-            Body::Mint { .. } if block.account != self.agency_address => Err(Inadmissible::NotAgency),
+            Body::Mint { .. } if !is_agency => Err(Inadmissible::NotAgency),
+            Body::Mint { .. } if matches!(purpose, Some(Purpose::Repays { .. })) => Err(Inadmissible::MintRepays),
+            Body::Send { .. } if matches!(purpose, Some(Purpose::Name(_))) && !is_agency => {
+                Err(Inadmissible::NotAgency)
+            }
+            Body::Close(order) if !order.closes(self, &block.account) => Err(Inadmissible::NotOrdered),
             _ => Ok(()),
         }
     }
@@ -189,6 +210,10 @@ impl Network {
         hasher.update(&[kind]);
         hasher
     }
+}
+
+fn hash_id<'a>(hasher: &'a mut blake3::Hasher, id: &BlockId) -> &'a mut blake3::Hasher {
+    hasher.update(&id.account.0).update(&id.seq.to_le_bytes()).update(&id.hash.0)
 }
 
 #[cfg(test)]

@@ -93,9 +93,9 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
         let account = accounts.entry(id.account).or_default();
         let (mut settled_by, mut is_final) = (anchored_by(&id), anchored_by(&id) != NEVER);
         let (verdict, moved) = match &blocks[&id].body {
-            Body::Open(_) => (Verdict::Applied, 0),
-            Body::Mint { amount } if minted + amount.cents() > Amount::MOST => (Verdict::Unfunded, 0),
-            Body::Mint { amount } => {
+            Body::Open(_) | Body::Close(_) => (Verdict::Applied, 0),
+            Body::Mint { amount, .. } if minted + amount.cents() > Amount::MOST => (Verdict::Unfunded, 0),
+            Body::Mint { amount, .. } => {
                 minted += amount.cents();
                 (Verdict::Applied, amount.cents())
             }

@@ -83,7 +83,7 @@ pub struct VerifiedRun {
 }
 
 impl Run {
-    /// The most blocks that an honest node puts in a run: at most 70 KB, which is seconds of a slow link.
+    /// The most blocks that an honest node puts in a run: at most 130 KB, which is seconds of a slow link.
     pub const PAGE: u32 = 1024;
     /// No node takes more new blocks than this under one proof, by any way. So whatever one holds, another can take.
     pub const LONGEST_STRETCH: u32 = 1 << 19;
@@ -170,6 +170,11 @@ impl Run {
         Some(VerifiedRun { run: self, last })
     }
 
+    /// Whether one of its blocks is a `close`.
+    pub fn has_close(&self) -> bool {
+        self.bodies.iter().any(|body| matches!(body, Body::Close(_)))
+    }
+
     /// The accounts that have signed its proof.
     pub fn signers(&self) -> Vec<Address> {
         match &self.proof {
@@ -224,6 +229,12 @@ impl VerifiedRun {
     /// The block before it, if that is not held. A node never holds a block without the one before it.
     pub fn missing_parent(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
         self.run.prev_id().filter(|prev| lattice.find(prev).is_none())
+    }
+
+    /// Whether it has a `close`, or follows one that is held. A signature then proves nothing: only a checkpoint does.
+    pub fn is_past_close(&self, lattice: &Lattice<impl BlockStore>) -> bool {
+        let prev = self.run.prev_id().and_then(|prev| lattice.find(&prev));
+        self.run.has_close() || prev.is_some_and(|prev| lattice.is_past_close(prev))
     }
 
     /// How many of its blocks are not held.

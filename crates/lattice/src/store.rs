@@ -56,7 +56,7 @@ impl Fields {
     }
 }
 
-/// A [`crate::Body`] in local numbers.
+/// A [`crate::Body`] in local numbers. It leaves out any purpose, for which there is [`crate::Lattice::purpose`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LocalBody {
     /// Starts an account.
@@ -82,6 +82,11 @@ pub enum LocalBody {
         /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
         offered: u64,
     },
+    /// Takes the account from its key.
+    Close {
+        /// The account that gets the money.
+        heir: Acct,
+    },
 }
 
 /// Append-only storage for a lattice. Addresses, blocks, checkpoints and aggregates are each numbered from 0.
@@ -93,8 +98,8 @@ pub enum LocalBody {
 pub trait BlockStore {
     /// Adds an address.
     fn push_address(&mut self, address: &Address);
-    /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
-    /// one that is not held.
+    /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, a `close`, a block with
+    /// a purpose, or a block that names one that is not held.
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
     /// Adds a checkpoint. `heads` is where its heads are, if all are held.
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>);

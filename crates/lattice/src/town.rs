@@ -64,7 +64,7 @@ impl Town {
         let (to, amount) = (self.heads[0].account, 1.try_into().expect("a cent is an amount"));
         let fits =
             |body: &Body| (self.fixture.network.id(&Block::after(&prev, body.clone())).hash < rival_of.hash) == wins;
-        let body = (1..u32::MAX).map(|minute| Body::Send { to, amount, minute }).find(fits).expect("some hash fits");
+        let body = (1..u32::MAX).map(|minute| Body::send(to, amount, minute)).find(fits).expect("some hash fits");
         self.heads[account] = prev;
         self.sign(account, body)
     }
@@ -82,7 +82,30 @@ impl Town {
         let heads = advanced.filter_map(|account| lattice.winner(account, lattice.height(account) - 1));
         let mut heads: Vec<BlockId> = heads.map(|head| lattice.id(head)).collect();
         heads.sort();
-        let (Fixture { network, ledger, .. }, (number, prev)) = (&self.fixture, lattice.last_checkpoint());
+        self.anchor_heads(heads);
+    }
+
+    /// Closes an account after its anchored head, and forwards its settled balance. Returns the last of those blocks.
+    pub fn close(&mut self, account: usize, heir: usize) -> BlockId {
+        let (number, heir) = (self.account(account), self.heads[heir].account);
+        let anchored = self.lattice.winner(number, self.lattice.anchored(number) - 1).expect("its open is anchored");
+        let mut head = self.lattice.id(anchored);
+        let mut bodies = vec![self.fixture.close(head.account, heir)];
+        if self.lattice.final_balance(number) > 0 {
+            bodies.push(send(heir, self.lattice.final_balance(number)));
+        }
+        for body in bodies {
+            let block = Block::after(&head, body);
+            head = self.fixture.network.id(&block);
+            self.lattice.insert(&head, &block, None);
+        }
+        self.anchor_heads(vec![head]);
+        self.heads[account] = head;
+        head
+    }
+
+    fn anchor_heads(&mut self, heads: Vec<BlockId>) {
+        let (Fixture { network, ledger, .. }, (number, prev)) = (&self.fixture, self.lattice.last_checkpoint());
         self.lattice.insert_checkpoint(&Checkpoint::sign(network, ledger, number + 1, prev, heads));
         self.lattice.update();
     }

@@ -2,7 +2,7 @@
 
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Run, Verdict};
-use kestrel_light::{Item, LightWallet, Question, Want};
+use kestrel_light::{Item, LightWallet, Question, Request, Want, WatchRequest};
 use kestrel_proof::{
     Base, Builder, Evidence, FullProver, Judgement, MerkleProof, PartialLattice, Prover, Sources, State, StateRoot,
 };
@@ -71,16 +71,13 @@ fn a_restored_wallet_does_not_claim_again_what_her_first_leaf_was_waiting_for() 
 fn a_question_that_asks_too_much_is_not_read() {
     let id = BlockId::FIRST;
     let is_read = |blocks, wants, payees| {
-        let question = Question {
-            challenge: [0; 16],
-            asker: id.account,
-            is_retry: false,
-            pause_seconds: 0,
-            leaf: None,
+        let request = Request::Watch(WatchRequest {
             blocks: vec![id; blocks],
             wants: vec![Want { item: Item::Payment(id), known: Some(id) }; wants],
             payees: vec![id.account; payees],
-        };
+            ..WatchRequest::default()
+        });
+        let question = Question { challenge: [0; 16], asker: id.account, request };
         postcard::from_bytes::<Question>(&postcard::to_stdvec(&question).unwrap()).is_ok()
     };
     assert!(is_read(64, 16, 16));

@@ -281,7 +281,8 @@ impl Verified {
             }
         }
         for run in &self.runs {
-            if run.run().proof.is_some() && run.missing_parent(lattice).is_none() && admits(lattice, run) {
+            let is_proved = run.run().proof.is_some() && !run.is_past_close(lattice);
+            if is_proved && run.missing_parent(lattice).is_none() && admits(lattice, run) {
                 heads.push(run.insert(lattice));
             }
         }

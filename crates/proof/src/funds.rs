@@ -252,7 +252,7 @@ fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]
                 }
                 balance = balance.saturating_sub(amount.cents());
             }
-            Body::Open(_) => {}
+            Body::Open(_) | Body::Close(_) => {}
         }
     }
     while balance < left {

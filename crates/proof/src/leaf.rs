@@ -1,12 +1,14 @@
 //! One account in the state tree: what the rule makes of it from the anchored blocks alone.
 
+use std::borrow::Cow;
+
 use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::merkle::{self, Item, MerkleProof, hash_item};
 
 /// An account whose `open` is anchored. Its three lists are trees of their own, so a leaf is small however long they are.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Leaf {
     /// Its last anchored block.
     pub head: BlockId,
@@ -16,6 +18,8 @@ pub struct Leaf {
     pub shortfall: u128,
     /// What its anchored mints moved. Only the agency has any.
     pub minted: u64,
+    /// Whether its `close` is anchored, so that its key can sign nothing more.
+    pub is_closed: bool,
     /// The anchored sends that moved money for it, and that none of its anchored receives names.
     pub unclaimed: MerkleProof<Unclaimed>,
     /// What its anchored receives still wait for: ids whose places are not anchored yet, and receives that wait in turn.
@@ -23,6 +27,23 @@ pub struct Leaf {
     /// Its other anchored sends and receives that are not applied.
     pub rejected: MerkleProof<Rejected>,
 }
+
+/// A [`Leaf`] as it is stored and sent.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Leaf")]
+struct EncodedLeaf<'a> {
+    head: BlockId,
+    balance: u64,
+    shortfall: u128,
+    /// With [`CLOSED`] set if the account is.
+    minted: u64,
+    unclaimed: Cow<'a, MerkleProof<Unclaimed>>,
+    waiting: Cow<'a, MerkleProof<Waiting>>,
+    rejected: Cow<'a, MerkleProof<Rejected>>,
+}
+
+/// No sum of money has this bit. Using it keeps an open account's bytes and digest, and so every stored root, valid.
+const CLOSED: u64 = Amount::MOST + 1;
 
 /// A final send that its payee may still claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +109,11 @@ impl Leaf {
     /// Covers all of it, and is the same whatever its lists show.
     pub fn digest(&self) -> Hash {
         let lists = (self.unclaimed.root(), self.waiting.root(), self.rejected.root());
-        hash_item(&(b'l', self.head, self.balance, self.shortfall, self.minted, lists))
+        hash_item(&(b'l', self.head, self.balance, self.shortfall, self.minted_and_closed(), lists))
+    }
+
+    fn minted_and_closed(&self) -> u64 {
+        if self.is_closed { self.minted | CLOSED } else { self.minted }
     }
 
     /// Whether it shows all of its three lists.
@@ -116,6 +141,37 @@ impl Leaf {
         let mut key = [0; 32];
         key[..4].copy_from_slice(&seq.to_be_bytes());
         Hash(key)
+    }
+}
+
+impl Serialize for Leaf {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = EncodedLeaf {
+            head: self.head,
+            balance: self.balance,
+            shortfall: self.shortfall,
+            minted: self.minted_and_closed(),
+            unclaimed: Cow::Borrowed(&self.unclaimed),
+            waiting: Cow::Borrowed(&self.waiting),
+            rejected: Cow::Borrowed(&self.rejected),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Leaf {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let encoded = EncodedLeaf::deserialize(deserializer)?;
+        Ok(Self {
+            head: encoded.head,
+            balance: encoded.balance,
+            shortfall: encoded.shortfall,
+            minted: encoded.minted & !CLOSED,
+            is_closed: encoded.minted & CLOSED != 0,
+            unclaimed: encoded.unclaimed.into_owned(),
+            waiting: encoded.waiting.into_owned(),
+            rejected: encoded.rejected.into_owned(),
+        })
     }
 }
 

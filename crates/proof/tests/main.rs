@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cheating;
+mod closing;
 mod older_roots;
 mod partial;
 mod tangles;

@@ -272,7 +272,7 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
         let (BlockId { seq, hash, .. }, verdict) = (lattice.id(at), lattice.status(at).verdict);
         // The verdict on the send that this block is, or names, and what that moved.
         let outcome = match lattice.block(at).body {
-            Body::Open(_) => continue,
+            Body::Open(_) | Body::Close(_) => continue,
             Body::Mint { .. } => {
                 minted += lattice.moved(at);
                 continue;
@@ -303,7 +303,7 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
         }
     }
     for at in lattice.refs(0..lattice.len()).filter(|at| lattice.is_anchored(*at) && lattice.moved(*at) > 0) {
-        if let Body::Send { to, amount, minute } = lattice.block(at).body
+        if let Body::Send { to, amount, minute, .. } = lattice.block(at).body
             && to == owner
             && !named.contains(&lattice.id(at))
         {
@@ -323,6 +323,7 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
         balance: lattice.final_balance(account),
         shortfall,
         minted,
+        is_closed: false,
         unclaimed: whole_list!(unclaimed),
         waiting: whole_list!(waiting),
         rejected: whole_list!(rejected),

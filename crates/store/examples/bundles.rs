@@ -153,7 +153,7 @@ impl Economy {
         };
         for &[time, payer, payee, cents, received] in rows {
             let (to, amount) = (self.opens[payee as usize].account, cents.try_into()?);
-            let source = extend(payer, Body::Send { to, amount, minute: (time / 60) as u32 });
+            let source = extend(payer, Body::send(to, amount, (time / 60) as u32));
             if received == 1 {
                 extend(payee, Body::Receive { source });
             }

@@ -4,6 +4,7 @@
 mod bundle;
 mod feed;
 mod gossip;
+mod purposes_and_closing;
 mod reconcile;
 mod runs;
 mod transfer;

@@ -70,7 +70,7 @@ impl Bomb {
                 Shape::Amounts | Shape::Strangers => {
                     let to = if shape == Shape::Amounts { open.account } else { Address(rand::random()) };
                     let amount = rand::random_range(1..1 << 62).try_into().unwrap();
-                    head = add(Block::after(&head, Body::Send { to, amount, minute: rand::random() }));
+                    head = add(Block::after(&head, Body::send(to, amount, rand::random())));
                 }
                 Shape::Claims => head = add(Block::after(&head, Body::Receive { source: unknown })),
                 Shape::Echoes => head = add(Block::after(&head, Body::Receive { source: head })),

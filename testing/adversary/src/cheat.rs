@@ -27,7 +27,7 @@ pub struct Cheat {
 
 /// A send at this minute. Sends that differ only in the minute are rivals with different hashes.
 pub fn send(to: Address, cents: u64, minute: u32) -> Body {
-    Body::Send { to, amount: cents.try_into().unwrap(), minute }
+    Body::send(to, cents.try_into().unwrap(), minute)
 }
 
 /// The minute that an honest wallet would put in a send now.

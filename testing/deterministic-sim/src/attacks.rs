@@ -35,7 +35,7 @@ const ATTACKS: [fn(&mut World, Cast); 10] = [
 ];
 
 fn send(to: Address, cents: u64, minute: u32) -> Body {
-    Body::Send { to, amount: Amount::try_from(cents.max(1)).expect("no balance exceeds all the money"), minute }
+    Body::send(to, Amount::try_from(cents.max(1)).expect("no balance exceeds all the money"), minute)
 }
 
 impl World {

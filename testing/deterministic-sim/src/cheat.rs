@@ -81,7 +81,7 @@ impl World {
         let payee = self.wallet(1);
         let friend = self.random.pick(&self.cheats).filter(|_| self.random.percent(15));
         let to = friend.map_or(self.hosts[payee].address, |cheat| cheat.address);
-        Body::Send { to, amount, minute: self.random.within(0..=u32::MAX.into()) as u32 }
+        Body::send(to, amount, self.random.within(0..=u32::MAX.into()) as u32)
     }
 
     /// The id of a block that nobody ever signed. Its place may be anchored already, or soon, or never.

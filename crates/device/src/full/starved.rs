@@ -109,7 +109,7 @@ impl<D: Disk> Full<D> {
 
         let (now, mut challenge) = (cx.clock.now().as_nanos().to_le_bytes(), [0; 16]);
         challenge.copy_from_slice(&blake3::keyed_hash(&self.starvation.seed, &now).as_bytes()[..16]);
-        let question = Question { pause_seconds: 0, ..Question::for_head(challenge, head) };
+        let question = Question::watching(challenge, me, vec![head]);
         let query = Query::sign(network, &cx.identity.key, question, builder.finish_message().for_full_node());
         let repeats = self.starvation.flooded.map_or(0, |last| last.repeats + 1);
         self.starvation.flooded = Some(Flooded { digest: query.digest(network), at: cx.clock.now(), repeats });

@@ -27,6 +27,17 @@ fn golden_records() {
     expect_test::expect_file![format!("records-{FORMAT}.txt")].assert_eq(&text);
 }
 
+#[test]
+fn every_record_of_format_7_keeps_its_meaning() {
+    fn survives<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+        postcard::from_bytes::<T>(bytes).is_ok_and(|record| postcard::to_stdvec(&record).unwrap() == bytes)
+    }
+    for line in include_str!("records-7.txt").lines().filter_map(|line| line.strip_prefix("    ")) {
+        let bytes = hex::decode(line).unwrap();
+        assert!(survives::<LogEntry>(&bytes) || survives::<Record>(&bytes), "{line}");
+    }
+}
+
 fn records<T: Serialize + DeserializeOwned>() -> String {
     let mut text = String::new();
     for (shape, record) in samples::of_every_variant::<T>() {

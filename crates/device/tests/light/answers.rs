@@ -94,7 +94,7 @@ fn an_old_disk_takes_nothing_back_while_a_relay_drops_the_queries_for_proofs() {
         mesh.start_from(OWNER, old);
         mesh.meddle(move |from, _, message| match &message {
             _ if !drops || from != OWNER => vec![message],
-            Message::Light(Light::Query { query, .. }) if !query.question.wants.is_empty() => Vec::new(),
+            Message::Light(Light::Query { query, .. }) if !query.question.wants().is_empty() => Vec::new(),
             Message::Light(Light::FloodedQuery(_)) if !has_floor => Vec::new(),
             _ => vec![message],
         });
@@ -127,7 +127,7 @@ fn an_old_disk_does_not_show_as_provisional_what_a_certified_node_calls_final() 
         mesh.start_from(OWNER, old);
         mesh.meddle(move |from, _, message| match &message {
             _ if !drops || from != OWNER => vec![message],
-            Message::Light(Light::Query { query, .. }) if !query.question.wants.is_empty() => Vec::new(),
+            Message::Light(Light::Query { query, .. }) if !query.question.wants().is_empty() => Vec::new(),
             _ => vec![message],
         });
         mesh.join(WALKER, OWNER);

@@ -58,7 +58,7 @@ fn make_backlog(mesh: &mut Mesh) {
     // The dates keep the bundle from being packed into one piece.
     for _ in 0..2 * Config::DEFAULT.large_blocks {
         let minute = dice.roll(0..1 << 32) as u32;
-        mesh.town.sign(STRANGER, Body::Send { to, amount: 1.try_into().unwrap(), minute });
+        mesh.town.sign(STRANGER, Body::send(to, 1.try_into().unwrap(), minute));
     }
 }
 

@@ -3,7 +3,7 @@
 use kestrel_device::{Lookup, Message};
 use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Keyring, Proof, Run, Verdict};
-use kestrel_light::{Message as Light, Query, Question, Record};
+use kestrel_light::{Message as Light, Query, Question, Record, Request, WatchRequest};
 use kestrel_proof::{Base, Evidence, Judgement};
 use kestrel_store::RecordLog;
 use kestrel_sync::{Config, Peer};
@@ -163,8 +163,10 @@ fn queries_that_name_over_131072_blocks_do_not_keep_a_gateway_s_reports_from_ano
     let (peer, key) = (Peer(1 << 20), mesh.town.keys[STRANGER].clone());
     mesh[GATEWAY].link_up(peer, key.public());
     for label in 0..2500u16 {
-        let mut question = Question::for_head(u128::from(label).to_le_bytes(), mesh.town.heads[STRANGER]);
-        question.blocks = Vec::from_iter((1..=64).map(|seq| BlockId { seq, ..honest }));
+        let blocks = Vec::from_iter((1..=64).map(|seq| BlockId { seq, ..honest }));
+        let request = Request::Watch(WatchRequest { pause_seconds: u8::MAX, blocks, ..WatchRequest::default() });
+        let question =
+            Question { challenge: u128::from(label).to_le_bytes(), asker: mesh.town.heads[STRANGER].account, request };
         let query = Box::new(Query::sign(&mesh.town.fixture.network, &key, question, Evidence::default()));
         let (message, now) = (Message::from(Light::Query { label: label.into(), hops_left: 9, query }), mesh.now);
         mesh[GATEWAY].receive(peer, &message.encode(), now);

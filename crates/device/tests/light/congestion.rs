@@ -119,8 +119,8 @@ fn another_node_s_answer_does_not_make_a_payer_deliver_her_chain_again() {
     let mut mesh = Mesh::new("LGlG");
     mesh.is_settling = false;
     let delivered = count_delivered(&mut mesh, |to, message| match message {
-        Message::Light(Light::Query { query, .. }) if to == GATEWAY => !query.question.is_retry,
-        Message::Light(Light::Query { query, .. }) => query.question.is_retry,
+        Message::Light(Light::Query { query, .. }) if to == GATEWAY => !query.question.is_check(),
+        Message::Light(Light::Query { query, .. }) => query.question.is_check(),
         _ => is_no_other_way(to, message),
     });
     mesh.chain(&[GATEWAY, OFFICER]);
@@ -284,7 +284,7 @@ fn watch_far_stall(mesh: &mut Mesh, mut note: impl FnMut(&Query) + 'static) {
     mesh.meddle(move |from, _, message| {
         if let Message::Light(Light::Query { query, .. }) = &message
             && from == FAR_STALL
-            && !query.question.is_retry
+            && !query.question.is_check()
         {
             note(query);
         }
@@ -361,10 +361,10 @@ fn a_stall_s_own_payment_does_not_wait_for_the_checks_of_a_heap() {
         let noted = first.clone();
         mesh.meddle(move |_, _, message| {
             if let Message::Light(Light::Query { query, .. }) = &message
-                && query.question.blocks.len() == 64
-                && !query.question.is_retry
+                && query.question.blocks().len() == 64
+                && !query.question.is_check()
             {
-                noted.set(noted.get().or(Some(query.question.blocks.contains(&own))));
+                noted.set(noted.get().or(Some(query.question.blocks().contains(&own))));
             }
             vec![message]
         });

@@ -518,7 +518,7 @@ fn show_kiosk_a_fork(mesh: &mut Mesh, account: usize) {
     let (network, lattice) = (mesh.town.fixture.network.clone(), mesh[STALL].lattice());
     let head = lattice.winners(lattice.account(&mesh.address(account)).unwrap()).last().unwrap();
     let (prev, winner, to) = (lattice.block(head).prev_id().unwrap(), lattice.id(head), mesh.address(GATEWAY));
-    let mut rivals = (0..).map(|minute| Block::after(&prev, Body::Send { to, amount: 1.try_into().unwrap(), minute }));
+    let mut rivals = (0..).map(|minute| Block::after(&prev, Body::send(to, 1.try_into().unwrap(), minute)));
     let rival = rivals.find(|block| network.id(block) > winner).unwrap();
     let id = network.id(&rival);
     let proof = StoredProof::Signed(mesh.town.keys[account].sign_block(&id));

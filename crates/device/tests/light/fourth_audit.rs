@@ -27,16 +27,7 @@ fn frame_an_asker_who_hangs_up_cannot_make_a_relay_blame_an_honest_gateway() {
     let (key, network) = (mesh.town.keys[ATTACKER].clone(), mesh.town.fixture.network.clone());
     let (mut steps, mut misled) = (0, 0);
     for round in 0..300u64 {
-        let question = Question {
-            challenge: u128::from(round).to_le_bytes(),
-            asker: key.public().address(),
-            is_retry: false,
-            pause_seconds: 0,
-            leaf: None,
-            blocks: Vec::new(),
-            wants: Vec::new(),
-            payees: Vec::new(),
-        };
+        let question = Question::watching(u128::from(round).to_le_bytes(), key.public().address(), Vec::new());
         let query = Box::new(Query::sign(&network, &key, question, Evidence::default()));
         let bytes = Message::from(Light::Query { label: 0, hops_left: 9, query }).encode();
         let (peer, now) = (Peer((1 << 20) + round), mesh.now);

@@ -254,7 +254,7 @@ fn count_page_requests(mesh: &mut Mesh) -> Rc<Cell<usize>> {
     mesh.meddle(move |from, _, message| {
         if let (STALL, Message::Light(Light::Query { query, .. })) = (from, &message) {
             let is_page = |want: &&Want| matches!(want.item, Item::Tail(last, _) if last.account == stall);
-            counter.set(counter.get() + query.question.wants.iter().filter(is_page).count());
+            counter.set(counter.get() + query.question.wants().iter().filter(is_page).count());
         }
         vec![message]
     });

@@ -108,7 +108,7 @@ fn asks_for_page(message: &Message) -> bool {
         Message::Light(Light::FloodedQuery(flooded)) => &flooded.query,
         _ => return false,
     };
-    query.question.wants.iter().any(|want| matches!(want.item, Item::Tail(_, blocks) if blocks > 64))
+    query.question.wants().iter().any(|want| matches!(want.item, Item::Tail(_, blocks) if blocks > 64))
 }
 
 #[test]

@@ -31,16 +31,7 @@ fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
     let (end, mut steps, mut misled) = (mesh.now + Duration::from_secs(60), 0u128, 0);
     while mesh.now < end {
         steps += 1;
-        let question = Question {
-            challenge: steps.to_le_bytes(),
-            asker: key.public().address(),
-            is_retry: false,
-            pause_seconds: 0,
-            leaf: None,
-            blocks: Vec::new(),
-            wants: Vec::new(),
-            payees: Vec::new(),
-        };
+        let question = Question::watching(steps.to_le_bytes(), key.public().address(), Vec::new());
         let query = Box::new(Query::sign(&network, &key, question, Evidence::default()));
         let (bytes, now) = (Message::from(Light::Query { label: 0, hops_left: 9, query }).encode(), mesh.now);
         mesh[RELAY].receive(peer, &bytes, now);
@@ -95,11 +86,7 @@ fn crowd_three_mules_do_not_make_a_check_time_out_unasked() {
     mesh.wait(10);
     assert_eq!(mesh.route(STALL), Some((Destination::Ledger, 21)));
 
-    let pay = |payee: usize, cents: u64| Body::Send {
-        to: heads[payee].account,
-        amount: cents.try_into().unwrap(),
-        minute: MINUTE,
-    };
+    let pay = |payee: usize, cents: u64| Body::send(heads[payee].account, cents.try_into().unwrap(), MINUTE);
     let unfunded = [vec![pay(26, BALANCE)], vec![pay(STALL, 1); 6000]].concat();
     let chains = [
         (pauper, unfunded.clone()),

@@ -385,7 +385,7 @@ fn wallets_that_reach_the_ledger_pass_on_no_requests_and_run_no_errands() {
         let is_errand = |want: &Want| matches!(want.item, Item::Leaf(id) if id.seq == 0);
         let is_extra = match &message {
             Message::Light(Light::Want(want)) => !accounts.contains(&want.item.account()),
-            Message::Light(Light::Query { query, .. }) => query.question.wants.iter().any(is_errand),
+            Message::Light(Light::Query { query, .. }) => query.question.wants().iter().any(is_errand),
             _ => false,
         };
         counter.set(counter.get() + usize::from(is_extra));

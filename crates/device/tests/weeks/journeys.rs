@@ -420,7 +420,7 @@ fn a_village_that_comes_in_reach_of_the_ledger_together_runs_no_errands() {
     let counter = asked.clone();
     valley.mesh.meddle(move |_, to, message| {
         if let Message::Light(kestrel_light::Message::Query { query, .. }) = &message {
-            counter.set(counter.get() + if to == GATEWAY { query.question.wants.len() } else { 0 });
+            counter.set(counter.get() + if to == GATEWAY { query.question.wants().len() } else { 0 });
         }
         vec![message]
     });

@@ -183,7 +183,7 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
     eventually("the page gives advice", || {
         // He goes on relaying the queries that cannot give him away.
         for (wire, link) in &mut wires {
-            relay_if(wire, link, |query| query.question.is_retry && !query.question.blocks.contains(&id));
+            relay_if(wire, link, |query| query.question.is_check() && !query.question.blocks().contains(&id));
         }
         seen = page(wallets[0], &id);
         has_advice(&seen)

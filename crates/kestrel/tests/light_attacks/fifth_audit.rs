@@ -335,7 +335,7 @@ fn blank_the_gateway_s_lacking_a_payment_does_not_let_a_lesser_node_pass_it() {
     let (mut has_passed_on, mut seen) = (false, Value::Null);
     eventually("the page gives advice", || {
         while let Some(asked) = wire.take_query() {
-            if asked.1.question.is_retry {
+            if asked.1.question.is_check() {
                 pass_on(&far, asked);
             } else if !std::mem::replace(&mut has_passed_on, true) {
                 pass_on(&link, asked);

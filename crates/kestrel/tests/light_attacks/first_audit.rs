@@ -123,7 +123,7 @@ fn liar_no_forged_or_circular_proof_is_believed() {
         match lie {
             0 => evidence.runs[own].proof = evidence.runs[1 - own].proof.clone(),
             1 => evidence.runs[own].proof = None,
-            2 => evidence.runs[own].bodies[0] = Body::Mint { amount: GRANT.try_into().unwrap() },
+            2 => evidence.runs[own].bodies[0] = Body::mint(GRANT.try_into().unwrap()),
             _ => evidence.runs[1 - own].bodies.push(send(id.account, GRANT, 0)),
         }
         let mut wire = liar.wire(&stall);
@@ -274,11 +274,7 @@ fn what_one_cheat_takes_from_a_village() {
         let (mut lowest, mut advice) = (Hash::MAX, Vec::new());
         for (node, stall) in STALLS.zip(&stalls) {
             // Each payment beats those before it by a little, so that the next can beat it too.
-            let rival = |n| Body::Send {
-                to: cluster.addresses[node],
-                amount: GRANT.try_into().unwrap(),
-                minute: minute() - 30 + n,
-            };
+            let rival = |n| Body::send(cluster.addresses[node], GRANT.try_into().unwrap(), minute() - 30 + n);
             let beats = |body: &Body| cheat.id(&cheat.head, body).hash < lowest;
             let body = (0..60).map(rival).filter(beats).max_by_key(|body| cheat.id(&cheat.head, body).hash).unwrap();
             let (id, run) = cheat.sign(&cheat.head, vec![body.clone()]);

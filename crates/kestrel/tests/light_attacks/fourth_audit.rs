@@ -8,7 +8,7 @@ use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
 use kestrel_lattice::{BlockId, Body};
-use kestrel_light::{Destination, Item, Message as Light, Query, Question, Report, Route, Want};
+use kestrel_light::{Destination, Item, Message as Light, Query, Question, Report, Request, Route, Want, WatchRequest};
 use kestrel_node::Message;
 use kestrel_proof::Evidence;
 use serde_json::Value;
@@ -42,8 +42,8 @@ pub fn pass_on(wire: &Wire, (label, query): (u32, Box<Query>)) {
 /// A query of an attacker's own.
 pub fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
     let (member, asker) = (cluster.member(account), cluster.addresses[account]);
-    let (challenge, blocks, payees) = (rand::random(), Vec::new(), Vec::new());
-    let question = Question { challenge, asker, is_retry: false, pause_seconds: 0, leaf: None, blocks, wants, payees };
+    let request = Request::Watch(WatchRequest { wants, ..WatchRequest::default() });
+    let question = Question { challenge: rand::random(), asker, request };
     Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()))
 }
 
@@ -198,8 +198,8 @@ fn decoy_a_certified_node_that_is_behind_passes_no_check_that_the_gateway_was_no
     eventually("the page gives advice", || {
         wire.claim_to_be_the_ledger();
         while let Some(asked) = wire.take_query() {
-            if asked.1.question.is_retry {
-                pass_on(&links[usize::from(asked.1.question.blocks.contains(&id))], asked);
+            if asked.1.question.is_check() {
+                pass_on(&links[usize::from(asked.1.question.blocks().contains(&id))], asked);
             }
         }
         while let Some((label, report)) = links.iter_mut().find_map(take_report) {
@@ -389,7 +389,7 @@ fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork
         pass_on(&mule, (0, query(&cluster, MULE, Vec::new())));
         while let Some(asked) = wire.take_query() {
             let is_hers = asked.1.question.asker == head.account;
-            if !is_hers || asked.1.question.is_retry {
+            if !is_hers || asked.1.question.is_check() {
                 pass_on(&links[usize::from(is_hers)], asked);
             }
         }

@@ -152,9 +152,9 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
             minute: u32::MAX,
             root: u64::MAX,
             head: None,
-            blocks: query.question.blocks.iter().map(standing).collect(),
+            blocks: query.question.blocks().iter().map(standing).collect(),
             incoming: Vec::new(),
-            payees: vec![true; query.question.payees.len()],
+            payees: vec![true; query.question.payees().len()],
             evidence: Hash::default(),
         };
         let report =

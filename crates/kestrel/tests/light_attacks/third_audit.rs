@@ -8,7 +8,7 @@ use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually};
 use kestrel_adversary::wire::Wire;
 use kestrel_lattice::BlockId;
 use kestrel_light::circuit::{Cell, CircuitId, Data, Stream};
-use kestrel_light::{Destination, Item, Message as Light, Query, Question, Route, Want};
+use kestrel_light::{Destination, Item, Message as Light, Query, Question, Request, Route, Want, WatchRequest};
 use kestrel_node::Message;
 use kestrel_proof::{Base, Evidence};
 use kestrel_wallet::Message as Owner;
@@ -266,16 +266,9 @@ fn pump_a_full_node_s_reports_have_a_budget() {
     let (last, run) = cheat.sign(&cheat.head, invented(&cheat, 1024));
     let mut wire = cheat.wire(&gateway);
     show_pages(&cheat, &mut wire, vec![run]);
-    let question = Question {
-        challenge: [0; 16],
-        asker: last.account,
-        is_retry: false,
-        pause_seconds: 0,
-        leaf: None,
-        blocks: Vec::new(),
-        wants: vec![Want { item: Item::Tail(last, 1024), known: None }],
-        payees: Vec::new(),
-    };
+    let wants = vec![Want { item: Item::Tail(last, 1024), known: None }];
+    let request = Request::Watch(WatchRequest { wants, ..WatchRequest::default() });
+    let question = Question { challenge: [0; 16], asker: last.account, request };
     let query = Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()));
     let (sent, received) = pump(&mut wire, |label| Light::Query { label, hops_left: 0, query: query.clone() }.into());
     assert!(received < MOST_SUPPLIED, "{sent} bytes made the gateway send {received}");
@@ -337,16 +330,7 @@ fn subscribe_one_key_s_open_queries_take_little_of_a_gateway_s_memory_and_time()
         began.elapsed()
     };
     let (usual, before) = (time_to_finality(1), gateway.heap());
-    let question = Question {
-        challenge: [0; 16],
-        asker: cluster.addresses[BYSTANDER],
-        is_retry: false,
-        pause_seconds: 0,
-        leaf: None,
-        blocks: vec![cheat.grant(); 64],
-        wants: Vec::new(),
-        payees: Vec::new(),
-    };
+    let question = Question::watching([0; 16], cluster.addresses[BYSTANDER], vec![cheat.grant(); 64]);
     let query = Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()));
     let mut wires = Vec::from_iter((0..11).map(|_| cheat.wire(&gateway)));
     for labels in Vec::from_iter(0..2048).chunks(512) {

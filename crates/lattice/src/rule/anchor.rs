@@ -175,7 +175,7 @@ impl<S: BlockStore> Lattice<S> {
                 }
                 self.set_final(at, &record);
             }
-            LocalBody::Open | LocalBody::Mint { .. } => {
+            LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => {
                 let minted = self.outcome(at, &record.fields()).moved;
                 self.of_mut(account).settled_balance += minted;
                 self.settled_minted += minted;

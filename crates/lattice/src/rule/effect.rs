@@ -33,7 +33,7 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn apply(&mut self, at: Ref, record: &Record) {
         let account = self.of(record.account);
         let outcome = match record.body {
-            LocalBody::Open => Outcome::nothing(Verdict::Applied),
+            LocalBody::Open | LocalBody::Close { .. } => Outcome::nothing(Verdict::Applied),
             LocalBody::Mint { amount } if amount.cents() > Amount::MOST - self.minted => {
                 Outcome::nothing(Verdict::Unfunded)
             }

@@ -8,6 +8,7 @@ mod chain;
 mod checkpoints;
 mod claims;
 mod clamped_sum;
+mod closed;
 mod column;
 mod counts;
 mod effect;
@@ -90,6 +91,8 @@ pub struct Lattice<S> {
     unanchored: BTreeSet<Acct>,
     /// Accounts that have forked, or that have two winning receives of one id.
     cheats: BTreeSet<Acct>,
+    /// Each `close`, and each block that follows one.
+    past_close: BTreeSet<(Acct, Ref)>,
     refusals: refusals::Refusals,
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
@@ -162,6 +165,7 @@ impl<S: BlockStore> Lattice<S> {
             rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
             cheats: BTreeSet::new(),
+            past_close: BTreeSet::new(),
             refusals: Default::default(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
@@ -199,18 +203,20 @@ impl<S: BlockStore> Lattice<S> {
         let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
         let body = match block.body {
             Body::Open(_) => LocalBody::Open,
-            Body::Mint { amount } => LocalBody::Mint { amount },
-            Body::Send { to, amount, minute } => LocalBody::Send { to: self.intern(&to), amount, minute },
+            Body::Mint { amount, .. } => LocalBody::Mint { amount },
+            Body::Send { to, amount, minute, .. } => LocalBody::Send { to: self.intern(&to), amount, minute },
             Body::Receive { source } => self.receive_of(account, self.find(&source)),
+            Body::Close(ref order) => LocalBody::Close { heir: self.intern(&order.heir) },
         };
         let record = Record { hash: id.hash, account, seq: id.seq, prev, body };
-        let rebuildable = prev.is_some() && !matches!(body, LocalBody::Receive { source: None, .. });
-        self.store.push_block(&record, (!rebuildable).then_some(block), proof);
-        self.arrive(&record)
+        let needs_whole = prev.is_none()
+            || block.body.purpose().is_some()
+            || matches!(body, LocalBody::Receive { source: None, .. } | LocalBody::Close { .. });
+        self.push(&record, needs_whole.then_some(block), proof)
     }
 
     /// [`Lattice::insert`] without the look-ups, for a caller that knows where the blocks that this one names are
-    /// held. A receive's `offered` is filled in here.
+    /// held. A receive's `offered` is filled in here. The block must have no purpose.
     pub fn insert_after(&mut self, prev: Ref, hash: Hash, body: LocalBody, proof: Option<&StoredProof>) -> Ref {
         let Record { account, seq, .. } = self.record(prev);
         if let Some(held) = self.find_in(account, seq + 1, &hash) {
@@ -218,13 +224,21 @@ impl<S: BlockStore> Lattice<S> {
             return held;
         }
         let body = match body {
-            LocalBody::Open | LocalBody::Receive { source: None, .. } => panic!("{body:?} needs its whole block"),
+            LocalBody::Open | LocalBody::Close { .. } | LocalBody::Receive { source: None, .. } => {
+                panic!("{body:?} needs its whole block")
+            }
             LocalBody::Receive { source, .. } => self.receive_of(account, source),
             other => other,
         };
         let record = Record { hash, account, seq: seq + 1, prev: Some(prev), body };
-        self.store.push_block(&record, None, proof);
-        self.arrive(&record)
+        self.push(&record, None, proof)
+    }
+
+    fn push(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>) -> Ref {
+        // Whoever has a closed account's key can sign the ledger's blocks too. Peers would refuse that as their proof.
+        let proof = if self.will_be_past_close(record) { None } else { proof };
+        self.store.push_block(record, whole, proof);
+        self.arrive(record)
     }
 
     fn receive_of(&self, account: Acct, source: Option<Ref>) -> LocalBody {
@@ -322,6 +336,9 @@ impl<S: BlockStore> Lattice<S> {
             self.by_prefix.insert((address.prefix(), record.account));
         }
         self.count_new_payee(record);
+        if self.will_be_past_close(record) {
+            self.past_close.insert((record.account, at));
+        }
         if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
             self.cheats.insert(record.account);

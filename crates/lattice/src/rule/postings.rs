@@ -100,7 +100,7 @@ impl<S: BlockStore> Lattice<S> {
                     -(cents as i64)
                 }
                 LocalBody::Receive { .. } => self.claimed_send(at).filter(is_posted).map_or(0, &moved) as i64,
-                LocalBody::Open | LocalBody::Mint { .. } => moved(at) as i64,
+                LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => moved(at) as i64,
             };
             listed.insert(at);
             postings.push((at, Posting { checkpoint, id: self.id(at), change, late: None }));

@@ -242,7 +242,7 @@ impl<S: BlockStore> Lattice<S> {
                 continue;
             }
             match fields.body {
-                LocalBody::Open | LocalBody::Mint { .. } => *balance += self.moved(at),
+                LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => *balance += self.moved(at),
                 LocalBody::Receive { .. } => match self.claimed_send(at) {
                     Some(send) if self.is_anchored(send) => *balance += self.moved(send),
                     Some(send) => *balance += moved.get(&send).copied().unwrap_or(0),

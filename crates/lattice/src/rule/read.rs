@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use super::{BlockStatus, Lattice, Winners};
 use crate::{
     Acct, Address, Block, BlockId, BlockStore, Body, Enrolment, Fields, Hash, LocalBody, Network, Proof, PublicKey,
-    Record, Ref, Signed, StoredProof,
+    Purpose, Record, Ref, Signed, StoredProof,
 };
 
 /// About the whole set.
@@ -325,17 +325,23 @@ impl<S: BlockStore> Lattice<S> {
 
     /// A block as it was signed.
     pub fn block(&self, at: Ref) -> Block {
+        if let Some(whole) = self.store.whole(at) {
+            return whole;
+        }
         let record = self.store.fields(at);
         let body = match record.body {
-            LocalBody::Mint { amount } => Some(Body::Mint { amount }),
-            LocalBody::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
+            LocalBody::Mint { amount } => Some(Body::mint(amount)),
+            LocalBody::Send { to, amount, minute } => Some(Body::send(self.address(to), amount, minute)),
             LocalBody::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
-            LocalBody::Open => None,
+            LocalBody::Open | LocalBody::Close { .. } => None,
         };
-        match record.prev.zip(body) {
-            Some((prev, body)) => Block::after(&self.id(prev), body),
-            None => self.store.whole(at).expect("a block that its record cannot rebuild is kept whole"),
-        }
+        let (prev, body) = record.prev.zip(body).expect("a block that its record cannot rebuild is kept whole");
+        Block::after(&self.id(prev), body)
+    }
+
+    /// What a send or a mint is for, if it says.
+    pub fn purpose(&self, at: Ref) -> Option<Purpose> {
+        self.store.whole(at)?.body.purpose()
     }
 
     /// A block's own proof. One without is vouched for by a descendant or a checkpoint.

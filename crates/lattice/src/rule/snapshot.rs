@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {
@@ -59,6 +59,7 @@ impl<S: BlockStore> Lattice<S> {
             rewound,
             unanchored: _,
             cheats,
+            past_close,
             refusals: _,
             checkpoints,
             void: _,
@@ -73,7 +74,7 @@ impl<S: BlockStore> Lattice<S> {
         let mut out = Vec::new();
         put(&mut out, &(VERSION, store.checkpoints(), accounts.len()));
         put(&mut out, &(others, orphans, unsettled_receives, cheats, minted));
-        put(&mut out, &(liens, withheld, settled_minted));
+        put(&mut out, &(liens, withheld, settled_minted, past_close));
         statuses.encode(&mut out);
         claims.encode(&mut out);
         checkpoints.encode(&mut out);
@@ -119,7 +120,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
         self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
-        (self.liens, self.withheld, self.settled_minted) = settlement;
+        (self.liens, self.withheld, self.settled_minted, self.past_close) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
         let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
         self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();

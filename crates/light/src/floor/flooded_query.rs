@@ -4,7 +4,7 @@ use kestrel_lattice::{Address, Domain, Enrolment, Hash, Network, SecretKey, Sign
 use kestrel_proof::Evidence;
 use serde::{Deserialize, Serialize};
 
-use crate::Query;
+use crate::{Query, Request};
 
 /// A message with no more evidence than this is small. It never waits behind one that is not.
 pub const SMALL_BYTES: usize = 8 << 10;
@@ -74,12 +74,10 @@ impl FloodedQuery {
     /// Its slot.
     pub fn key(&self) -> SlotKey {
         let question = &self.query.question;
-        let purpose = if question.is_head_query() {
-            Purpose::Head
-        } else if question.is_retry {
-            Purpose::Check
-        } else {
-            Purpose::Watch
+        let purpose = match question.request {
+            Request::Watch(_) => Purpose::Watch,
+            Request::Check { .. } => Purpose::Check,
+            Request::Head { .. } => Purpose::Head,
         };
         SlotKey { asker: question.asker, purpose }
     }
@@ -89,7 +87,7 @@ impl FloodedQuery {
         let Query { question, evidence, .. } = &self.query;
         let fits = match self.key().purpose {
             Purpose::Watch => evidence.bytes() <= Evidence::MOST_BYTES,
-            Purpose::Check => evidence.bytes() <= SMALL_BYTES && question.wants.is_empty(),
+            Purpose::Check => evidence.bytes() <= SMALL_BYTES,
             Purpose::Head => evidence.is_empty(),
         };
         let subject = subject(network, self.number, self.minute, digest);

@@ -21,14 +21,14 @@ use std::time::Duration;
 
 pub use distances::Distances;
 pub use flooded_query::{FloodedQuery, Purpose, SMALL_BYTES, SlotKey};
-use kestrel_lattice::{Address, BlockId, Enrolment, Hash, Network, SecretKey};
+use kestrel_lattice::{Address, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::backoff::Backoff;
 use self::flooded_query::Age;
 use self::link::Link;
 use self::slot::Slot;
-use crate::{Destination, Errand, Message, Query, Report};
+use crate::{Destination, Errand, Message, Query, Question, Report};
 
 /// The bytes of one asker's queries and their answers that a device passes on: at once, and then in a second. There is a
 /// row for each [`Purpose`]. They add up to 2.2 MB a day, which is what one key can make a link carry each way.
@@ -339,10 +339,10 @@ impl Floor {
         self.slots.contains_key(&key)
     }
 
-    /// The asker's last block and the query's digest, if this slot has a head query.
-    pub fn head_query(&self, key: SlotKey) -> Option<(BlockId, Hash)> {
+    /// The question and the query's digest, if this slot has a head query.
+    pub fn head_query(&self, key: SlotKey) -> Option<(Question, Hash)> {
         let slot = self.slots.get(&key).filter(|_| key.purpose == Purpose::Head)?;
-        Some((slot.flooded.query.question.blocks[0], slot.digest))
+        Some((slot.flooded.query.question.clone(), slot.digest))
     }
 
     /// If this is a trusted node's answer to the query in a slot, and adds to those that are held: what kind of node that

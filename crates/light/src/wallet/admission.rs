@@ -49,7 +49,7 @@ impl LightWallet {
     /// Every send in the owner's wallet log is in her history, whatever has become of its branch.
     fn list_logged(&mut self, clock: &Clock, run: &Run) {
         for (send, block) in Vec::from_iter(run.blocks(self.held().network())) {
-            let Body::Send { to, amount, minute } = block.body else { continue };
+            let Body::Send { to, amount, minute, .. } = block.body else { continue };
             if let Some(record) = self.payments.list_own_send(send, Terms { to, amount, minute }) {
                 self.records.push(record);
                 self.review(clock, false);

@@ -75,7 +75,7 @@ impl LightWallet {
             if id.seq == head.seq + 1 && block.prev == head.hash {
                 return;
             }
-            if let Body::Send { to, amount, minute } = block.body
+            if let Body::Send { to, amount, minute, .. } = block.body
                 && to == self.me
                 && self.is_undecided_income(&id)
             {

@@ -134,7 +134,7 @@ impl LightWallet {
         let query = self.query_for_checks(overdue);
         let digest = query.digest(self.held().network());
         self.queries.remember(digest);
-        let payees = query.question.payees.clone();
+        let payees = query.question.payees().to_vec();
         self.flooded_checks.open =
             Some(Open { digest, at: clock.now(), payees, answered_by: None, has_timed_out: false });
         self.flooded_checks.nodes.iter_mut().for_each(|node| node.owes_answer = node.is_in_reach);

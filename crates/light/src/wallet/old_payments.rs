@@ -39,7 +39,7 @@ impl LightWallet {
             let Some(mut run) = take_run(self.held().network(), evidence, send) else { continue };
             has_found_any = true;
             self.payments.unseen.remove(send);
-            if let Some(Body::Send { to, amount, minute }) = run.bodies.pop() {
+            if let Some(Body::Send { to, amount, minute, .. }) = run.bodies.pop() {
                 self.list_old_payment(*send, Terms { to, amount, minute });
             }
         }

@@ -284,14 +284,14 @@ impl Payments {
         body: &Body,
     ) -> Option<Record> {
         match *body {
-            Body::Send { to, amount, minute } => self.list_own_send(id, Terms { to, amount, minute }),
+            Body::Send { to, amount, minute, .. } => self.list_own_send(id, Terms { to, amount, minute }),
             Body::Receive { source } if self.get(&source).is_none() => self.note_unseen(held, config, id, source),
             Body::Receive { source } => {
                 let entry = self.get(&source).filter(|entry| entry.claim != Some(id))?.with_earlier_claim(id);
                 self.store(source, entry);
                 Some(Record::Entry(source, entry))
             }
-            Body::Open(_) | Body::Mint { .. } => None,
+            Body::Open(_) | Body::Close(_) | Body::Mint { .. } => None,
         }
     }
 

@@ -120,7 +120,7 @@ impl Branch {
         while let Some((_, body)) = self.blocks.get(self.read) {
             match *body {
                 Body::Receive { source } => self.claim(held, source),
-                Body::Mint { amount } => self.cents += i128::from(amount.cents()),
+                Body::Mint { amount, .. } => self.cents += i128::from(amount.cents()),
                 Body::Send { amount, .. } => {
                     let needed = i128::from(amount.cents());
                     if self.cents < needed && self.read >= self.sent && !is_last_round {
@@ -131,7 +131,7 @@ impl Branch {
                     }
                     self.cents -= needed;
                 }
-                Body::Open(_) => {}
+                Body::Open(_) | Body::Close(_) => {}
             }
             self.read += 1;
         }

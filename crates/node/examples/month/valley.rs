@@ -108,8 +108,7 @@ impl Valley {
 
         let (to, minute) = (lattice.address(Acct(payee as u32)), (FIRST_MINUTE + second / 60) as u32);
         let moved = cents.min(balance);
-        let id =
-            self.sign(lattice, payer, Body::Send { to, amount: cents.try_into().unwrap(), minute }, -(moved as i64));
+        let id = self.sign(lattice, payer, Body::send(to, cents.try_into().unwrap(), minute), -(moved as i64));
         if mishap < 11 {
             self.expected.blocks.push((id, verdict.name().into(), moved));
         }

@@ -71,7 +71,7 @@ impl Balances {
         let fields = lattice.fields(at);
         let cents = sign * lattice.moved(at) as i64;
         match fields.body {
-            LocalBody::Open => {}
+            LocalBody::Open | LocalBody::Close { .. } => {}
             LocalBody::Mint { .. } => {
                 let minted = self.minted.entry(fields.account).or_default();
                 *minted = minted.wrapping_add_signed(cents);

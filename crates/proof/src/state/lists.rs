@@ -53,7 +53,7 @@ impl Lists {
         let fields = lattice.fields(at);
         let (account, is_applied) = (fields.account, lattice.status(at).verdict == Verdict::Applied);
         match fields.body {
-            LocalBody::Open | LocalBody::Mint { .. } => {}
+            LocalBody::Open | LocalBody::Close { .. } | LocalBody::Mint { .. } => {}
             LocalBody::Send { to, .. } => {
                 if is_unclaimed(lattice, heights, at) {
                     self.unclaimed.insert(to, &unclaimed(lattice, at), at);

@@ -240,6 +240,7 @@ impl State {
             balance: self.balances.get(account),
             shortfall: lattice.shortfall_before(account, height),
             minted: self.balances.minted_by(account),
+            is_closed: lattice.close(account).is_some_and(|close| self.heights.includes(lattice, close)),
             unclaimed: self.lists.prove_unclaimed(lattice, account, sends, recent),
             waiting: self.lists.prove_waiting(lattice, account, sends, recent),
             rejected: self.lists.prove_rejected(lattice, account, places, recent),

@@ -341,7 +341,8 @@ impl World {
         let line = |(id, block): &(BlockId, Block)| {
             let body = match block.body {
                 Body::Open(_) => "open".into(),
-                Body::Mint { amount } => format!("mint {}", amount.cents()),
+                Body::Close(_) => "close".into(),
+                Body::Mint { amount, .. } => format!("mint {}", amount.cents()),
                 Body::Send { to, amount, .. } => format!("send {} to {}", amount.cents(), number(&to)),
                 Body::Receive { source } => format!("receive {}", name(&source)),
             };

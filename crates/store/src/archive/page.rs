@@ -26,6 +26,7 @@ const KIND_SHIFT: u8 = 6;
 /// A row is padded to the next of these lengths. Only a place that holds no block has the first.
 const LENGTHS: [u8; 16] = [0, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 17, 35];
 
+/// A `close` has this kind too. Only an `open` has sequence number 0.
 const OPEN: u8 = 0;
 const MINT: u8 = 1;
 const SEND: u8 = 2;
@@ -89,6 +90,7 @@ fn encode_row(out: &mut Vec<u8>, at: Ref, row: &Row, base: u32) -> u8 {
     let account = u64::from(account.0);
     let (kind, rest): (u8, &[u64]) = match body {
         LocalBody::Open => (OPEN, &[account]),
+        LocalBody::Close { heir } => (OPEN, &[account, heir.0.into()]),
         LocalBody::Mint { amount } => (MINT, &[account, amount.cents()]),
         LocalBody::Send { to, amount, minute } => {
             let later = minute.wrapping_sub(base) as i32;
@@ -147,7 +149,8 @@ impl<'a> Reader<'a> {
         let (prev, seq, third) = (self.prev(), self.number() as u32, self.number());
         let amount = |cents| Amount::try_from(cents).expect(CORRUPTED);
         let (account, body) = match self.descriptors[self.index] >> KIND_SHIFT {
-            OPEN => (third, LocalBody::Open),
+            OPEN if seq == 0 => (third, LocalBody::Open),
+            OPEN => (third, LocalBody::Close { heir: Acct(self.number() as u32) }),
             MINT => (third, LocalBody::Mint { amount: amount(self.number()) }),
             SEND => {
                 let (to, amount, later) = (Acct(self.number() as u32), amount(self.number()), self.number() as u32);
@@ -222,9 +225,11 @@ mod tests {
         let (far, last) = (Some(Ref(0)), Acct(u32::MAX));
         let sends = [0, 1 << 31, u32::MAX].map(|minute| LocalBody::Send { to: last, amount, minute });
         let receives = [far, None].map(|source| LocalBody::Receive { source, offered: Amount::MOST });
-        let bodies = sends.into_iter().chain(receives).chain([LocalBody::Open, LocalBody::Mint { amount }]);
+        let bodies =
+            sends.into_iter().chain(receives).chain([LocalBody::Close { heir: last }, LocalBody::Mint { amount }]);
         let rows = bodies.flat_map(|body| {
             let large = Fields { account: last, seq: u32::MAX, prev: far, body };
+            let body = if let LocalBody::Close { .. } = body { LocalBody::Open } else { body };
             let small = Fields { account: Acct(0), seq: 0, prev: None, body };
             [
                 Row { fields: large, hash: Some(Hash::MAX), attachments: (None, None), is_claim: false },

@@ -111,12 +111,13 @@ impl<F: File> Rewrite<F> {
             Some(index) => self.costs[index as usize],
             None => log.hashing_cost(input),
         };
-        let may_drop_hash = self.footer.is_settled && lattice.status(at).is_final;
+        let whole = log.whole(at);
+        let may_drop_hash = self.footer.is_settled && lattice.status(at).is_final && whole.is_none();
         let cost = may_drop_hash.then(|| cost_if_left_out(&fields, cost)).flatten();
         debug_assert!(cost.is_none() || log.hash_of(&fields) == record.hash);
         self.costs.push(cost.unwrap_or(0));
         let hash = cost.is_none().then_some(record.hash);
-        Row { fields, hash, attachments: (log.whole(at), proof), is_claim: is_claim(log, &fields) }
+        Row { fields, hash, attachments: (whole, proof), is_claim: is_claim(log, &fields) }
     }
 
     /// A cheat keeps all his signatures, since they are the evidence against him.

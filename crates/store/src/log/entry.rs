@@ -34,12 +34,13 @@ pub enum Tag {
     Whole,
     /// Comes before the blocks that it proves.
     Aggregate,
+    Close,
 }
 
 impl Tag {
-    const ALL: [Self; 12] = {
+    const ALL: [Self; 13] = {
         use Tag::*;
-        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, StoredProof, Whole, Aggregate]
+        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, StoredProof, Whole, Aggregate, Close]
     };
 }
 
@@ -86,6 +87,7 @@ impl<'a> Entry<'a> {
                 LocalBody::Send { to: Acct(word(16)), amount: Amount::try_from(cents).ok()?, minute: word(20) }
             }
             Tag::Receive => LocalBody::Receive { source: held(16), offered: cents },
+            Tag::Close => LocalBody::Close { heir: Acct(word(16)) },
             _ => return None,
         };
         Some(Record { hash: Hash(*bytes.last_chunk()?), account: Acct(word(4)), seq: word(8), prev: held(12), body })
@@ -99,6 +101,7 @@ pub fn write_record(out: &mut Vec<u8>, record: &Record) {
         LocalBody::Mint { amount } => (Tag::Mint, 0, 0, amount.cents()),
         LocalBody::Send { to, amount, minute } => (Tag::Send, to.0, minute, amount.cents()),
         LocalBody::Receive { source, offered } => (Tag::Receive, number(source), 0, offered),
+        LocalBody::Close { heir } => (Tag::Close, heir.0, 0, 0),
     };
     let words = [record.account.0, record.seq, number(record.prev), other, minute].map(u32::to_le_bytes);
     write(out, tag, &[words.as_flattened(), &cents.to_le_bytes(), &record.hash.0]);

@@ -55,9 +55,9 @@ impl<F: File> Log<F> {
     /// Hashes a block that needs no whole copy to be rebuilt.
     pub(crate) fn hash_of(&self, fields: &Fields) -> Hash {
         let body = match fields.body {
-            LocalBody::Open => panic!("{CORRUPTED}"),
-            LocalBody::Mint { amount } => Body::Mint { amount },
-            LocalBody::Send { to, amount, minute } => Body::Send { to: self.address(to), amount, minute },
+            LocalBody::Open | LocalBody::Close { .. } => panic!("{CORRUPTED}"),
+            LocalBody::Mint { amount } => Body::mint(amount),
+            LocalBody::Send { to, amount, minute } => Body::send(self.address(to), amount, minute),
             LocalBody::Receive { source, .. } => Body::Receive { source: self.id(source.expect(CORRUPTED)) },
         };
         let prev = self.hash(fields.prev.expect(CORRUPTED));
@@ -82,7 +82,7 @@ impl<F: File> Log<F> {
 pub(crate) fn cost_if_left_out(fields: &Fields, cost: impl Fn(Ref) -> u8) -> Option<u8> {
     let most = match fields.body {
         _ if fields.prev.is_none() => return None,
-        LocalBody::Open | LocalBody::Receive { source: None, .. } => return None,
+        LocalBody::Open | LocalBody::Close { .. } | LocalBody::Receive { source: None, .. } => return None,
         LocalBody::Receive { .. } => MOST_FOR_A_RECEIVE,
         LocalBody::Mint { .. } | LocalBody::Send { .. } => MOST_FOR_A_SEND,
     };

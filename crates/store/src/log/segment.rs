@@ -41,7 +41,7 @@ impl List {
     fn of(tag: Tag) -> Option<Self> {
         match tag {
             Tag::Address => Some(Self::Addresses),
-            Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => Some(Self::Blocks),
+            Tag::Open | Tag::Mint | Tag::Send | Tag::Receive | Tag::Close => Some(Self::Blocks),
             Tag::Checkpoint => Some(Self::Checkpoints),
             Tag::Aggregate => Some(Self::Aggregates),
             Tag::Start | Tag::Commit | Tag::CaughtUp | Tag::StoredProof | Tag::Whole => None,

@@ -1,6 +1,7 @@
 //! Compaction must change no answer, whatever the disk does meanwhile or afterwards.
 
 mod formats;
+mod purposes_and_closing;
 mod world;
 
 use kestrel_lattice::fixture::Fixture;

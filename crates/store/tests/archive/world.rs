@@ -38,7 +38,7 @@ pub fn history(fixture: &Fixture, seed: u64, steps: u32) -> Vec<Item> {
     for step in 0..steps {
         let (payer, payee) = (rng.random_range(0..ACCOUNTS) as usize, rng.random_range(0..ACCOUNTS) as usize);
         let amount = Amount::try_from(u64::from(rng.random_range(1..300_u32))).unwrap();
-        let send = Body::Send { to: heads[payee].account, amount, minute: 30_000_000 + step };
+        let send = Body::send(heads[payee].account, amount, 30_000_000 + step);
         let cheat = heads.len() - 1;
         let (account, body) = match rng.random_range(0..40) {
             _ if step % 100 == 0 => (0, mint(20_000)),

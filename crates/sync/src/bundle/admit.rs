@@ -9,7 +9,7 @@ use kestrel_lattice::{Address, Amount, Block, BlockStore, Hash, Lattice, LocalBo
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
 use super::verify::check_checkpoints;
-use super::{Decoded, Error, Verified};
+use super::{Decoded, Error, Verified, extras};
 use crate::cap::Reserves;
 
 /// What a bundle added: what it held, less what had arrived by then.
@@ -66,6 +66,9 @@ impl Verified {
         reserves: Option<(&mut Reserves, Duration)>,
     ) -> Result<Admission, Error> {
         check_against_handover(lattice, &self.hashed, &self.starts)?;
+        if self.hashed.is_any_past_close(lattice, &self.heads) {
+            return Err(Error::Corrupt);
+        }
         let anchored_ends = self.hashed.anchored_ends();
         let capped = self.hashed.accounts_past_caps(lattice, &anchored_ends);
         let mut left_out = self.refuse(lattice, &capped);
@@ -290,9 +293,11 @@ impl Admission {
         };
         let proof =
             (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[segment] as usize)).flatten();
-        refs[entry] = match prev.filter(|_| !matches!(body, LocalBody::Receive { source: None, .. })) {
-            Some(prev) => lattice.insert_after(prev, hashed.hashes[entry], body, proof),
-            None => {
+        let needs_whole = matches!(body, LocalBody::Receive { source: None, .. })
+            || extras::of(&hashed.graph.extras, cursor.next).is_some();
+        refs[entry] = match prev {
+            Some(prev) if !needs_whole => lattice.insert_after(prev, hashed.hashes[entry], body, proof),
+            _ => {
                 let block = hashed.next_block(segment).expect("it was built before");
                 lattice.insert(&hashed.id(Target::Entry(entry as u32)), &block, proof)
             }

@@ -5,6 +5,7 @@ use kestrel_coder::Bodies;
 use kestrel_lattice::{BlsSignature, Hash, Signature, StoredProof};
 
 use super::accounts::AccountTable;
+use super::extras::Extra;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
@@ -30,6 +31,8 @@ pub(super) struct Contents {
     pub proofs: Vec<StoredProof>,
     /// In the order in which `proofs` first names them.
     pub aggregates: Vec<AggregateStub>,
+    /// In order of entry.
+    pub extras: Vec<Extra>,
 }
 
 /// An aggregate without the heads that it is the proof of.
@@ -106,7 +109,9 @@ impl Contents {
         let aggregated =
             other_aggregated + self.proofs.iter().filter(|proof| matches!(proof, StoredProof::Aggregated(_))).count();
         let pointers = self.bases.len() + self.sources.len() + heads + other_aggregated;
-        self.bodies.entries.len() + (self.table.len() + pointers) * ITEMS_A_NAME + aggregated * ITEMS_A_PAIRING
+        self.bodies.entries.len()
+            + (self.table.len() + pointers + self.extras.len()) * ITEMS_A_NAME
+            + aggregated * ITEMS_A_PAIRING
     }
 }
 

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kestrel_coder::{Entry, Segment};
-use kestrel_lattice::{Acct, BlockId, BlockStore, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Body, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
 
 use super::LONGEST_SEGMENT;
 use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Pointer, first_entries, spans};
+use super::extras::{self, CLOSE_ENTRY, Says};
 use super::names::{AccountName, Mentioned, Names};
 use crate::MissingSet;
 use crate::cap::LONGEST_CLAIMED_BRANCH;
@@ -267,8 +268,12 @@ impl<'a, S: BlockStore> Packer<'a, S> {
             return;
         }
         let record = self.lattice.record(at);
+        if let Some(says) = self.extra(at, record.body) {
+            extras::add(&mut self.copied.contents.extras, entry, says);
+        }
         self.copied.contents.bodies.entries[entry as usize] = match record.body {
             LocalBody::Open => unreachable!("an open follows nothing"),
+            LocalBody::Close { .. } => CLOSE_ENTRY,
             LocalBody::Mint { amount } => Entry::Mint { amount: amount.cents() },
             LocalBody::Send { to, amount, minute } => {
                 Entry::Send { to: self.names.account(to), amount: amount.cents(), minute }
@@ -286,6 +291,16 @@ impl<'a, S: BlockStore> Packer<'a, S> {
                 }
             }
         };
+    }
+
+    fn extra(&self, at: Ref, body: LocalBody) -> Option<Says> {
+        if let LocalBody::Receive { .. } = body {
+            return None;
+        }
+        match self.lattice.store().whole(at)?.body {
+            Body::Close(order) => Some(Says::Close(*order)),
+            other => other.purpose().map(Says::Purpose),
+        }
     }
 
     /// Gives checkpoints their heads, and lists the segments' heads that are left to prove.
@@ -366,6 +381,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         let sources = sources.into_iter().map(|(_, source)| source).collect();
         let proofs = proofs.into_iter().map(|proof| proof.expect("an aggregate names the heads it proves")).collect();
         let mut contents = Contents { table, sources, proofs, ..contents };
+        extras::sort(&mut contents.extras);
         let renumber = |account: &mut u32| *account = places[*account as usize];
         contents.bodies.accounts = places.len() as u32;
         contents.bodies.segments.iter_mut().for_each(|segment| renumber(&mut segment.account));

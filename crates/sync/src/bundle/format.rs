@@ -7,19 +7,23 @@ use super::contents::{
     AggregateStub, CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, spans, unanchored_heads,
 };
 use super::pointers::Pointers;
-use super::{Error, LONGEST_SEGMENT, anchors, heap};
+use super::{Error, LONGEST_SEGMENT, anchors, extras, heap};
 
-const VERSION: u8 = 1;
+/// The first byte of a bundle of ordinary blocks.
+const PLAIN: u8 = 1;
+/// The first byte of a bundle that ends with a list of [`extras`].
+const WITH_EXTRAS: u8 = 2;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
 const ITEMS_A_BLOCK: usize = 16;
 
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
-    code(&mut rest, &mut contents, Budget::of(usize::MAX, usize::MAX)).expect("a draft is well formed");
+    let has_extras = !contents.extras.is_empty();
+    code(&mut rest, &mut contents, has_extras, Budget::of(usize::MAX, usize::MAX)).expect("a draft is well formed");
     let rest = rest.finish();
     let padding = contents.items().div_ceil(ITEMS_A_BYTE).saturating_sub(bodies.len() + rest.len());
-    let mut bytes = vec![VERSION];
+    let mut bytes = vec![if has_extras { WITH_EXTRAS } else { PLAIN }];
     for part in [&vec![0; padding], &bodies] {
         put_length(&mut bytes, part.len());
         bytes.extend(part);
@@ -31,7 +35,11 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
 pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Result<Contents, Error> {
     let most_heap = most_heap.saturating_sub(heap::FIXED);
     let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
-    let mut rest = bytes.strip_prefix(&[VERSION]).ok_or(Error::Corrupt)?;
+    let (has_extras, mut rest) = match bytes {
+        [PLAIN, rest @ ..] => (false, rest),
+        [WITH_EXTRAS, rest @ ..] => (true, rest),
+        _ => return Err(Error::Corrupt),
+    };
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
     let room = most_heap.saturating_sub(bytes.len());
     let bodies = kestrel_coder::decode_within(bodies, budget.items.min(most_blocks), room)?;
@@ -41,13 +49,13 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let entries = bodies.entries.len();
     budget.spend(entries, entries * heap::ENTRY + (entries * heap::HASHING).max(bytes.len()))?;
     let mut contents = Contents { bodies, ..Contents::default() };
-    code(&mut Reader::new(rest), &mut contents, budget)?;
+    code(&mut Reader::new(rest), &mut contents, has_extras, budget)?;
     Ok(contents)
 }
 
 /// Everything but the bodies, which both ends know by now.
-fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> Result<(), Error> {
-    let Contents { table, bodies, bases, sources, checkpoints, anchors, proofs, aggregates } = contents;
+fn code(coder: &mut impl Coder, contents: &mut Contents, has_extras: bool, mut budget: Budget) -> Result<(), Error> {
+    let Contents { table, bodies, bases, sources, checkpoints, anchors, proofs, aggregates, extras } = contents;
     table.code(coder, &mut budget)?;
     if table.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
@@ -96,6 +104,10 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
         pointers.heads(coder, &mut budget, other_heads, heap::AGGREGATED_POINTER)?;
         budget.spend(other_heads.len() * ITEMS_A_PAIRING, heap::AGGREGATE)
     })?;
+    if has_extras {
+        let mut model = extras::Model::default();
+        budget.list(coder, extras, heap::EXTRA, |coder, _, extra| model.code(coder, bodies, extra))?;
+    }
     Ok(coder.check()?)
 }
 

@@ -7,6 +7,7 @@ use kestrel_lattice::{
 
 use super::Error;
 use super::contents::{AggregateStub, CheckpointStub, NONE, Place, spans};
+use super::extras::{self, Extra, Says};
 use crate::budget::Load;
 
 /// [`super::contents::Contents`], with every name resolved.
@@ -25,6 +26,7 @@ pub(super) struct Graph {
     pub anchors: Vec<u32>,
     pub proofs: Vec<StoredProof>,
     pub aggregates: Vec<AggregateStub<Target>>,
+    pub extras: Vec<Extra>,
 }
 
 #[derive(Debug)]
@@ -202,16 +204,22 @@ impl Hashed {
 
     fn block_at(&self, segment: usize, cursor: &Cursor) -> Result<Block, Error> {
         let amount = |cents: u64| Amount::try_from(cents).map_err(|_| Error::Corrupt);
+        let prev = self.id(cursor.prev(self.graph.bases[segment]));
+        let purpose = match extras::of(&self.graph.extras, cursor.next) {
+            None => None,
+            Some(Says::Purpose(purpose)) => Some(Box::new(*purpose)),
+            Some(Says::Close(order)) => return Ok(Block::after(&prev, Body::Close(Box::new(*order)))),
+        };
         let body = match self.graph.bodies.entries[cursor.next as usize] {
-            Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)? },
+            Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)?, purpose },
             Entry::Send { to, amount: cents, minute } => {
-                Body::Send { to: self.graph.accounts[to as usize].address, amount: amount(cents)?, minute }
+                Body::Send { to: self.graph.accounts[to as usize].address, amount: amount(cents)?, minute, purpose }
             }
             Entry::Receive { .. } | Entry::ReceiveOutside => {
                 Body::Receive { source: self.id(cursor.source(&self.graph).expect("a receive has a source")) }
             }
         };
-        Ok(Block::after(&self.id(cursor.prev(self.graph.bases[segment])), body))
+        Ok(Block::after(&prev, body))
     }
 
     /// One of the bundle's checkpoints, given its number and the hash before it.

@@ -34,11 +34,13 @@ pub(super) const POINTER: usize = 128;
 pub(super) const AGGREGATED_POINTER: usize = POINTER + 144;
 pub(super) const CHECKPOINT: usize = 288;
 pub(super) const AGGREGATE: usize = 160;
+/// With the room to spare in a list that grows.
+pub(super) const EXTRA: usize = 256;
 
 impl Contents {
     /// No less than a reader will estimate, whichever heads are aggregated.
     pub fn heap(&self) -> usize {
-        let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, .. } = self;
+        let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, extras, .. } = self;
         let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
         let aggregated: usize = aggregates.iter().map(|stub| stub.other_heads.len()).sum();
         let signatures =
@@ -51,7 +53,7 @@ impl Contents {
 
         // What these come to when nothing compresses.
         let bytes = entries * 4 + sends * 12 + (segments + checkpoints.len()) * 136 + opens * 200 + aggregates * 50;
-        let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40;
+        let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40 + extras.len() * 128;
 
         let names = segments * SEGMENT
             + known * ACCOUNT
@@ -59,7 +61,11 @@ impl Contents {
             + opens * OPEN
             + pointers * POINTER
             + aggregated * AGGREGATED_POINTER;
-        let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + aggregates * AGGREGATE;
+        let rest = names
+            + anchors.len() * ANCHOR
+            + checkpoints.len() * CHECKPOINT
+            + aggregates * AGGREGATE
+            + extras.len() * EXTRA;
         FIXED + (entries * ENTRY + (entries * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
     }
 }

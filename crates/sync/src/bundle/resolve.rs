@@ -48,6 +48,7 @@ impl Decoded {
             anchors,
             proofs,
             aggregates,
+            extras,
         } = self.0;
         let mut finder = Finder {
             lattice,
@@ -88,6 +89,7 @@ impl Decoded {
             anchors,
             proofs,
             aggregates,
+            extras,
         }))
     }
 }

@@ -49,7 +49,7 @@ impl MissingSet {
                             lattice.account(&source.account).into_iter().for_each(|it| accounts[it.0 as usize] = true);
                             named.extend(lattice.find(&source));
                         }
-                        LocalBody::Open | LocalBody::Mint { .. } => {}
+                        LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => {}
                     }
                     next = fields.prev;
                 }

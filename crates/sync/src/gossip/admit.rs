@@ -124,6 +124,10 @@ impl<S: BlockStore> Admission<'_, S> {
         let (mut ready, mut allowed) = (VecDeque::from([first]), BTreeSet::new());
         while let Some(orphan) = ready.pop_back() {
             if !orphan.is_anchored && !allowed.contains(&orphan.run.last()) {
+                if self.is_signed_past_close(&orphan) {
+                    self.link().orphans.drop_account(&orphan.run.last().account);
+                    continue;
+                }
                 match self.stretch_within_caps(&orphan) {
                     Some(stretch) => allowed = stretch,
                     None => {
@@ -148,6 +152,13 @@ impl<S: BlockStore> Admission<'_, S> {
                 _ => {}
             }
         }
+    }
+
+    /// Whether a run's only proof is a signature that its account's key has made after a `close`.
+    fn is_signed_past_close(&self, first: &Orphan) -> bool {
+        let way = self.fetcher.links[&self.peer].orphans.way_to_proof(first);
+        let is_signed = way.last().is_some_and(|last| last.run.run().proof.is_some());
+        is_signed && way.iter().any(|orphan| orphan.run.is_past_close(self.lattice))
     }
 
     /// The last blocks of the runs from this one to its proof, if their account has room for them all.

@@ -41,11 +41,11 @@ impl CompactRun {
                 && guess(lattice, &shorten(address)) == Some(*address)
         };
         let compact = |body: &Body| match *body {
-            Body::Send { to, amount, minute } => (guess(lattice, &shorten(&to)) == Some(to))
+            Body::Send { to, amount, minute, purpose: None } => (guess(lattice, &shorten(&to)) == Some(to))
                 .then(|| CompactBody::Send { to: shorten(&to), amount, minute }),
             Body::Receive { source } => (is_plain(&source.account) && lattice.find(&source).is_some())
                 .then(|| CompactBody::Receive { from: shorten(&source.account), seq: source.seq }),
-            Body::Open(_) | Body::Mint { .. } => None,
+            Body::Open(_) | Body::Mint { .. } | Body::Send { .. } | Body::Close(_) => None,
         };
         let bodies = run.bodies.iter().map(compact).collect::<Option<_>>()?;
         (is_plain(&run.account) && run.bodies.len() <= LONGEST).then_some(Self { bodies, signed })
@@ -64,7 +64,7 @@ impl CompactRun {
         let (mut bodies, mut prev) = (Vec::new(), base);
         for body in &self.bodies {
             let body = match *body {
-                CompactBody::Send { to, amount, minute } => Body::Send { to: guess(lattice, &to)?, amount, minute },
+                CompactBody::Send { to, amount, minute } => Body::send(guess(lattice, &to)?, amount, minute),
                 CompactBody::Receive { from, seq } => {
                     Body::Receive { source: earlier.at(lattice, guess(lattice, &from)?, seq)? }
                 }

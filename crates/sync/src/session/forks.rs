@@ -70,7 +70,7 @@ fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, blocks: Vec<Ref
                 part.deferred.extend(lattice.find(&source).filter(is_missing));
                 Some(source.account)
             }
-            Body::Open(_) | Body::Mint { .. } => None,
+            Body::Open(_) | Body::Close(_) | Body::Mint { .. } => None,
         };
         let open = named.and_then(|address| lattice.winner(lattice.account(&address)?, 0));
         part.blocks.extend(open.filter(is_missing).into_iter().chain([at]));

@@ -24,7 +24,7 @@ fn a_checkpoint_a_second_costs_an_eighth_of_its_signature_and_about_a_byte_a_pay
         for _ in 0..payments {
             let (payer, payee) = (rng.random_range(0..200), rng.random_range(0..200));
             let (to, amount) = (world.opens[payee].account, 100.try_into().unwrap());
-            let source = world.extend(&mut ledger, payer, Body::Send { to, amount, minute: second / 60 });
+            let source = world.extend(&mut ledger, payer, Body::send(to, amount, second / 60));
             world.extend(&mut ledger, payee, Body::Receive { source });
         }
         world.anchor(&mut ledger, usize::MAX);

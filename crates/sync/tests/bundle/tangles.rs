@@ -34,7 +34,7 @@ impl Tangle {
                 0..8 if account == world.opens[0].account => mint(cents),
                 8 => Body::Receive { source: BlockId { hash: Hash(rng.random()), seq: rng.random(), ..any } },
                 9 => Body::Receive { source: BlockId { account: Address(rng.random()), ..any } },
-                10 => Body::Send { to: Address(rng.random()), amount: cents.try_into().unwrap(), minute: rng.random() },
+                10 => Body::send(Address(rng.random()), cents.try_into().unwrap(), rng.random()),
                 11 => send(Address(std::array::from_fn(|i| if i < 8 { any.account.0[i] } else { 0 })), cents),
                 12..14 => Body::Receive { source: any },
                 14..17 => Body::Receive { source: payment },

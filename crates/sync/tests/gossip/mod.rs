@@ -2,6 +2,7 @@
 
 mod announce;
 mod caps;
+mod closing;
 mod fetch;
 
 use std::time::Duration;

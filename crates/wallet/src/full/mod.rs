@@ -136,7 +136,7 @@ impl<S: BlockStore> FullView<'_, S> {
         let (payee, amount, minute, claim) = match fields.body {
             LocalBody::Send { to, amount, minute } => (to, amount, Some(minute), lattice.claim(at)),
             LocalBody::Mint { amount } => (fields.account, amount, None, None),
-            LocalBody::Open | LocalBody::Receive { .. } => return None,
+            LocalBody::Open | LocalBody::Close { .. } | LocalBody::Receive { .. } => return None,
         };
         let status = lattice.status(at);
         let claim =
@@ -221,7 +221,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let payment = |at: Ref| match lattice.fields(at).body {
             LocalBody::Send { to, amount, .. } => Some((lattice.id(at), lattice.address(to), amount)),
             LocalBody::Mint { amount } => Some((lattice.id(at), lattice.address(account), amount)),
-            LocalBody::Open | LocalBody::Receive { .. } => None,
+            LocalBody::Open | LocalBody::Close { .. } | LocalBody::Receive { .. } => None,
         };
         (seq..).map_while(|seq| lattice.winner(account, seq)).filter_map(payment).collect()
     }
@@ -242,7 +242,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
             let source = match lattice.fields(earlier).body {
                 LocalBody::Receive { .. } => lattice.source(earlier, &lattice.record(earlier))?,
                 LocalBody::Mint { .. } => earlier,
-                LocalBody::Open | LocalBody::Send { .. } => continue,
+                LocalBody::Open | LocalBody::Close { .. } | LocalBody::Send { .. } => continue,
             };
             if let LocalBody::Send { amount, .. } | LocalBody::Mint { amount } = lattice.fields(source).body {
                 income = income.saturating_add(amount.cents());

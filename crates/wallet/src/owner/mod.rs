@@ -132,7 +132,7 @@ impl Owner {
                 self.recovered.extend(block.source_id().zip(recovered));
                 match (request, &block.body) {
                     (Some(request), &Body::Send { to, amount, .. }) => self.orders.add(request, id, to, amount),
-                    (Some(request), &Body::Mint { amount }) => self.orders.add(request, id, id.account, amount),
+                    (Some(request), &Body::Mint { amount, .. }) => self.orders.add(request, id, id.account, amount),
                     _ => {}
                 }
                 self.last_logged = Some(id);

@@ -65,7 +65,7 @@ impl Owner {
     /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
     pub fn mint(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
         assert_eq!(self.already_paid(order), Ok(None), "one request never signs two blocks");
-        let block = Block::after(&self.ready_head(view)?, Body::Mint { amount: order.amount });
+        let block = Block::after(&self.ready_head(view)?, Body::mint(order.amount));
         assert!(order.to == block.account && view.network().admits(&block).is_ok(), "only the agency mints");
         if order.amount.cents() > view.balance().mintable {
             return Err(Refusal::TooMuch);
@@ -139,7 +139,7 @@ impl Owner {
         if is_short {
             return Err(Refusal::TooLittle { balance: balance.cents });
         }
-        Ok(Block::after(&head, Body::Send { to: order.to, amount: order.amount, minute: order.minute }))
+        Ok(Block::after(&head, Body::send(order.to, order.amount, order.minute)))
     }
 
     fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {

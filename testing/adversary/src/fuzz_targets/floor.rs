@@ -1,6 +1,6 @@
 //! The floor under routes: any distances, flooded queries and answers, from an enrolled neighbour.
 
-use kestrel_light::{Distances, FloodedQuery, Message, Query, Question, Report, SlotKey};
+use kestrel_light::{Distances, FloodedQuery, Message, Query, Question, Report, Request, SlotKey};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 
@@ -47,10 +47,11 @@ pub fn neighbour(bytes: &[u8]) {
 
 /// `kind` picks its purpose.
 fn question(asker: usize, kind: u8) -> Question {
-    let head = Question::for_head([kind; 16], WORLD.fixture.network.open_id(WORLD.people[asker].address()));
+    let open = WORLD.fixture.network.open_id(WORLD.people[asker].address());
+    let head = Question::for_head([kind; 16], open);
     match kind % 3 {
-        0 => Question { pause_seconds: 0, ..head },
-        1 => Question { is_retry: true, ..head },
+        0 => Question::watching(head.challenge, head.asker, vec![open]),
+        1 => Question { request: Request::Check { blocks: vec![open], payees: Vec::new() }, ..head },
         _ => head,
     }
 }

@@ -190,11 +190,7 @@ impl Pair {
         let body = match input.below(5) {
             0 => send(other.account, input.edge().clamp(1, Amount::MOST)),
             1 => send(WORLD.people[[VICTIM, CHEAT][input.below(2)]].address(), 1 + input.below(9) as u64),
-            2 => Body::Send {
-                to: kestrel_lattice::Address([input.byte(); 32]),
-                amount: 1.try_into().unwrap(),
-                minute: input.edge() as u32,
-            },
+            2 => Body::send(kestrel_lattice::Address([input.byte(); 32]), 1.try_into().unwrap(), input.edge() as u32),
             3 => Body::Receive { source: other },
             _ => {
                 Body::Receive { source: BlockId { seq: input.edge() as u32, hash: Hash([input.byte(); 32]), ..other } }

@@ -89,7 +89,7 @@ impl Counterfactual<'_> {
     fn would_change(&mut self, Held { id, block, outcome }: &Held, account: &Account) -> Option<i128> {
         Some(match block.body {
             _ if outcome.is_waiting() => 0,
-            Body::Open(_) | Body::Mint { .. } => outcome.moved.into(),
+            Body::Open(_) | Body::Close(_) | Body::Mint { .. } => outcome.moved.into(),
             Body::Send { amount, .. } => {
                 let taken = account.would_have.clamp(0, amount.cents().into()) as u64;
                 self.would_give.insert(*id, if self.cheats.contains(&id.account) { amount.cents() } else { taken });

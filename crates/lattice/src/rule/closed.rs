@@ -1,0 +1,39 @@
+//! Which blocks are a `close` or follow one.
+//!
+//! The rule treats them like any others. But only a checkpoint proves them, since the account's key may be stolen.
+
+use super::Lattice;
+use crate::{Acct, BlockStore, LocalBody, Record, Ref};
+
+impl<S: BlockStore> Lattice<S> {
+    /// Whether a block is a `close`, or follows one in its account.
+    pub fn is_past_close(&self, at: Ref) -> bool {
+        !self.past_close.is_empty() && self.past_close.contains(&(self.fields(at).account, at))
+    }
+
+    /// An account's `close`, if that is anchored.
+    pub fn close(&self, account: Acct) -> Option<Ref> {
+        // A block arrives after the one before it, so the first that is anchored is the `close` itself.
+        let blocks = self.past_close.range((account, Ref(0))..=(account, Ref(u32::MAX)));
+        blocks.map(|(_, at)| *at).find(|at| self.is_anchored(*at))
+    }
+
+    /// The heir of an account whose `close` is anchored.
+    pub fn heir(&self, account: Acct) -> Option<Acct> {
+        match self.fields(self.close(account)?).body {
+            LocalBody::Close { heir } => Some(heir),
+            _ => None,
+        }
+    }
+
+    /// The accounts whose `close` is anchored.
+    pub fn closed_accounts(&self) -> impl Iterator<Item = Acct> {
+        self.past_close.iter().filter(|(account, at)| self.close(*account) == Some(*at)).map(|(account, _)| *account)
+    }
+
+    /// [`Lattice::is_past_close`] for a block that is about to arrive.
+    pub(super) fn will_be_past_close(&self, record: &Record) -> bool {
+        matches!(record.body, LocalBody::Close { .. })
+            || record.prev.is_some_and(|prev| self.past_close.contains(&(record.account, prev)))
+    }
+}

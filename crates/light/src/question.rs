@@ -1,0 +1,134 @@
+//! What a wallet can ask a full node.
+
+use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, StoredProof};
+use serde::{Deserialize, Serialize};
+
+use crate::Want;
+use crate::query::{MOST_BLOCKS, MOST_WANTS};
+
+/// A request, and who makes it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// Fresh and unguessable.
+    pub challenge: [u8; 16],
+    /// The wallet's owner.
+    pub asker: Address,
+    /// What the owner wants to know.
+    pub request: Request,
+}
+
+/// The kinds of request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// News of the asker's account. It gets a report at once, and one for each change.
+    Watch(WatchRequest),
+    /// Whether some payments are good, and some payees enrolled. The first certified node answers, once, even if it
+    /// is cut off.
+    Check {
+        /// The payments.
+        #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
+        blocks: Vec<BlockId>,
+        /// The addresses that the asker is about to pay.
+        #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+        payees: Vec<Address>,
+    },
+    /// A *head query*, which asks only where the asker's chain ends, and gets one report. A gateway passes it on to
+    /// the ledger. The node that has answered closes it on getting a later block of the asker's.
+    Head {
+        /// The last block that the asker has. There is none while she waits for that block's signature.
+        held: Option<BlockId>,
+        /// Whether the asker has lost her chain and will go by what light wallets give back, so that all must hear.
+        is_chain_lost: bool,
+    },
+}
+
+/// What a wallet follows at a full node, besides its owner's head and the payments to her.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchRequest {
+    /// The least time between two reports. The wallet sets it by how congested its route is, which the node cannot see.
+    pub pause_seconds: u8,
+    /// The digest of the asker's newest leaf. Any other is sent to her.
+    pub leaf: Option<Hash>,
+    /// The blocks whose verdicts she wants.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
+    pub blocks: Vec<BlockId>,
+    /// What she wants proved.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+    pub wants: Vec<Want>,
+    /// The addresses that she is about to pay.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+    pub payees: Vec<Address>,
+}
+
+impl Question {
+    /// The head query of an owner whose last block is `held`.
+    pub fn for_head(challenge: [u8; 16], held: BlockId) -> Self {
+        Self { challenge, asker: held.account, request: Request::Head { held: Some(held), is_chain_lost: false } }
+    }
+
+    /// A watch of some blocks, which wants no proofs.
+    pub fn watching(challenge: [u8; 16], asker: Address, blocks: Vec<BlockId>) -> Self {
+        Self { challenge, asker, request: Request::Watch(WatchRequest { blocks, ..WatchRequest::default() }) }
+    }
+
+    /// Whether it is a [`Request::Check`].
+    pub fn is_check(&self) -> bool {
+        matches!(self.request, Request::Check { .. })
+    }
+
+    /// Whether it is a [`Request::Head`].
+    pub fn is_head_query(&self) -> bool {
+        matches!(self.request, Request::Head { .. })
+    }
+
+    /// Whether it is the head query of an asker who waits for the signature of her last block.
+    pub fn is_for_signature(&self) -> bool {
+        matches!(self.request, Request::Head { held: None, .. })
+    }
+
+    /// Whether it is the head query of an asker who has lost her chain.
+    pub fn is_for_lost_chain(&self) -> bool {
+        matches!(self.request, Request::Head { is_chain_lost: true, .. })
+    }
+
+    /// The blocks that it names.
+    pub fn blocks(&self) -> &[BlockId] {
+        match &self.request {
+            Request::Watch(WatchRequest { blocks, .. }) | Request::Check { blocks, .. } => blocks,
+            Request::Head { held, .. } => held.as_slice(),
+        }
+    }
+
+    /// What it wants proved.
+    pub fn wants(&self) -> &[Want] {
+        match &self.request {
+            Request::Watch(watch) => &watch.wants,
+            Request::Check { .. } | Request::Head { .. } => &[],
+        }
+    }
+
+    /// The payees that it asks about.
+    pub fn payees(&self) -> &[Address] {
+        match &self.request {
+            Request::Watch(WatchRequest { payees, .. }) | Request::Check { payees, .. } => payees,
+            Request::Head { .. } => &[],
+        }
+    }
+
+    /// The least time between two of its reports, in seconds.
+    pub fn pause_seconds(&self) -> u8 {
+        if let Request::Watch(watch) = &self.request { watch.pause_seconds } else { 0 }
+    }
+
+    /// Whether it is a head query that should get the lattice's signature of `head`. An aggregate is large, so it goes
+    /// only to an asker who waits for it.
+    pub fn wants_signature(&self, lattice: &Lattice<impl BlockStore>, head: &BlockId) -> bool {
+        let Request::Head { held, .. } = self.request else { return false };
+        match lattice.find(head).and_then(|at| lattice.stored_proof(at)) {
+            Some(StoredProof::Signed(_)) => held.is_none_or(|held| held.seq == 0),
+            Some(StoredProof::Aggregated(_)) => held.is_none(),
+            None => false,
+        }
+    }
+}

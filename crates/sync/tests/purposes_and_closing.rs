@@ -1,0 +1,77 @@
+//! Purposes and closings in bundles.
+
+use kestrel_lattice::fixture::{named_send, repayment, send};
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{BlockStore, Hash, Lattice, LocalBody, MemoryStore, Record, StoredProof};
+use kestrel_sync::MissingSet;
+use kestrel_sync::bundle::{Draft, Error, admit_small};
+
+fn copy(town: &Town) -> Lattice<MemoryStore> {
+    Lattice::new(town.fixture.network.clone(), town.lattice.store().clone())
+}
+
+/// All that the packer has got since the reader was copied from it.
+fn pack(packer: &Lattice<MemoryStore>, reader: &Lattice<MemoryStore>) -> Vec<u8> {
+    let (mark, checkpoint) = (packer.len(), reader.last_checkpoint().0);
+    let missing =
+        MissingSet { mark, checkpoint, blocks: packer.refs(reader.len()..mark).collect(), ..MissingSet::default() };
+    Draft::extract(packer, &missing).encode()
+}
+
+#[test]
+fn a_bundle_brings_purposes_and_closings() {
+    let mut town = Town::new(&[50, 50, 50]);
+    let mut reader = copy(&town);
+    let paid = town.pay(1, 2, 5);
+    town.sign(1, repayment(town.heads[2].account, 5, paid));
+    town.sign(1, repayment(town.heads[2].account, 5, paid));
+    for (payee, name) in [(1, Hash::MAX), (2, Hash::MAX), (2, Hash::default()), (3, Hash::MAX)] {
+        town.sign(0, named_send(town.heads[payee].account, 7, name));
+    }
+    town.anchor();
+    town.close(3, 1);
+
+    let bytes = pack(&town.lattice, &reader);
+    admit_small(&mut reader, &bytes, 9).unwrap();
+    for at in town.lattice.refs(0..town.lattice.len()) {
+        assert_eq!(reader.block(reader.find(&town.lattice.id(at)).unwrap()), town.lattice.block(at));
+    }
+    assert_eq!(reader.digest(), town.lattice.digest());
+    assert_eq!(reader.heir(town.account(3)), Some(town.account(1)));
+}
+
+#[test]
+fn a_round_of_grants_costs_a_bundle_its_name_once() {
+    let [plain, named] = [false, true].map(|is_named| {
+        let mut town = Town::new(&[0]);
+        let (reader, payee) = (copy(&town), town.heads[1].account);
+        for _ in 0..100 {
+            town.sign(0, if is_named { named_send(payee, 1, Hash::MAX) } else { send(payee, 1) });
+        }
+        pack(&town.lattice, &reader).len()
+    });
+    assert!(named <= plain + 48, "{named} against {plain}");
+}
+
+#[test]
+fn a_bundle_is_refused_if_the_old_key_signs_a_close_or_a_block_after_one() {
+    for holds_close in [false, true] {
+        let mut town = Town::new(&[50, 0, 0]);
+        let before = copy(&town);
+        town.close(1, 2);
+        let mut reader = if holds_close { copy(&town) } else { copy(&Town::new(&[50, 0, 0])) };
+        let stolen = town.send(1, 3, 5);
+
+        // An honest lattice drops such a signature, so the thief's packer is given a store with it.
+        let mut store = before.store().clone();
+        for at in town.lattice.refs(before.len()..town.lattice.len()) {
+            let record @ Record { hash, body, .. } = town.lattice.record(at);
+            let signed = StoredProof::Signed(town.keys[1].sign_block(&stolen));
+            let whole = matches!(body, LocalBody::Close { .. }).then(|| town.lattice.block(at));
+            store.push_block(&record, whole.as_ref(), (hash == stolen.hash).then_some(&signed));
+        }
+        let bytes = pack(&Lattice::new(town.fixture.network.clone(), store), &reader);
+        assert_eq!(admit_small(&mut reader, &bytes, 9), Err(Error::Corrupt));
+        assert_eq!(reader.find(&stolen), None);
+    }
+}
