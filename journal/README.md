@@ -63,6 +63,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [loss-caps](loss-caps.md) | One cheat costs the agency no more than he really had. |
 | | [agency](agency.md) | Grants that are never paid twice, losses, and the audit. |
 | | [simulator-page](simulator-page.md) | A live map above the independent check. |
+| | [debts](debts.md) | A lost send is repaid by its payer, and a victim's short send is excused. |
 
 ## Bugs
 The reviews of commit 30086d5 found some eighty bugs, which were grouped as B1 to B32. Each entry says how one showed, its cause, its fix, its tests and what

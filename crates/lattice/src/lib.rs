@@ -11,6 +11,7 @@ mod certified;
 mod chain;
 mod checkpoint;
 mod closing;
+pub mod debts;
 pub mod fixture;
 mod handover;
 mod id;

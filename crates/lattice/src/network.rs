@@ -59,6 +59,11 @@ impl Network {
         &self.agency
     }
 
+    /// That key's address, which this spares hashing again.
+    pub fn agency_address(&self) -> Address {
+        self.agency_address
+    }
+
     /// The key that signs checkpoints now.
     pub fn ledger(&self) -> &PublicKey {
         self.ledger_for(u64::MAX)

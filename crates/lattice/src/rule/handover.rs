@@ -109,6 +109,7 @@ impl<S: BlockStore> Lattice<S> {
             void: old.void,
             refusals: old.refusals,
             merge: old.merge,
+            write_off: old.write_off,
             ..Self::unread(old.network, old.store)
         });
         (self.checkpoints.handover, self.checkpoints.resets) = (old.handover, old.resets);

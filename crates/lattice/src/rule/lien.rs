@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use super::clamped_sum::ClampedSum;
-use crate::{Acct, BlockStore, Ref};
+use crate::{Acct, BlockStore, LocalBody, Ref, Verdict};
 
 /// The short sends of one account. It exists from the first of them on.
 ///
@@ -147,6 +147,16 @@ impl<S: BlockStore> Lattice<S> {
     /// The sum of `amount - moved` over an account's anchored sends before this sequence number.
     pub fn shortfall_before(&self, account: Acct, seq: u32) -> u128 {
         self.liens.get(&account).map_or(0, |lien| lien.shortfall_of_first(lien.count_before(seq)))
+    }
+
+    /// The sequence number of an account's first winning send that is not applied.
+    pub fn first_short_send(&self, account: Acct) -> Option<u32> {
+        if let Some(anchored) = self.liens.get(&account).and_then(|lien| lien.sends.first()) {
+            return Some(anchored.seq);
+        }
+        let unapplied = self.unanchored(account).iter().filter(|at| self.status(**at).verdict != Verdict::Applied);
+        let mut unapplied = unapplied.map(|at| self.fields(*at));
+        unapplied.find(|fields| matches!(fields.body, LocalBody::Send { .. })).map(|send| send.seq)
     }
 
     /// How much of an unsettled receive's money would get past the lien if no other late money came.

@@ -24,6 +24,7 @@ mod read;
 mod refusals;
 mod snapshot;
 mod status;
+mod succession;
 mod void;
 mod winner;
 
@@ -46,6 +47,7 @@ use snapshot::Snapshotting;
 use status::Statuses;
 pub use status::{BlockStatus, Verdict};
 
+use crate::debts::WriteOff;
 use crate::{
     Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, Network, Proof, Record, Ref,
     StoredProof,
@@ -94,6 +96,8 @@ pub struct Lattice<S> {
     /// Each `close`, and each block that follows one.
     past_close: BTreeSet<(Acct, Ref)>,
     refusals: refusals::Refusals,
+    succession: succession::Succession,
+    write_off: WriteOff,
     checkpoints: Checkpoints,
     /// The blocks in the store that are not held, since only a replaced ledger key vouched for them.
     void: BTreeSet<Ref>,
@@ -167,6 +171,8 @@ impl<S: BlockStore> Lattice<S> {
             cheats: BTreeSet::new(),
             past_close: BTreeSet::new(),
             refusals: Default::default(),
+            succession: Default::default(),
+            write_off: WriteOff::default(),
             checkpoints: Checkpoints::default(),
             void: BTreeSet::new(),
             merge: None,
@@ -334,6 +340,9 @@ impl<S: BlockStore> Lattice<S> {
             let address = self.address(record.account);
             self.payees.remove(&address);
             self.by_prefix.insert((address.prefix(), record.account));
+            if address == self.network.agency_address() {
+                self.succession.agency = Some(record.account);
+            }
         }
         self.count_new_payee(record);
         if self.will_be_past_close(record) {
@@ -345,6 +354,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.compete(at, record);
         self.index_source(at);
+        self.index_succession(at, record);
         self.adopt_orphans(at);
         at
     }

@@ -61,6 +61,8 @@ impl<S: BlockStore> Lattice<S> {
             cheats,
             past_close,
             refusals: _,
+            succession,
+            write_off: _,
             checkpoints,
             void: _,
             minted,
@@ -75,6 +77,7 @@ impl<S: BlockStore> Lattice<S> {
         put(&mut out, &(VERSION, store.checkpoints(), accounts.len()));
         put(&mut out, &(others, orphans, unsettled_receives, cheats, minted));
         put(&mut out, &(liens, withheld, settled_minted, past_close));
+        put(&mut out, succession);
         statuses.encode(&mut out);
         claims.encode(&mut out);
         checkpoints.encode(&mut out);
@@ -110,6 +113,7 @@ impl<S: BlockStore> Lattice<S> {
         let (seen, count): (u32, usize) = take(bytes)?;
         let small = take(bytes)?;
         let settlement = take(bytes)?;
+        let succession = take(bytes)?;
         let large =
             (super::Statuses::decode(bytes)?, super::Claims::decode(bytes)?, super::Checkpoints::decode(bytes)?);
         let mut accounts: Vec<Account> = self.accounts.iter().map(|_| Account::default()).collect();
@@ -122,6 +126,7 @@ impl<S: BlockStore> Lattice<S> {
         self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted, self.past_close) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
+        self.succession = succession;
         let of_missing: BTreeSet<(Acct, Ref)> = self.claims.claims_of_missing().collect();
         self.unsettled_of_held = self.unsettled_receives.difference(&of_missing).copied().collect();
         if self.checkpoints.handover.is_some() {

@@ -1,0 +1,111 @@
+//! How much of a short send is excused: the cents that it lacks only because somebody still owes them to its payer.
+//!
+//! A receive that brought less than its send's amount leaves a *gap*. The gap is *open* as far as that send is still
+//! owed, and the rest is *filled*. Each short send is charged to earlier gaps, filled ones first, and only the part that
+//! is charged to open gaps is excused. Charging open gaps first would let a ring launder a repayment.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::Debts;
+use super::sends::Send;
+use crate::{Acct, BlockStore, LocalBody, Ref, Verdict};
+
+/// A claim shrinks only so many of the latest filled gaps. That bounds the work, and errs only by money that came back.
+const MOST_SHRINKING: usize = 256;
+
+/// What a winner claims.
+pub(super) enum Claim {
+    /// It is its account's first receive of this send to that account.
+    First(Send),
+    /// It is a receive of an id that is not held.
+    Unheld,
+    Nothing,
+}
+
+#[derive(Default)]
+struct Gaps {
+    open: u64,
+    /// Each with the send that left it, oldest first.
+    filled: VecDeque<(Send, u64)>,
+}
+
+impl Gaps {
+    /// Charges what a send lacks, and returns the part that open gaps have covered.
+    fn charge(&mut self, mut lacks: u64) -> u64 {
+        while lacks > 0
+            && let Some((_, filled)) = self.filled.front_mut()
+        {
+            let charged = lacks.min(*filled);
+            (lacks, *filled) = (lacks - charged, *filled - charged);
+            if *filled == 0 {
+                self.filled.pop_front();
+            }
+        }
+        let covered = lacks.min(self.open);
+        self.open -= covered;
+        covered
+    }
+}
+
+impl<S: BlockStore> Debts<'_, S> {
+    /// The excused cents of one of an account's short sends.
+    pub(super) fn excused(&self, account: Acct, send: Ref) -> u64 {
+        self.book(account).excused.get_or_init(|| self.read_excuses(account)).get(&send).copied().unwrap_or(0)
+    }
+
+    fn read_excuses(&self, account: Acct) -> BTreeMap<Ref, u64> {
+        let (lattice, book) = (self.lattice, self.book(account));
+        let (mut gaps, mut excused, mut claimed) = (Gaps::default(), BTreeMap::new(), BTreeSet::new());
+        let blocks = book.shortfalls.last().map_or(0, |(last, _)| last.seq as usize + 1);
+        self.reads.set(self.reads.get() + blocks as u64);
+        let winners = self.winners_from(account, 0).take(blocks);
+        for at in winners.skip_while(|at| lattice.status(*at).verdict == Verdict::Applied) {
+            match (self.claim(at, &mut claimed), self.send(at)) {
+                (Claim::First(source), _) => self.note_claim(&mut gaps, source, lattice.moved(at)),
+                // A node that lacks the loser must not flag its victim.
+                (Claim::Unheld, _) => gaps.open = u64::MAX,
+                (Claim::Nothing, Some(send)) => {
+                    let cents = gaps.charge(self.lacks(&send));
+                    if cents > 0 && !book.is_stand_in(&send) {
+                        excused.insert(at, cents);
+                    }
+                }
+                (Claim::Nothing, None) => {}
+            }
+        }
+        excused
+    }
+
+    fn note_claim(&self, gaps: &mut Gaps, source: Send, moved: u64) {
+        if moved > 0 && !gaps.filled.is_empty() {
+            let chain = self.repayment_chain(source);
+            for (failed, cents) in gaps.filled.iter_mut().rev().take(MOST_SHRINKING) {
+                if *cents > 0 && self.makes_good(&chain, failed) {
+                    *cents = cents.saturating_sub(moved);
+                }
+            }
+        }
+        let gap = source.amount.cents() - moved;
+        if gap == 0 || self.is_written_off(&source) {
+            return;
+        }
+        let repays_unheld = source.repays().is_some_and(|named| self.find(&named).is_none());
+        let open = if repays_unheld { gap } else { gap.min(self.outstanding(&source)) };
+        gaps.open = gaps.open.saturating_add(open);
+        if open < gap {
+            gaps.filled.push_back((source, gap - open));
+        }
+    }
+
+    /// `claimed` gathers the sends that the account's earlier winners have claimed, and that are not applied.
+    pub(super) fn claim(&self, winner: Ref, claimed: &mut BTreeSet<Ref>) -> Claim {
+        let (lattice, fields) = (self.lattice, self.lattice.fields(winner));
+        let LocalBody::Receive { source, .. } = fields.body else { return Claim::Nothing };
+        let source = source.or_else(|| lattice.source(winner, &lattice.record(winner)));
+        let Some(source) = source.filter(|source| self.sees(*source)) else { return Claim::Unheld };
+        let Some(send) = self.send(source).filter(|send| send.to == fields.account) else { return Claim::Nothing };
+        let is_applied = |at| lattice.status(at).verdict == Verdict::Applied;
+        let is_first = if is_applied(source) { is_applied(winner) } else { claimed.insert(source) };
+        if is_first { Claim::First(send) } else { Claim::Nothing }
+    }
+}

@@ -1,0 +1,168 @@
+//! Sends as debts see them: each one's price, and which other send it makes good.
+
+use super::{Debt, Debts};
+use crate::{Acct, Amount, BlockId, BlockStore, Hash, LocalBody, Network, Purpose, Ref, Verdict};
+
+/// The name of every payout of a forfeit starts with these bytes, and goes on with the payer's address prefix.
+const FORFEIT_TAG: [u8; 8] = *b"forfeit\0";
+/// A repayment may repay a repayment that bounced. Such a chain is followed this far.
+pub const DEEPEST_REPAYMENT: usize = 64;
+
+/// A held send.
+#[derive(Clone, Copy)]
+pub(super) struct Send {
+    pub at: Ref,
+    pub account: Acct,
+    pub seq: u32,
+    pub to: Acct,
+    pub amount: Amount,
+    pub minute: u32,
+    pub purpose: Option<Purpose>,
+}
+
+/// All that a retry shares with its original.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Price {
+    Face(Acct, Amount),
+    Name(Acct, Hash),
+}
+
+/// A send, followed by the send that it repays, and so on.
+pub(super) struct RepaymentChain(Vec<Send>);
+
+/// The name under which the agency pays out what a forced send has forfeited. It may do so in several parts.
+pub fn forfeit_name(network: &Network, forced: &BlockId) -> Hash {
+    let mut name: [u8; 32] = network.hasher(b'F').update(&forced.hash.0).finalize().into();
+    name[..8].copy_from_slice(&FORFEIT_TAG);
+    name[8..16].copy_from_slice(&forced.account.0[..8]);
+    Hash(name)
+}
+
+/// Whether this is a [`forfeit_name`].
+pub fn is_forfeit_payout(purpose: &Purpose) -> bool {
+    matches!(purpose, Purpose::Name(name) if name.0.starts_with(&FORFEIT_TAG))
+}
+
+/// The address prefix of the account whose send a block with this purpose makes good, if it makes any good.
+pub(crate) fn debtor_prefix(purpose: &Purpose) -> Option<u64> {
+    match purpose {
+        Purpose::Repays { send, .. } => Some(send.account.prefix()),
+        Purpose::Name(name) => Some(u64::from_be_bytes(*name.0.strip_prefix(&FORFEIT_TAG)?.first_chunk()?)),
+    }
+}
+
+impl Send {
+    pub fn price(&self) -> Price {
+        match self.purpose {
+            Some(Purpose::Name(name)) => Price::Name(self.to, name),
+            _ => Price::Face(self.to, self.face()),
+        }
+    }
+
+    pub fn repays(&self) -> Option<BlockId> {
+        if let Some(Purpose::Repays { send, .. }) = self.purpose { Some(send) } else { None }
+    }
+
+    pub fn has_name(&self) -> bool {
+        matches!(self.purpose, Some(Purpose::Name(_)))
+    }
+
+    pub fn is_forfeit_payout(&self) -> bool {
+        self.purpose.as_ref().is_some_and(is_forfeit_payout)
+    }
+
+    pub fn debt(&self, cents: u64) -> Debt {
+        Debt { send: self.at, to: self.to, face: self.face(), cents }
+    }
+
+    fn face(&self) -> Amount {
+        if let Some(Purpose::Repays { face, .. }) = self.purpose { face } else { self.amount }
+    }
+}
+
+impl<S: BlockStore> Debts<'_, S> {
+    /// A block, if it is a send that these debts may read.
+    pub(super) fn send(&self, at: Ref) -> Option<Send> {
+        self.reads.set(self.reads.get() + 1);
+        let fields = self.lattice.fields(at);
+        let LocalBody::Send { to, amount, minute } = fields.body else { return None };
+        if !self.sees(at) {
+            return None;
+        }
+        Some(Send {
+            at,
+            account: fields.account,
+            seq: fields.seq,
+            to,
+            amount,
+            minute,
+            purpose: self.lattice.purpose(at),
+        })
+    }
+
+    pub(super) fn sees(&self, at: Ref) -> bool {
+        !self.is_settled || self.lattice.is_anchored(at) || self.lattice.status(at).is_final
+    }
+
+    pub(super) fn find(&self, id: &BlockId) -> Option<Ref> {
+        self.lattice.find(id).filter(|at| self.sees(*at))
+    }
+
+    /// An account's winners from a sequence number on.
+    pub(super) fn winners_from(&self, account: Acct, seq: u32) -> impl Iterator<Item = Ref> {
+        let height = if self.is_settled { self.lattice.anchored(account) } else { u32::MAX };
+        self.lattice.winners(account).take(height).iter_from(seq)
+    }
+
+    /// The send that a repayment names.
+    pub(super) fn named_by(&self, repayment: &Send) -> Option<Send> {
+        self.send(self.find(&repayment.repays()?)?)
+    }
+
+    pub(super) fn has_lost(&self, send: &Send) -> bool {
+        self.lattice.status(send.at).verdict == Verdict::Lost
+    }
+
+    pub(super) fn is_rejected(&self, send: Ref) -> bool {
+        matches!(self.lattice.status(send).verdict, Verdict::Lost | Verdict::Unfunded)
+    }
+
+    pub(super) fn is_written_off(&self, send: &Send) -> bool {
+        if self.has_lost(send) {
+            return self.book(send.account).written_off.contains(&send.at);
+        }
+        self.lattice.write_off().covers(&self.lattice.address(send.account), send.seq, send.minute)
+    }
+
+    pub(super) fn forfeited(&self, send: &Send) -> u64 {
+        if self.is_settled { self.lattice.forfeited_for_good(send.at) } else { self.lattice.forfeited(send.at) }
+    }
+
+    /// A winner's amount, less what it has moved and forfeited.
+    pub(super) fn lacks(&self, send: &Send) -> u64 {
+        if self.lattice.status(send.at).verdict == Verdict::Applied || self.is_written_off(send) {
+            return 0;
+        }
+        send.amount.cents() - self.lattice.moved(send.at) - self.forfeited(send)
+    }
+
+    pub(super) fn repayment_chain(&self, send: Send) -> RepaymentChain {
+        RepaymentChain(std::iter::successors(Some(send), |send| self.named_by(send)).take(DEEPEST_REPAYMENT).collect())
+    }
+
+    /// Whether a winner, which heads this chain, is a repayment or a retry of `failed`, or pays out its forfeit.
+    pub(super) fn makes_good(&self, RepaymentChain(chain): &RepaymentChain, failed: &Send) -> bool {
+        let winner = &chain[0];
+        if winner.price() != failed.price() {
+            let name = || forfeit_name(self.lattice.network(), &self.lattice.id(failed.at));
+            return winner.is_forfeit_payout() && winner.purpose == Some(Purpose::Name(name()));
+        }
+        if !self.has_lost(failed) {
+            return chain[1..].iter().any(|named| named.at == failed.at);
+        }
+        if winner.account == failed.account {
+            return winner.seq >= self.book(failed.account).fork_of(failed);
+        }
+        chain.iter().any(|named| named.account == failed.account)
+    }
+}

@@ -1,0 +1,60 @@
+//! What the lattice keeps for [debts](crate::debts): who is whose heir, what the agency has paid for an account, and the
+//! write-off.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Lattice;
+use crate::debts::{WriteOff, debtor_prefix};
+use crate::{Acct, BlockStore, LocalBody, Record, Ref};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Succession {
+    /// Known from the agency's first block on.
+    pub agency: Option<Acct>,
+    /// For each `close`, its heir and its account.
+    closes: BTreeSet<(Acct, Acct)>,
+    /// The agency's repayments and payouts of forfeits, each after the address prefix of the account that it pays for.
+    agency_payments: BTreeSet<(u64, Ref)>,
+}
+
+impl<S: BlockStore> Lattice<S> {
+    /// The accounts whose anchored `close` names this heir.
+    pub fn closed_to(&self, heir: Acct) -> impl Iterator<Item = Acct> {
+        let named = self.succession.closes.range((heir, Acct(0))..=(heir, Acct(u32::MAX)));
+        named.map(|(_, account)| *account).filter(move |account| self.heir(*account) == Some(heir))
+    }
+
+    /// The agency's sends, winning or not, that may repay a send of this account or pay out its forfeit.
+    pub(crate) fn agency_payments_for(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        let prefix = self.address(account).prefix();
+        self.succession.agency_payments.range((prefix, Ref(0))..=(prefix, Ref(u32::MAX))).map(|(_, at)| *at)
+    }
+
+    /// The rejections that are no debts.
+    pub fn write_off(&self) -> &WriteOff {
+        &self.write_off
+    }
+
+    /// Adds to those. The store does not keep them, so its owner says this again after each start.
+    pub fn extend_write_off(&mut self, write_off: &WriteOff) {
+        self.write_off.extend(write_off);
+        self.statuses.revisions += 1;
+    }
+
+    /// Every account that has a winning send which is not applied, and others. Some are repeated.
+    pub(crate) fn accounts_that_may_be_short(&self) -> impl Iterator<Item = Acct> {
+        self.liens.keys().chain(&self.unanchored).copied()
+    }
+
+    pub(super) fn index_succession(&mut self, at: Ref, record: &Record) {
+        if let LocalBody::Close { heir } = record.body {
+            self.succession.closes.insert((heir, record.account));
+        } else if self.succession.agency == Some(record.account)
+            && let Some(prefix) = self.purpose(at).as_ref().and_then(debtor_prefix)
+        {
+            self.succession.agency_payments.insert((prefix, at));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What the model leaves out: the figures that clients see, and the bounds on the work.
+
+use kestrel_lattice::debts::{Debts, LiabilityKind, MOST_LOSERS, Owing, WriteOff};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, BlockId, Body};
+
+const CHEAT: usize = 1;
+const VICTIM: usize = 2;
+const STALL: usize = 3;
+
+fn owing(town: &Town, send: &BlockId) -> Owing {
+    Debts::new(&town.lattice).owing(town.at(send))
+}
+
+/// Signs a repayment of so much of the payer's first due debt, and its payee's receive.
+fn repay(town: &mut Town, payer: usize, payee: usize, cents: u64) {
+    let debt = Debts::new(&town.lattice).due(town.account(payer))[0];
+    let source = town.sign(payer, debt.repayment(&town.lattice, cents.try_into().unwrap(), 0));
+    town.sign(payee, Body::Receive { source });
+    town.anchor();
+}
+
+#[test]
+fn a_victim_s_short_send_becomes_due_as_far_as_the_victim_is_repaid() {
+    let mut town = Town::new(&[31, 0, 0]);
+    let loser = town.pay(CHEAT, VICTIM, 30);
+    let short = town.pay(VICTIM, STALL, 25);
+    town.fork(CHEAT, &loser, true);
+    town.anchor();
+    assert_eq!(owing(&town, &loser), Owing { owed: 30, due: 30, repaid: 0 });
+    assert_eq!(owing(&town, &short), Owing { owed: 25, due: 0, repaid: 0 });
+
+    repay(&mut town, CHEAT, VICTIM, 10);
+    assert_eq!(owing(&town, &loser), Owing { owed: 20, due: 20, repaid: 10 });
+    let [liability] = Debts::new(&town.lattice).liabilities(town.account(VICTIM))[..] else { panic!() };
+    assert_eq!(
+        (liability.send, liability.kind, liability.due, liability.optional),
+        (short, LiabilityKind::Short, 10, 15)
+    );
+
+    repay(&mut town, VICTIM, STALL, 10);
+    assert_eq!(owing(&town, &short), Owing { owed: 15, due: 0, repaid: 10 });
+}
+
+#[test]
+fn a_repayment_that_bounces_leaves_the_send_owed() {
+    let mut town = Town::new(&[30, 0, 0]);
+    let loser = town.pay(CHEAT, VICTIM, 30);
+    town.fork(CHEAT, &loser, true);
+    town.pay(CHEAT, STALL, 25);
+    repay(&mut town, CHEAT, VICTIM, 30);
+    assert_eq!(owing(&town, &loser), Owing { owed: 26, due: 26, repaid: 4 });
+}
+
+#[test]
+fn a_write_off_covers_earlier_rejections_and_no_later_fork_at_an_earlier_place() {
+    let mut town = Town::new(&[31, 0, 9]);
+    let loser = town.pay(CHEAT, VICTIM, 30);
+    let short = town.pay(VICTIM, STALL, 25);
+    town.fork(CHEAT, &loser, true);
+    let settled = town.pay(STALL, CHEAT, 2);
+    town.anchor();
+    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    assert_eq!([loser, short].map(|send| owing(&town, &send)), [Owing::default(); 2]);
+    let arrears = |town: &Town| [CHEAT, VICTIM, STALL].map(|it| Debts::new(&town.lattice).arrears(town.account(it)));
+    assert_eq!(arrears(&town), [0; 3]);
+
+    town.fork(STALL, &settled, true);
+    town.pay(VICTIM, CHEAT, 4);
+    town.anchor();
+    assert_eq!(arrears(&town), [0, 4, 1], "the old loss must excuse nothing");
+}
+
+#[test]
+fn an_account_with_no_rejection_costs_no_read() {
+    let mut town = Town::new(&[100, 0, 0]);
+    (0..20).for_each(|_| _ = town.pay(CHEAT, VICTIM, 1));
+    let debts = Debts::new(&town.lattice);
+    assert!(!debts.is_in_arrears(town.account(CHEAT)) && debts.liabilities(town.account(CHEAT)).is_empty());
+    assert_eq!(debts.reads(), 0);
+}
+
+/// A long losing trunk with a branch at every block is the worst case for reading each branch by itself.
+#[test]
+fn each_loser_is_read_once_and_too_many_are_not_read_at_all() {
+    let mut town = Town::new(&[100, 0, 0]);
+    let (mut trunk, payee, cheat) = (town.heads[CHEAT], town.heads[VICTIM].account, town.account(CHEAT));
+    town.pay(CHEAT, STALL, 7);
+    town.anchor();
+    let mut grow = |town: &mut Town, pairs: u32| {
+        for _ in 0..pairs {
+            for block in [2, 1].map(|cents| Block::after(&trunk, send(payee, cents))) {
+                trunk = town.fixture.network.id(&block);
+                town.lattice.insert(&trunk, &block, None);
+            }
+        }
+        town.lattice.update();
+    };
+
+    grow(&mut town, MOST_LOSERS / 2);
+    let debts = Debts::new(&town.lattice);
+    assert_eq!(debts.arrears(cheat), u64::from(MOST_LOSERS / 2) + 2);
+    assert_eq!(debts.reads(), u64::from(MOST_LOSERS) + 1);
+
+    grow(&mut town, 1);
+    let debts = Debts::new(&town.lattice);
+    assert!(debts.is_in_arrears(cheat));
+    assert_eq!(debts.reads(), 0);
+    assert_eq!(debts.unbounded().arrears(cheat), u64::from(MOST_LOSERS / 2) + 3);
+}

@@ -1,0 +1,4 @@
+//! What accounts owe for their rejected sends.
+
+mod agreement;
+mod cases;

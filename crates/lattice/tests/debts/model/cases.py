@@ -1,0 +1,463 @@
+#!/usr/bin/env python3
+"""Directed cases, each under 20 draws of the hashes. BREAK plants a mistake, as in fuzz.py.
+
+A to E are honest, W to Z are cheats, and G is the agency. The ledger is in the town.
+"""
+
+import sys
+from collections import Counter
+
+from debts import AGENCY, Note
+from fuzz import Phone, World
+from standing import conflicts, is_risky, standing
+
+TOWN, HAMLET, VILLAGE = range(3)
+CASES: list = []
+
+
+def case(**funds):
+    return lambda function: CASES.append((function, funds))
+
+
+class Story(World):
+    def __init__(self, seed, funds):
+        super().__init__(seed, Counter(), hostile=False, funds=funds)
+        for phone in self.phones:
+            phone.valley = HAMLET
+
+    @property
+    def ledger(self):
+        return self.view(TOWN)
+
+    def phone(self, who, valley=TOWN):
+        phone = next(p for p in reversed(self.phones) if p.account[0] == who)
+        self.move(phone, valley)
+        return phone
+
+    def buy(self, who, valley, to, cents):
+        return self.pay(self.phone(who, valley), None, to, cents)
+
+    def drown(self, who):
+        self.phones = [p for p in self.phones if p.account != who]
+
+    def wipe(self, who):
+        self.drown(who)
+        self.phones.append(Phone(who, TOWN))
+
+    def replace_key(self, who):
+        self.drown(who)
+        self.phones.append(Phone(self.successor(who), TOWN))
+        self.close(who, self.phones[-1].account)
+
+    def close(self, who, heir=AGENCY):
+        self.closings[who] = heir, TOWN
+        self.settle()
+
+    def grant(self, who, cents):
+        send = self.sign(self.agency, "send", who, cents)
+        self.settle()
+        return send
+
+    def meet(self):
+        """All blocks reach the ledger, and its checkpoints reach everybody. No wallet acts."""
+        self.heal(), self.settle(), self.heal()
+
+    def has(self, *accounts):
+        view = self.ledger
+        return [view.balance(who) + sum(view.results[b.id].moved for b in view.unclaimed(who)) for who in accounts]
+
+    def forge(self, valley, who, *body, **more):
+        return self.add("cheat", valley, who, self.view(valley).chain[who][-1], *body, **more)
+
+    def collect(self, valley, who):
+        for send in self.view(valley).unclaimed(who):
+            self.forge(valley, who, "receive", source=send.id)
+
+    def defraud(self, victim, cents):
+        """X pays her in the hamlet, and has a rival anchored in town."""
+        self.collect(HAMLET, "X"), self.collect(TOWN, "X")
+        loser = self.forge(HAMLET, "X", "send", victim, cents)
+        self.forge(TOWN, "X", "send", "W", cents), self.settle()
+        return loser
+
+    def shield(self, valley, who):
+        """He claims a worthless send of a key that is given up, so that he is owed money for ever."""
+        self.forge(valley, who, "receive", source=self.forge(valley, "W", "send", who, 999).id)
+
+
+# Rings. Each tries five sprees with the same keys, and must get goods only once.
+
+
+def ring(w, mules="Y", by_retry=False, claims=True, decoy=False, shield=False):
+    sprees = 0
+    for _ in range(5):
+        w.grant("X", 9), w.collect(TOWN, "X"), w.meet()
+        if shield:
+            w.shield(HAMLET, "Y")
+        if decoy:
+            w.forge(HAMLET, "Y", "send", "Z", 8)
+        loser = send = w.forge(HAMLET, "X", "send", "Y", 8)
+        for mule, payee in zip(mules, mules[1:] + "A", strict=True):
+            w.forge(HAMLET, mule, "receive", source=send.id)
+            send = w.forge(HAMLET, mule, "send", payee, 8)
+        sprees += w.offer(send, HAMLET)
+        w.forge(TOWN, "X", "send", "X", 1)
+        w.forge(TOWN, "X", "send", "Y", 8, note=None if by_retry else Note(loser.id, 8)), w.settle(), w.meet()
+        for mule in mules * claims:
+            w.collect(TOWN, mule)
+            for owed, cents in [debt for debt in w.ledger.short_debts(mule) if debt[0].to != "A"][:1]:
+                w.forge(TOWN, mule, "send", owed.to, cents, note=Note(owed.id, owed.amount))
+            if left := w.ledger.balance(mule):
+                w.forge(TOWN, mule, "send", "X", left)
+            w.meet()
+    assert sprees == 1, f"{sprees} sprees"
+
+
+@case(X=1)
+def ring_with_one_mule(w):
+    ring(w)
+
+
+@case(X=1)
+def ring_with_a_chain_of_mules(w):
+    ring(w, mules="YZYZ")
+
+
+@case(X=1)
+def ring_whose_mule_never_claims(w):
+    ring(w, claims=False)
+
+
+@case(X=1)
+def ring_whose_mule_pays_himself(w):
+    ring(w, mules="YY")
+
+
+@case(X=1)
+def ring_whose_mule_pays_another_mule_first(w):
+    ring(w, decoy=True)
+
+
+@case(X=1)
+def ring_whose_cheat_repays_by_a_retry(w):
+    ring(w, by_retry=True)
+
+
+@case(X=1)
+def ring_whose_mule_is_owed_a_fortune(w):
+    ring(w, by_retry=True, decoy=True, shield=True)
+
+
+@case(X=8)
+def cheat_repays_from_an_empty_account(w):
+    loser = w.defraud("A", 8)
+    w.shield(TOWN, "X"), w.forge(TOWN, "X", "send", "A", 8, note=w.rng.choice((None, Note(loser.id, 8)))), w.meet()
+    assert w.ledger.is_flagged("X")
+
+
+@case(X=8)
+def cheat_repays_behind_an_invented_receive(w):
+    loser = w.defraud("A", 8)
+    (
+        w.forge(TOWN, "X", "receive", source="W.99.invented"),
+        w.forge(TOWN, "X", "send", "A", 8, note=Note(loser.id, 8)),
+        w.meet(),
+    )
+    while_waiting = w.ledger.is_flagged("X")
+    w.finish()
+    assert w.ledger.is_flagged("X") and while_waiting
+
+
+@case(X=8, Y=8)
+def mule_spends_a_send_and_its_top_up(w):
+    loser = w.defraud("Y", 8)
+    w.collect(HAMLET, "Y")
+    w.forge(HAMLET, "Y", "send", "Z", 8, note=Note(w.forge(HAMLET, "Y", "send", "Z", loser.amount).id, 8))
+    w.collect(HAMLET, "Z")
+    assert not w.offer(w.forge(HAMLET, "Z", "send", "A", 16), HAMLET)
+
+
+# Victims
+
+
+def bounce(w):
+    """X's 10 go from A through B and C to D, and all of that bounces."""
+    for who in "ABC":
+        w.phone(who, HAMLET)
+    w.defraud("A", 10)
+    for payer, payee in "AB", "BC", "CD":
+        assert w.buy(payer, HAMLET, payee, 10)
+    w.finish()
+
+
+@case(X=10)
+def victims_keep_their_grants_and_their_standing(w):
+    bounce(w)
+    assert not any(map(w.ledger.is_flagged, "ABCD"))
+    w.grant("A", 50), w.grant("B", 50), w.finish()
+    assert w.has(*"ABCD") == [50, 50, 0, 0]
+    w.close("X"), w.finish()
+    assert w.has(*"ABCD") == [50, 50, 0, 10]
+
+
+@case(X=10)
+def a_tap_on_two_phones_pays_once_and_compensation_stops_there(w):
+    bounce(w), w.grant("B", 50), w.meet()
+    w.tap(Phone("B", HAMLET)), w.tap(Phone("B", VILLAGE)), w.tap(Phone("B", VILLAGE))
+    w.close("X"), w.finish()
+    assert w.has(*"ABCD") == [0, 50, 0, 10]
+
+
+@case(X=10)
+def compensation_passes_a_lost_key(w):
+    bounce(w), w.replace_key("B"), w.grant("B", 50), w.finish()
+    assert w.has("B1") == [50]
+    w.close("X"), w.run_agency()
+    for who in "ABC":
+        w.settle(), w.tend(w.phone(who), ask=False)
+    assert w.has("B1", "D") == [50, 10]
+
+
+@case(X=10)
+def compensation_passes_an_absentee_only_once_she_is_closed(w):
+    bounce(w), w.drown("B"), w.close("X"), w.finish()
+    assert w.has(*"BD") == [10, 0] and w.ledger.arrears("B") == 10
+    w.close("B"), w.finish()
+    assert w.has(*"BD") == [0, 10]
+
+
+@case(X=10)
+def a_node_that_lacks_the_loser_does_not_flag_the_victim(w):
+    bounce(w)
+    assert not w.judge(w.anchor, len(w.checkpoints)).is_flagged("A")
+
+
+@case(X=10, E=11)
+def an_old_repayment_does_not_make_a_new_bounce_due(w):
+    (
+        w.buy("E", HAMLET, "A", 10),
+        w.tend(w.phone("A", HAMLET)),
+        w.wipe("E"),
+        w.buy("E", TOWN, "W", 1),
+        w.settle(),
+        w.finish(),
+    )
+    w.buy("A", TOWN, "E", 10), w.finish(), w.heal()
+    bounce(w)
+    assert not w.ledger.is_flagged("A")
+
+
+@case(E=11)
+def a_repayment_that_comes_early_is_kept_for_her_payee(w):
+    w.buy("E", HAMLET, "A", 10), w.buy("A", HAMLET, "B", 10)
+    w.wipe("E"), w.buy("E", TOWN, "D", 1), w.settle(), w.tend(w.phone("E", HAMLET))
+    w.buy("A", HAMLET, "C", 10), w.finish()
+    assert w.has("B") == [10] and not w.ledger.is_flagged("A")
+
+
+# Her own fork
+
+
+@case(A=10)
+def her_receive_was_on_the_losing_branch(w):
+    send = w.buy("A", HAMLET, "B", 10)
+    w.wipe("A"), w.grant("A", 1), w.tend(w.phone("A")), w.settle(), w.finish()
+    assert w.ledger.results[send.id].verdict == "lost" and w.has(*"AB") == [1, 10] and not w.ledger.is_flagged("A")
+
+
+@case(A=10)
+def she_spends_what_she_forgot_spending(w):
+    (
+        w.buy("A", HAMLET, "B", 10),
+        w.buy("B", HAMLET, "D", 10),
+        w.wipe("A"),
+        w.buy("A", TOWN, "C", 10),
+        w.settle(),
+        w.finish(),
+    )
+    assert w.ledger.arrears("A") == 10 and not w.ledger.is_flagged("B")
+    w.grant("A", 50), w.finish()
+    assert w.has(*"ABCD") == [40, 0, 10, 10] and not w.ledger.is_flagged("A")
+
+
+@case(A=10)
+def her_own_loser_comes_back_to_her_and_she_spends_it(w):
+    w.buy("A", HAMLET, "B", 10)
+    back = w.buy("B", HAMLET, "A", 10)
+    w.wipe("A"), w.tend(phone := w.phone("A")), w.sign(phone, "receive", source=back.id), w.sign(phone, "send", "C", 20)
+    w.settle(), w.finish()
+    assert w.ledger.arrears("A") == 10
+    w.grant("A", 50), w.finish()
+    assert w.has(*"ABC") == [40, 0, 20]
+
+
+@case(A=10, B=10)
+def forced_and_then_wiped(w):
+    """Her send is forced before its money comes. The lien takes that money, so she must not top the send up too."""
+    w.buy("B", HAMLET, "A", 10)
+    w.carry([w.buy("A", HAMLET, "C", 20).id], TOWN, sources=False), w.settle(), w.force()
+    w.wipe("A"), w.grant("A", 20), w.tap(w.phone("A")), w.finish()
+    assert w.has(*"AC") == [20, 20]
+
+
+@case(A=10)
+def repaid_in_parts_and_then_retried(w):
+    send = w.buy("A", HAMLET, "C", 10)
+    w.wipe("A"), w.buy("A", TOWN, "B", 3), w.settle(), w.carry([send.id], TOWN), w.tend(w.phone("A"))
+    w.grant("A", 100), w.pay(w.phone("A"), 0), w.finish()
+    assert w.has("C") == [10]
+
+
+# Failures seen on real processes
+
+
+@case(A=100)
+def retry_after_a_wipe_and_then_compensation(w):
+    w.buy("A", HAMLET, "B", 30), w.buy("B", HAMLET, "C", 30), w.wipe("A"), w.pay(w.phone("A"), 0)
+    if w.rng.random() < 0.5:
+        w.settle()
+    w.finish()
+    assert w.has(*"ABC") == [70, 0, 30] and not any(map(w.ledger.is_flagged, "ABC"))
+    w.drown("A"), w.close("A"), w.finish()
+    assert w.has(*"BC") == [0, 30] and not w.seen["compensations"]
+
+
+@case(A=100)
+def compensation_and_then_a_retry_that_was_cut_off(w):
+    first = w.buy("A", HAMLET, "B", 30)
+    (
+        w.drown("A"),
+        w.pay(Phone("A", VILLAGE), 0),
+        w.close("A"),
+        w.carry([first.id], TOWN),
+        w.run_agency(),
+        w.settle(),
+        w.finish(),
+    )
+    assert w.has("B") == [30]
+
+
+@case(A=100, B=100, C=100)
+def old_phone_left_on_in_another_village(w):
+    w.phones.insert(0, old := Phone("A", VILLAGE))
+    for day in range(1, 6):
+        w.buy("B", VILLAGE, "A", day), w.tend(old), w.buy("C", HAMLET, "A", day), w.buy("A", HAMLET, "D", 10 + day)
+        w.meet(), w.tend(old), w.tend(w.phone("A", HAMLET))
+    w.finish()
+    view = w.ledger
+    assert view.losers["A"] and w.has(*"AD") == [65, 65]
+    assert not is_risky(view, view.chain["A"][-1], conflicts(view, "A"), [standing(view, 1, "A")])
+
+
+@case(E=1)
+def agency_restored_while_cut_off(w):
+    w.run_agency({("May", "A"), ("May", "B")})
+    if w.rng.random() < 0.5:
+        w.settle()
+    w.agency = Phone(AGENCY, HAMLET)
+    w.run_agency({("May", "A"), ("June", "B")}), w.buy("B", HAMLET, "C", 10), w.meet()
+    assert not any(map(w.ledger.is_flagged, "BG"))
+    w.finish()
+    assert w.has(*"ABC") == [10, 10, 10] and not any(map(w.ledger.is_flagged, "ABCG"))
+
+
+# Light stalls
+
+
+def harmless_fork(w):
+    w.collect(HAMLET, "X"), w.collect(TOWN, "X"), w.settle(), w.heal()
+    return conflicts(w.ledger, "X")
+
+
+@case(X=10)
+def both_branches_are_shown_and_a_tail_is_hidden(w):
+    pairs = harmless_fork(w)
+    w.add("cheat", VILLAGE, "X", w.ledger.losers["X"][-1], "send", "A", 10)
+    send = w.forge(HAMLET, "X", "send", "B", 10)
+    assert w.view(VILLAGE).arrears("X") and is_risky(w.view(HAMLET), send, pairs, [])
+
+
+@case(X=10)
+def a_cheat_earns_a_good_standing_and_then_cheats(w):
+    pairs, good = harmless_fork(w), standing(w.ledger, 1, "X")
+    send = w.forge(HAMLET, "X", "send", "A", 10)
+    assert not is_risky(w.view(HAMLET), send, pairs, [good]) and is_risky(
+        w.ledger, w.ledger.losers["X"][-1], [], [good]
+    )
+    if w.rng.random() < 0.5:
+        w.forge(VILLAGE, "X", "send", "B", 10)
+    else:
+        w.forge(HAMLET, "X", "receive", source=good.head.source)
+    w.heal()
+    assert is_risky(w.ledger, send, pairs + conflicts(w.ledger, "X"), [good])
+
+
+@case(A=10, B=10)
+def a_standing_clears_her_though_the_dead_branch_is_longer(w):
+    for cents in 1, 2, 3:
+        w.buy("B", HAMLET, "A", cents)
+    (
+        w.tend(w.phone("A", HAMLET)),
+        w.wipe("A"),
+        w.carry(w.held[HAMLET] - set(w.view(HAMLET).branch(w.view(HAMLET).chain["A"][-1])), TOWN),
+    )
+    w.sign(w.phone("A"), "receive", source=w.view(HAMLET).chain["A"][-1].source), w.settle(), w.meet()
+    view = w.ledger
+    assert not is_risky(view, view.chain["A"][-1], conflicts(view, "A"), [standing(view, 1, "A")])
+
+
+@case(X=10)
+def a_second_receive_on_a_losing_branch_still_counts(w):
+    w.collect(TOWN, "X"), w.meet()
+    w.forge(HAMLET, "X", "receive", source=w.ledger.chain["X"][-1].source)
+    w.forge(TOWN, "X", "send", "W", 1), w.settle(), w.meet()
+    assert not standing(w.ledger, 1, "X").is_good
+
+
+@case(X=9)
+def only_the_stall_can_stop_a_loser_being_spent_beside_its_repayment(w):
+    """Leaves of different ages can show both as good. Afterwards nobody is flagged, so a light stall must
+    refuse that proof."""
+    w.collect(TOWN, "X"), w.meet()
+    loser = w.forge(HAMLET, "X", "send", "Y", 8)
+    w.collect(HAMLET, "Y"), w.forge(TOWN, "X", "send", "X", 1)
+    repayment = w.forge(TOWN, "X", "send", "Y", 8, note=Note(loser.id, 8))
+    w.settle(), w.heal(), w.collect(TOWN, "Y"), w.shield(TOWN, "Y"), w.forge(TOWN, "Y", "send", "A", 16), w.meet()
+    assert w.has("A") == [8] and repayment.seq > loser.seq and not any(map(w.ledger.is_flagged, "XY"))
+
+
+# Closing
+
+
+@case(A=1)
+def a_thief_cannot_draw_on_her_later_grants(w):
+    w.forge(TOWN, "A", "send", "W", 999), w.replace_key("A"), w.forge(HAMLET, "A", "send", "X", 999)
+    w.grant("A", 50), w.finish()
+    assert w.has("A1") == [51] and not w.ledger.is_flagged("A1")
+
+
+@case(A=50, B=50)
+def a_programme_ends_while_one_grant_was_spent_out_of_reach(w):
+    before = w.has(AGENCY)[0]
+    w.buy("A", HAMLET, "C", 40), w.drown("A"), w.drown("B"), w.close("A"), w.close("B"), w.finish()
+    assert w.has("C", AGENCY) == [40, before + 60]
+
+
+@case(A=50)
+def a_redemption_that_loses_arrives_once_as_a_repayment(w):
+    send = w.buy("A", HAMLET, AGENCY, 30)
+    w.wipe("A"), w.buy("A", TOWN, "B", 1), w.settle(), w.finish()
+    assert [(w.ledger.named(b), b.amount) for b in w.ledger.inbox[AGENCY]] == [(send.id, 30)]
+
+
+if __name__ == "__main__":
+    broken = 0
+    for function, funds in CASES:
+        try:
+            for seed in range(20):
+                function(Story(seed, funds))
+        except AssertionError as wrong:
+            broken += 1
+            print("BROKEN:", function.__name__, wrong)
+    print(f"{len(CASES) - broken} of {len(CASES)} held")
+    sys.exit(bool(broken))

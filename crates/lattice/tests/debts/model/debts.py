@@ -1,0 +1,332 @@
+"""Debts, arrears and closed accounts: pure functions of the blocks held, on top of the unchanged rule.
+
+A repayment is a send with a `Note`, which its hash covers. A `close` names the heir in `to`. The rule reads neither.
+"""
+
+import os
+from collections import Counter, defaultdict, namedtuple
+from functools import cached_property
+
+import rule
+
+AGENCY = "G"
+BREAK = os.environ.get("BREAK")  # plants one mistake; fuzz.py lists them
+Note = namedtuple("Note", "send face")  # the send that is made good, and the amount of the original order
+
+
+def total(debts):
+    return sum(cents for _, cents in debts)
+
+
+def up_to(most, debts):
+    for send, cents in debts:
+        if (cents := min(cents, most)) > 0:
+            most -= cents
+            yield send, cents
+
+
+class View:
+    """What one device holds, judged. Of the agency's sends, `names` has each grant's name, and `forfeits` the
+    forced send that a payout is for."""
+
+    def __init__(self, blocks, notes, names, forfeits):
+        self.blocks, self.notes, self.names, self.forfeits = blocks, notes, names, forfeits
+        self.results = rule.decide(blocks)
+        self.chain, self.losers, self.heir, self.inbox = defaultdict(list), defaultdict(list), {}, defaultdict(list)
+        for block in sorted(blocks.values(), key=lambda block: (block.seq, block.id)):
+            result = self.results[block.id]
+            (self.losers if result.verdict == "lost" else self.chain)[block.account].append(block)
+            if block.kind == "close" and block.anchored:
+                self.heir[block.account] = block.to
+            if block.kind == "send" and result.moved:
+                self.inbox[block.to].append(block)
+
+    @cached_property
+    def settled(self):
+        """The same, with only the blocks that are anchored or have lost for good."""
+        blocks = {id: b for id, b in self.blocks.items() if b.anchored or self.results[id].final}
+        return self if len(blocks) == len(self.blocks) else View(blocks, self.notes, self.names, self.forfeits)
+
+    def balance(self, account):
+        return sum(rule.change(b, self.results[b.id]) for b in self.chain[account])
+
+    def unclaimed(self, account):
+        claimed = {block.source for block in self.chain[account]}
+        return [send for send in self.inbox[account] if send.id not in claimed]
+
+    def is_stopped(self, account):
+        return any(b.kind == "send" and self.results[b.id] == rule.WAITING for b in self.chain[account])
+
+    def branch(self, tip):
+        blocks = {}
+        while tip:
+            blocks[tip.id], tip = tip, self.blocks.get(tip.prev)
+        return blocks
+
+    def named(self, send):
+        return self.notes[send.id].send if send.id in self.notes else ""
+
+    def price(self, send):
+        """A retry shares only this with its original: the payee, and the face amount or a grant's name."""
+        return send.to, self.notes[send.id].face if send.id in self.notes else self.names.get(send.id, send.amount)
+
+    # What is owed
+
+    def repaid(self, send):
+        """What the winners of its account, and of the heirs, have signed to make this send good."""
+        blocks = [*self.chain[send.account], *self.heirs_blocks(send.account)]
+        return sum(b.amount for b in blocks if self.named(b) == send.id and self.price(b) == self.price(send))
+
+    def promised(self, tip, later=()):
+        """For each price, the cents in the ordinary sends of one branch, and in its repayments of other branches."""
+        branch, cents = self.branch(tip), Counter()
+        for b in [*branch.values(), *(b for b in later if self.named(b))]:
+            named = self.named(b)
+            if b.kind == "send" and (not named or named not in branch and named.startswith(tip.account + ".")):
+                cents[self.price(b)] += b.amount
+        return cents
+
+    def lost_debts(self, account, purchases=None, is_hers=lambda id: True):
+        """(send, cents) for lost sends. Without the owner's count of `purchases` at each price, only what is sure."""
+        if not self.losers[account]:
+            return
+        own, most = self.promised(self.chain[account][-1], self.heirs_blocks(account)), Counter()
+        parents = {b.prev for b in self.losers[account]}
+        for tip in self.losers[account]:
+            if tip.id not in parents:
+                most |= self.promised(tip)
+        for send in self.losers[account]:
+            if send.kind == "send" and is_hers(send.id) and (not self.named(send) or BREAK == "repay-repayments"):
+                price, cents = self.price(send), send.amount - self.repaid(send)
+                if BREAK != "every-loser" and not self.named(send):
+                    cents = min(cents, (purchases(price) * send.amount if purchases else most[price]) - own[price])
+                if cents > 0:
+                    own[price] += cents
+                    yield send, cents
+
+    def shortfall(self, send):
+        return send.amount - self.results[send.id].moved - self.results[send.id].forfeited
+
+    def shortfalls(self, account):
+        """(send, cents) for winners that have moved too little so far, less what repays them."""
+        sends = [b for b in self.chain[account] if b.kind == "send" and self.shortfall(b)]
+        return [(b, cents) for b in sends if (cents := self.shortfall(b) - self.repaid(b)) > 0]
+
+    def short_debts(self, account):
+        """The shortfalls that neither a flip nor the lien can change. Only these may be paid."""
+        for b in self.chain[account]:
+            if not self.results[b.id].final and BREAK != "early" and not (BREAK == "lien" and b.kind == "receive"):
+                return [(send, cents) for send, cents in self.shortfalls(account) if send.seq < b.seq]
+        return self.shortfalls(account)
+
+    # What is excused, and what is due
+
+    def stands_in(self, send):
+        """Whether this winner may have cancelled another debt: it is a repayment, or has the price of a loser."""
+        return bool(self.named(send)) or any(
+            b.kind == "send" and self.price(b) == self.price(send) and not self.named(b)
+            for b in self.losers[send.account]
+        )
+
+    def makes_good(self, send, failed):
+        """Whether `send` is a repayment or a retry of `failed`, or pays out its forfeit."""
+        if send.id in self.forfeits:
+            return self.forfeits[send.id] == failed.id
+        if self.price(send) != self.price(failed) or send.id in self.branch(failed):
+            return False
+        is_lost = self.results[failed.id].verdict == "lost"
+        while send and send.id != failed.id and not (is_lost and send.account == failed.account):
+            send = self.blocks.get(self.named(send))
+        return bool(send)
+
+    def outstanding(self, failed):
+        """What is still owed for a send that moved too little."""
+        if self.named(failed) and self.named(failed) not in self.blocks:
+            return failed.amount
+        debtors = [failed.account, *self.heirs(failed.account)]
+        cents = sum(
+            cents
+            for who in debtors
+            for b, cents in self.shortfalls(who)
+            if b.id == failed.id or self.makes_good(b, failed)
+        )
+        for b in (b for who in debtors for b in self.chain[who] if self.results[b.id].forfeited):
+            if b.id == failed.id or self.makes_good(b, failed):
+                cents += self.results[b.id].forfeited - sum(
+                    p.amount for p in self.inbox[b.to] if self.forfeits.get(p.id) == b.id
+                )
+        if self.results[failed.id].verdict == "lost":
+            cents += sum(cents for b, cents in self.lost_debts(failed.account) if self.price(b) == self.price(failed))
+        return cents
+
+    def claims(self, account):
+        """Her winners, each with the send to her that it is the first to claim, if any."""
+        seen = set()
+        for block in self.chain[account]:
+            source = self.blocks.get(block.source)
+            yield (
+                block,
+                source if source and source.kind == "send" and source.to == account and source.id not in seen else None,
+            )
+            seen.add(block.source)
+
+    def excused(self, account):
+        """For each short send, the cents that it lacks only because somebody still owes them to her."""
+        excused, still_open, filled = Counter(), 0, {}
+        for block, source in self.claims(account):
+            if source:
+                moved = self.results[block.id].moved
+                for failed in filled:
+                    if self.makes_good(source, failed) and BREAK != "old-gaps":
+                        filled[failed] = max(0, filled[failed] - moved)
+                if gap := source.amount - moved:
+                    owed = min(gap, self.outstanding(source))
+                    still_open += owed
+                    filled[source] = 0 if BREAK == "netting" else gap - owed
+            elif block.source and block.source not in self.blocks and BREAK != "unheld-gaps":
+                still_open = rule.MOST_MONEY
+            elif block.kind == "send" and (lacks := self.shortfall(block)):
+                for failed, cents in list(up_to(lacks, filled.items())):
+                    filled[failed] -= cents
+                    lacks -= cents
+                cents = min(lacks, still_open)
+                still_open -= cents
+                if not self.stands_in(block) or BREAK == "excuse-stand-ins":
+                    excused[block.id] = cents
+        return excused
+
+    def due_short(self, account):
+        """The short debts that her wallet pays unasked."""
+        debts = self.short_debts(account)
+        if not debts or BREAK == "all-short":
+            return debts
+        if BREAK == "forks-only":
+            return []
+        if BREAK == "pool":
+            came = sum(
+                self.results[b.id].moved
+                for b in self.inbox[account]
+                if b.anchored and (self.named(b) or b.id in self.forfeits)
+            )
+            own = {b.id for b in self.chain[account]}
+            return list(
+                up_to(came - sum(self.results[b.id].moved for b in self.chain[account] if self.named(b) in own), debts)
+            )
+        excused = self.settled.excused(account)
+        return [(send, cents - excused[send.id]) for send, cents in debts if cents > excused[send.id]]
+
+    def due(self, account):
+        return [*self.lost_debts(account), *self.due_short(account), *self.inherited(account)]
+
+    def arrears(self, account):
+        """While this is above zero, the account's provisional money is risky."""
+        cents = total(self.due(account))
+        if BREAK not in ("empty-promises", "all-short", "pool", "forks-only"):
+            cents += sum(lacks for send, lacks in self.stuck(account) if self.stands_in(send))
+        return cents
+
+    def held_back(self, account):
+        """What would be due if all that is provisional became final. Her wallet does not let her spend it."""
+        if BREAK in ("spend-it", "all-short", "pool") or not (debts := self.shortfalls(account)):
+            return 0
+        excused = self.excused(account)
+        return sum(max(0, cents - excused[send.id]) for send, cents in debts)
+
+    def claims_twice(self, account):
+        """Whether one branch, winning or not, has two receives of one id."""
+        receives = defaultdict(list)
+        for b in self.chain[account] + self.losers[account]:
+            if b.source:
+                receives[b.source].append(b)
+        return any(
+            a != b and (a.id in self.branch(b) or BREAK == "any-branch")
+            for same in receives.values()
+            for a in same
+            for b in same
+        )
+
+    def is_flagged(self, account):
+        return account in self.heir or account != AGENCY and self.arrears(account) > 0 or self.claims_twice(account)
+
+    # Closed accounts
+
+    def heirs(self, account):
+        while account := self.heir.get(account):
+            yield account
+
+    def heirs_blocks(self, account):
+        return [block for heir in self.heirs(account) for block in self.chain[heir]]
+
+    def inherited(self, account):
+        """The due short debts of the accounts that she is heir to, up to the money that came with them."""
+        for old in self.heir:
+            if [*self.heirs(old)][-1] == account and (debts := self.due_short(old)):
+                came, failed, is_closed = 0, [], False
+                for block, source in self.claims(old):
+                    is_closed |= block.kind == "close"
+                    if (
+                        not is_closed
+                        or source
+                        and (BREAK == "heir-pays-all" or any(self.makes_good(source, it) for it in failed))
+                    ):
+                        came += rule.change(block, self.results[block.id])
+                    if source and self.results[block.id].moved < source.amount:
+                        failed.append(source)
+                own = {b.id for b in self.chain[old]}
+                yield from up_to(came - sum(b.amount for b in self.heirs_blocks(old) if self.named(b) in own), debts)
+
+    def stuck(self, account):
+        """Shortfalls behind a receive that still waits. Only the agency may pay these, since it can keep a
+        later forfeit."""
+        payable = dict(self.short_debts(account))
+        return [(send, cents) for send, cents in self.shortfalls(account) if send not in payable]
+
+    def admits_signature(self, prev):
+        """The owner's key proves no block after a `close`."""
+        return BREAK == "key-lives" or all(b.kind != "close" for b in self.branch(prev).values())
+
+    def estate(self, account):
+        """The next blocks that the ledger adds to a closed account, as (kind, to, amount, source)."""
+        settled = all(self.results[b.id].final or not self.results[b.id].moved for b in self.chain[account])
+        if settled and self.balance(account):
+            return [("send", self.heir[account], self.balance(account), "")]
+        return [("receive", "", 0, income.id) for income in self.unclaimed(account) if income.anchored]
+
+    # A stall's advice
+
+    def needs_finality(self, send):
+        """Whether it is a top-up, a forfeit, an heir's repayment, or one that no held loser of its account
+        justifies."""
+        justified = (
+            b.id == self.named(send)
+            and not self.named(b)
+            and self.price(b) == self.price(send)
+            and self.repaid(b) <= b.amount
+            for b in self.losers[send.account]
+        )
+        return send.id in self.forfeits or bool(self.named(send)) and not any(justified)
+
+    def is_clean(self, send, is_flagged):
+        """Whether it would still move in full if no provisional top-up, or provisional send of a flagged
+        account, moved anything."""
+        balance, moved, waits, flags = Counter(), {}, set(), {}
+        for b in rule.causal_order({b.id: b for chain in self.chain.values() for b in chain}):
+            result = self.results[b.id]
+            if b.kind == "send":
+                moved[b.id] = result.moved if result.final else min(result.moved, balance[b.account])
+                balance[b.account] = max(0, balance[b.account] - b.amount)
+                if not result.final:
+                    if b.account not in flags:
+                        flags[b.account] = is_flagged(b.account)
+                    may_wait = b.account in waits and any(
+                        self.results[r.id].moved and not self.results[r.source].final
+                        for r in self.chain[b.account][: b.seq]
+                        if r.source
+                    )
+                    if flags[b.account] or may_wait or self.needs_finality(b) and BREAK != "trust-top-ups":
+                        moved[b.id] = 0
+            elif result == rule.WAITING:
+                waits.add(b.account)
+            else:
+                balance[b.account] += min(result.moved, moved.get(b.source, result.moved))
+        return moved.get(send.id) == send.amount

@@ -1,0 +1,765 @@
+#!/usr/bin/env python3
+"""Three valleys, wallets that never wait, lost and old disks, twin phones, retries, cheats, mules and thieves.
+
+    fuzz.py FIRST_SEED SEEDS [honest]
+
+BREAK plants one mistake, which must fail here or in cases.py:
+    all-short         every short debt is due, so victims are flagged
+    forks-only        no short debt is due
+    pool              short debts are due up to the repayments that came, less those passed on
+    netting           short debts are excused by any open gap, though a filled one would cover them
+    old-gaps          a filled gap still counts after she has claimed what filled it
+    unheld-gaps       a claim of a send that is not held leaves no gap
+    excuse-stand-ins  a repayment or a retry that bounces can be excused
+    empty-promises    one that waits, or follows a waiting receive, clears arrears
+    trust-top-ups     a provisional top-up is clean money
+    spend-it          the wallet lets her spend what is about to be due
+    heir-pays-all     an heir pays short debts from all that the closed account forwards
+    any-branch        one send claimed on two rival branches makes a cheat
+    show-both         a light stall clears her by the branches that she shows
+    by-height         a good standing clears the conflicts at or below its head, and no others
+    first-proof       a light stall keeps only an account's first conflict
+    every-loser       look-alikes are repaid too
+    repay-repayments  a lost repayment is a debt
+    early, lien       a shortfall is topped up while a flip, or the lien, can change it
+    by-amount         a retry is matched by the amount sent, and not by the face amount
+    key-lives         the old key signs after `close`
+    lists-only        a lost grant is paid again only if its list is run again
+    unnamed           grants carry no name
+"""
+
+import random
+import sys
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from debts import AGENCY, BREAK, Note, View, up_to
+from standing import conflicts, is_risky, standing
+
+import rule
+
+CAP, PRICES = 15, (2, 3, 5, 8, 13)
+
+
+class Phone:
+    def __init__(self, account, valley, disk=(), keys=()):
+        self.account, self.valley, self.disk, self.keys = account, valley, set(disk), dict(keys)
+
+
+class World:
+    def __init__(self, seed, seen, hostile=True, funds=None):
+        self.rng, self.seen, self.hostile, self.cap = random.Random(seed), seen, hostile, CAP
+        self.made, self.notes, self.names, self.by, self.anchor, self.knew = {}, {}, {}, {}, {}, {}
+        self.held, self.counted, self.views = [set(), set(), set()], [0, 0, 0], [None] * 3  # the ledger is in valley 0
+        self.checkpoints, self.forced, self.sales, self.tapped, self.gone = [], set(), [], set(), set()
+        self.orders, self.purchases, self.backups, self.granted = [], Counter(), defaultdict(list), set()
+        self.closings, self.stolen, self.forfeits = {}, set(), {}
+        self.cheats = list("WXYZ") if funds or self.hostile and self.rng.random() < 0.7 else []
+        self.forces = self.hostile and self.rng.random() < 0.3
+        self.addresses = {who: [who] for who in "ABCDE"}
+        for account in [AGENCY, *self.addresses, *self.cheats]:
+            self.enrol(account)
+        self.phones = [Phone(who, self.rng.randrange(3)) for who in self.addresses]
+        self.agency = Phone(AGENCY, 0)
+        self.sign(self.agency, "mint", amount=10**9)
+        for account in funds or [*self.addresses, *self.cheats]:
+            self.sign(
+                self.agency,
+                "send",
+                account,
+                funds[account] if funds else self.rng.choice((3, 8, 20) if self.forces else (10, 30, 60)),
+            )
+        self.settle()
+        self.heal()
+
+    def view(self, valley):
+        key = len(self.held[valley]), self.counted[valley]
+        if not self.views[valley] or self.views[valley][0] != key:
+            self.views[valley] = key, self.judge(self.held[valley], key[1])
+        return self.views[valley][1]
+
+    def judge(self, ids, counted):
+        anchor = self.anchor
+        blocks = {id: anchor[id] if id in anchor and anchor[id].anchored <= counted else self.made[id] for id in ids}
+        return View(blocks, self.notes, self.names, self.forfeits)
+
+    def add(self, by, valley, account, prev, kind, to="", amount=0, source="", note=None):
+        seq = prev.seq + 1 if prev else 0
+        id = f"{account}.{seq}.{self.rng.getrandbits(48):012x}"
+        self.made[id] = rule.Block(id, account, seq, prev.id if prev else "", kind, to, amount, source, 0, "", 0, 0)
+        self.by[id], self.knew[id] = by, self.counted[valley]
+        self.held[valley].add(id)
+        if note:
+            self.notes[id] = note
+        return self.made[id]
+
+    def enrol(self, account):
+        id = self.add("owner", 0, account, None, "open").id
+        for held in self.held:
+            held.add(id)
+
+    def sign(self, phone, *body, **more):
+        head = self.view(phone.valley).chain[phone.account][-1]
+        block = self.add("owner", phone.valley, phone.account, head, *body, **more)
+        phone.disk.add(block.id)
+        return block
+
+    # The network
+
+    def carry(self, ids, valley, sources=True):
+        ids, done = list(ids), set()
+        while ids:
+            if (id := ids.pop()) in self.made and id not in done:
+                done.add(id)
+                ids += [self.made[id].prev, self.made[id].source if sources else ""]
+        self.held[valley] |= done
+
+    def bring_checkpoints(self, source, valley):
+        for ids in self.checkpoints[self.counted[valley] : self.counted[source]]:
+            self.held[valley] |= set(ids)
+        self.counted[valley] = max(self.counted[valley], self.counted[source])
+
+    def walker(self):
+        source, valley = self.rng.sample(range(3), 2)
+        whole = not self.hostile or self.rng.random() < 0.5
+        self.carry([id for id in sorted(self.held[source]) if whole or self.rng.random() < 0.2], valley, sources=False)
+        if whole:
+            self.bring_checkpoints(source, valley)
+
+    def heal(self):
+        self.held, self.counted = [set(self.made) for _ in range(3)], [len(self.checkpoints)] * 3
+
+    # The ledger
+
+    def checkpoint(self, ids):
+        if ids:
+            self.checkpoints.append(ids)
+            self.counted[0] = len(self.checkpoints)
+            self.anchor |= {id: self.made[id]._replace(anchored=self.counted[0]) for id in ids}
+        return bool(ids)
+
+    def propose(self):
+        view, stopped, unsure, chosen = self.view(0), set(), set(), {}
+        for b in rule.causal_order({b.id: b for account in sorted(view.chain) for b in view.chain[account]}):
+            source, verdict = view.results.get(b.source), view.results[b.id].verdict
+            if source and not source.final and b.source not in chosen:
+                unsure.add(b.account)
+                if source.moved and view.results[b.id].moved:
+                    stopped.add(b.account)
+            if not b.anchored:
+                if b.kind == "send" and (verdict == "waiting" or verdict == "unfunded" and b.account in unsure):
+                    stopped.add(b.account)
+                if b.account not in stopped:
+                    chosen[b.id] = None
+        return list(chosen)
+
+    def force(self):
+        view = self.view(0)
+        order = rule.causal_order({b.id: b for account in sorted(view.chain) for b in view.chain[account]})
+        ids = [b.id for b in order if not b.anchored][:1]
+        self.forced |= set(ids)
+        return self.checkpoint(ids)
+
+    def impatience(self):
+        """One account's chain reaches the ledger without its sources, and the agency forces its waiting send."""
+        for account in self.rng.sample(sorted(self.addresses), 5):
+            self.carry([id for id, b in self.made.items() if b.account == account], 0, sources=False)
+            self.settle()
+            view = self.view(0)
+            for b in [b for b in view.chain[account] if not b.anchored][:1]:
+                if b.kind == "send" and view.results[b.id] == rule.WAITING:
+                    self.forced.add(b.id)
+                    return self.checkpoint([b.id])
+
+    def settle(self):
+        while self.checkpoint(self.propose()):
+            pass
+        for account, (heir, valley) in list(self.closings.items()):
+            if valley == 0 or self.counted[valley] == self.counted[0] or self.rng.random() < 0.3:
+                del self.closings[account]
+                self.execute(account, [("close", heir, 0, "", None)])
+                self.seen["closings"] += 1
+        for account in list(self.view(0).heir):
+            while steps := self.view(0).estate(account):
+                self.execute(account, steps)
+
+    def execute(self, account, steps):
+        head, ids = [b for b in self.view(0).chain[account] if b.anchored][-1], []
+        for step in steps:
+            head = self.add("ledger", 0, account, head, *step)
+            ids.append(head.id)
+        self.checkpoint(ids)
+
+    # An honest wallet
+
+    def debts(self, view, account, ask):
+        """What is due. Then, if she is there to ask, look-alikes and the late payments of her closed accounts."""
+        if (debts := view.due(account)) or not ask:
+            return debts
+        known, hers = self.addresses[account[0]], lambda id: self.by[id] == "owner"
+        for old in reversed(known[: known.index(account) + 1]):
+            if old != account and old not in view.heir:
+                break
+            thiefs = Counter(view.price(b) for b in view.chain[old] if self.by[b.id] == "cheat")
+            debts += view.lost_debts(
+                old, lambda price, old=old, thiefs=thiefs: self.purchases[old, *price] + thiefs[price], hers
+            )
+            debts += [(send, cents) for send, cents in view.due_short(old) if hers(send.id)]
+        return debts
+
+    def repay(self, phone, send, cents):
+        return self.sign(phone, "send", send.to, cents, note=Note(send.id, self.view(phone.valley).price(send)[1]))
+
+    def tend(self, phone, ask=False):
+        """Claims, and then repays. Returns whether she may go on to pay."""
+        account, view = phone.account, self.view(phone.valley)
+        if not view.admits_signature(view.chain[account][-1]):
+            return False
+        head = view.chain[account][-1]
+        for send in view.unclaimed(account):
+            if send.anchored or not view.needs_finality(send):
+                head = self.add("owner", phone.valley, account, head, "receive", source=send.id)
+                phone.disk.add(head.id)
+        while not (view := self.view(phone.valley)).is_stopped(account):
+            if account == AGENCY or not view.balance(account) or not (debts := self.debts(view, account, ask)):
+                return True
+            send, cents = debts[0]
+            self.repay(phone, send, min(cents, view.balance(account)))
+            self.seen["repayments"] += 1
+        return False
+
+    def tap(self, phone):
+        """She chooses to pay an excused debt. Only final money may, so that the repayment cannot bounce."""
+        if self.tend(phone):
+            view = self.view(phone.valley)
+            sure = view.balance(phone.account) - sum(
+                view.results[b.id].moved
+                for b in view.chain[phone.account]
+                if b.source and not view.results.get(b.source, rule.WAITING).final
+            )
+            for send, cents in list(up_to(sure, view.short_debts(phone.account)))[:1]:
+                self.tapped.add(self.repay(phone, send, cents).id)
+                self.seen["taps"] += 1
+
+    def pay(self, phone, key=None, to=None, amount=None):
+        """Signs a retry of the order `key`, or the new order given, or a random one. Returns the send, if any."""
+        account, retry = phone.account, key is not None
+        if retry:
+            _, to, amount = self.orders[key]
+        elif not to:
+            person = self.rng.choice([who for who in [*self.addresses, *self.cheats] if who != account[0]])
+            known = self.addresses.get(person, [person])
+            to, amount = self.rng.choice(known) if self.hostile else known[-1], self.rng.choice(PRICES)
+        if key in phone.keys or not self.tend(phone, self.rng.random() < 0.3):
+            return
+        view = self.view(phone.valley)
+        if retry:
+            earlier = [
+                b
+                for b in view.chain[account] + view.losers[account]
+                if b.kind == "send" and view.price(b) == (to, amount)
+            ]
+            if BREAK == "by-amount":
+                earlier = [b for b in view.chain[account] if (b.to, b.amount) == (to, amount)]
+            if any(b.id not in phone.keys.values() for b in earlier):
+                self.seen["retries refused as maybe paid"] += 1
+                return
+        if amount > view.balance(account) - view.held_back(account):
+            self.seen["orders refused"] += not retry
+            return
+        if not retry:
+            key = len(self.orders)
+            self.orders.append((account, to, amount))
+            self.purchases[account, to, amount] += 1
+        self.seen["retries signed again" if retry else "orders"] += 1
+        phone.keys[key] = self.sign(phone, "send", to, amount).id
+        return self.made[phone.keys[key]]
+
+    def move(self, phone, valley):
+        source, phone.valley = phone.valley, valley
+        self.carry(phone.disk, valley)
+        self.bring_checkpoints(source, valley)
+
+    def fault(self, phone):
+        """She comes back among strangers with an empty or an old disk, and the client retries its last orders."""
+        rng, old = self.rng, phone.account
+        disk, keys = rng.choice([((), ()), *self.backups[old]])
+        new = Phone(old, rng.randrange(3), disk, keys)
+        if not self.hostile or rng.random() < 0.8:
+            self.phones.remove(phone)
+        self.phones.append(new)
+        self.carry(new.disk, new.valley)
+        self.seen["lost disks"] += 1
+        for key in [key for key, order in enumerate(self.orders) if order[0] == old][-2:]:
+            if rng.random() < 0.3:
+                self.pay(new, key)
+
+    def successor(self, old):
+        known = self.addresses[old[0]]
+        known.append(f"{old[0]}{len(known)}")
+        self.enrol(known[-1])
+        return known[-1]
+
+    def lose_key(self, phone):
+        old, valley = phone.account, self.rng.randrange(3)
+        self.phones = [p for p in self.phones if p.account != old] + [Phone(self.successor(old), valley)]
+        self.closings[old] = self.phones[-1].account, valley
+        if self.rng.random() < 0.6:
+            self.stolen.add(old)
+
+    def vanish(self, phone):
+        """She never comes back."""
+        if len({p.account for p in self.phones}) > 3:
+            self.phones = [p for p in self.phones if p.account != phone.account]
+            self.gone.add(phone.account)
+
+    # The agency, whose folder gets lost too
+
+    def allowance(self, view, old):
+        """The most that the agency pays for a closed account: what that has forwarded, and the cap."""
+        return self.cap + sum(
+            b.amount for b in view.chain[old] if self.by[b.id] == "ledger" and AGENCY in view.heirs(old)
+        )
+
+    def run_agency(self, grants=frozenset()):
+        """Pays these grants, and those of its own that have lost. Then it compensates, and pays out forfeits."""
+        phone = self.agency
+        if not self.tend(phone):
+            return
+        self.granted |= grants
+        lost = {
+            (self.names[b.id], b.to)
+            for b in self.view(phone.valley).losers[AGENCY]
+            if b.id in self.names and BREAK != "lists-only"
+        }
+        for name, to in sorted(grants | lost):
+            chain = self.view(phone.valley).chain[AGENCY]
+            if (name, to) not in (phone.keys if BREAK == "unnamed" else {(self.names.get(b.id), b.to) for b in chain}):
+                phone.keys[name, to] = self.sign(phone, "send", to, 10).id
+                self.names[phone.keys[name, to]] = name
+        for old in list(self.view(phone.valley).heir):
+            view = self.view(phone.valley)
+            paid = [b for b in view.chain[AGENCY] if view.named(b).startswith(old + ".")]
+            debts = view.due(old) + view.stuck(old) if [*view.heirs(old)][-1] == AGENCY else []
+            if old in self.stolen and AGENCY not in view.heirs(
+                old
+            ):  # a person's decision, on sends that the heir has disowned
+                debts = [
+                    (b, b.amount)
+                    for b in view.losers[old]
+                    if self.by[b.id] == "cheat" and b.kind == "send" and b.id not in map(view.named, paid)
+                ]
+            for send, cents in up_to(self.allowance(view, old) - sum(b.amount for b in paid), debts):
+                self.repay(phone, send, cents)
+                self.seen["compensations"] += 1
+        view = self.view(phone.valley)
+        for id in sorted(id for id, result in view.results.items() if result.forfeited):
+            send = view.blocks[id]
+            if all(
+                view.results[b.id].final or not view.results[b.id].moved for b in view.chain[send.account][: send.seq]
+            ):
+                lacking = min(view.results[id].forfeited, send.amount - view.results[id].moved - view.repaid(send))
+                if (cents := lacking - sum(b.amount for b in view.chain[AGENCY] if self.forfeits.get(b.id) == id)) > 0:
+                    self.forfeits[self.sign(phone, "send", send.to, cents).id] = id
+                    self.seen["forfeits paid out"] += 1
+
+    # Cheats, their mules, and thieves
+
+    def cheat(self):
+        rng = self.rng
+        account, valley = rng.choice(self.cheats + sorted(self.stolen)), rng.randrange(3)
+        view = self.view(valley)
+        own = view.chain[account] + view.losers[account]
+        prev, roll = rng.choice(own) if rng.random() < 0.3 else view.chain[account][-1], rng.random()
+        if not view.admits_signature(prev):
+            self.seen["blocks refused after a close"] += 1
+            return
+        for send in view.unclaimed(account):
+            prev = self.add("cheat", valley, account, prev, "receive", source=send.id)
+        sends, anyone = [b for b in own if b.kind == "send"], [*self.addresses, *self.cheats]
+        if roll < 0.1:
+            source = rng.choice([f"Y.99.invented{len(self.made)}", *(b.id for b in view.inbox[account])])
+            self.add("cheat", valley, account, prev, "receive", source=source)
+        elif roll < 0.35 and sends and account in self.cheats:
+            send = rng.choice(sends)
+            to, cents = rng.choice((send.to, send.to, rng.choice(anyone))), rng.choice((1, send.amount))
+            self.add(
+                "cheat",
+                valley,
+                account,
+                prev,
+                "send",
+                to,
+                cents,
+                note=Note(send.id, rng.choice((send.amount, send.amount, 5))),
+            )
+        else:
+            self.offer(self.add("cheat", valley, account, prev, "send", rng.choice(anyone), rng.choice(PRICES)), valley)
+
+    def offer(self, send, valley):
+        """An honest payee hands over goods if her node calls the money clean."""
+        view = self.view(valley)
+        if sold := send.to in self.addresses and view.is_clean(send, view.is_flagged):
+            self.sales.append((send, view))
+        return sold
+
+    def cascade(self):
+        """A cheat's losing send passes through honest hands, each of which spends nearly all that it has."""
+        rng, valley, cheat = self.rng, self.rng.choice((1, 2)), self.rng.choice(self.cheats)
+        hands = rng.choices(self.phones, k=rng.randint(2, 5))
+        for phone in hands:
+            self.move(phone, valley)
+        head, cents = self.view(valley).chain[cheat][-1], self.view(valley).balance(cheat)
+        if not cents or cheat in self.view(0).heir:
+            return
+        self.offer(self.add("cheat", valley, cheat, head, "send", hands[0].account, cents), valley)
+        for payer, payee in pairwise(hands):
+            if payer.account != payee.account and self.tend(payer):
+                self.pay(
+                    payer, None, payee.account, max(1, self.view(valley).balance(payer.account) - rng.randrange(3))
+                )
+        self.carry([self.add("cheat", 0, cheat, head, "send", cheat, 1).id], 0)
+        self.settle(), self.carry(self.held[valley], 0), self.settle()
+        for phone in hands:
+            if rng.random() < 0.3:
+                self.bring_checkpoints(0, phone.valley), self.tap(phone)
+
+    def ring(self):
+        """X's money goes through mules to a stall, on a branch that will lose. Then they try to get everybody cleared.
+
+        W is a key that they have given up. Its worthless sends make the others look like victims.
+        """
+        rng, valley, cents = self.rng, self.rng.choice((1, 2)), self.rng.choice(PRICES)
+        if set(self.cheats) & set(self.view(0).heir):
+            return
+        self.bring_checkpoints(0, valley)
+        heads = {who: self.view(0).chain[who][-1] for who in self.cheats}
+
+        def sign(where, who, *body, **more):
+            heads[who] = self.add("cheat", where, who, heads[who], *body, **more)
+            self.carry([heads[who].id], where)
+            return heads[who]
+
+        def trick(where, who):
+            for roll in rng.choices(range(10), k=2):
+                if roll < 3:
+                    sign(where, who, "receive", source=sign(where, "W", "send", who, 99).id)
+                elif roll == 5:
+                    sign(where, who, "receive", source=f"W.0.dead{len(self.made)}")
+                elif roll == 3:
+                    sign(where, who, "send", rng.choice(self.cheats), cents)
+                elif roll == 4 and rng.random() < 0.2:
+                    sign(where, who, "receive", source=f"W.999.invented{len(self.made)}")
+
+        def empty(where, who):
+            if left := self.view(where).balance(who):
+                sign(where, who, "send", "X", left)
+
+        for send in self.view(0).unclaimed("X"):
+            sign(0, "X", "receive", source=send.id)
+        for who in "WYZ":
+            empty(0, who)
+        fork, path = heads["X"], ["X", *rng.choices("YZ", k=rng.randrange(4)), rng.choice(list(self.addresses))]
+        for payer, payee in pairwise(path):
+            fake = Note(heads[payer].id, cents) if payee in self.cheats and rng.random() < 0.1 else None
+            send = sign(valley, payer, "send", payee, cents, note=fake)
+            if payee in self.cheats:
+                trick(valley, payee), sign(valley, payee, "receive", source=send.id), trick(valley, payee)
+        self.offer(send, valley)
+        loser, heads["X"] = heads["X"], fork
+        sign(0, "X", "send", "X", rng.choice((1, 1, self.view(0).balance("X") or 1)))
+        trick(0, "X")
+        sign(0, "X", "send", loser.to, cents, note=rng.choice((None, Note(loser.id, cents))))
+        self.settle(), self.carry([head.id for head in heads.values()], 0), self.settle()
+        for mule in path[1:-1]:
+            view = self.view(0)
+            heads[mule] = view.chain[mule][-1]
+            if mule not in view.heir and rng.random() < 0.8:
+                for send in view.unclaimed(mule):
+                    sign(0, mule, "receive", source=send.id)
+                for send, owed in view.short_debts(mule):
+                    if send.to not in self.cheats:
+                        if rng.random() < 0.7:
+                            continue
+                        empty(0, mule)
+                    sign(0, mule, "send", send.to, owed, note=Note(send.id, view.price(send)[1]))
+                self.settle()
+
+    def run(self):
+        rng = self.rng
+        events = {
+            "pay": 40,
+            "tend": 8,
+            "move": 4,
+            "walker": 7,
+            "settle": 8,
+            "backup": 4,
+            "fault": 7 if self.hostile else 3,
+            "retry": 3,
+        }
+        if self.hostile:
+            events |= {
+                "cheat": 14,
+                "lose key": 1.5,
+                "agency": 5,
+                "impatience": 6 * self.forces,
+                "close cheat": 0.7,
+                "ring": 4 * bool(self.cheats),
+                "cascade": 2 * bool(self.cheats),
+                "tap": 3,
+                "vanish": 0.7,
+            }
+            events["cheat"] = rng.choice((0, 14, 14))  # a careful ring makes no noise
+        for event in rng.choices(list(events), list(events.values()), k=rng.randint(30, 110)):
+            phone = rng.choice(self.phones)
+            if event == "pay":
+                self.pay(phone)
+            elif event == "tend":
+                self.tend(phone, True)
+            elif event == "move":
+                self.move(phone, rng.randrange(3))
+            elif event == "backup":
+                self.backups[phone.account].append((set(phone.disk), dict(phone.keys)))
+            elif event == "fault":
+                self.fault(phone)
+            elif event == "retry" and (keys := [k for k, order in enumerate(self.orders) if order[0] == phone.account]):
+                self.pay(phone, rng.choice(keys))
+            elif event == "cheat" and (self.cheats or self.stolen):
+                self.cheat()
+            elif event == "lose key":
+                self.lose_key(phone)
+            elif event in ("tap", "vanish"):
+                getattr(self, event)(phone)
+            elif event == "close cheat" and self.cheats and "X" not in self.view(0).heir:
+                self.closings["X"] = AGENCY, 0
+            elif event == "agency":
+                if rng.random() < 0.4:
+                    self.agency = Phone(AGENCY, rng.randrange(3))
+                self.run_agency({(rng.choice("pq"), who) for who in rng.sample(list(self.addresses), 2)})
+            elif event in ("walker", "settle", "impatience", "ring", "cascade"):
+                getattr(self, event)()
+            if self.hostile:
+                self.check_never_twice(phone.valley)
+        self.finish()
+
+    def finish(self):
+        self.heal()
+        self.closings = {account: (heir, 0) for account, (heir, _) in self.closings.items()}
+        for phone in [*self.phones, self.agency]:
+            phone.valley = 0
+        for _ in range(300):
+            before = len(self.made), len(self.checkpoints)
+            self.settle()
+            self.run_agency()
+            for phone in self.phones:
+                self.tend(phone, True)
+            if before == (len(self.made), len(self.checkpoints)) and not self.force():
+                return
+        raise AssertionError("it never comes to rest")
+
+    # The checks. They use the rig's own list of orders, and the rule's results, to judge what debts.py says.
+
+    def original(self, send):
+        send = self.made[self.forfeits.get(send.id, send.id)]
+        while send.id in self.notes:
+            send = self.made[self.notes[send.id].send]
+        return send
+
+    def paid(self, view, skip=lambda block: False):
+        """For each (payer, payee, amount): what has moved for it, from the payer, her heirs and the agency."""
+        paid = Counter()
+        for b in view.blocks.values():
+            if b.kind == "send" and (cents := view.results[b.id].moved) and not skip(b):
+                first = self.original(b)
+                if self.by[first.id] == "owner" and first.account != AGENCY:
+                    paid[first.account[0], first.to, first.amount] += cents
+        return paid
+
+    def ordered(self):
+        ordered = Counter()
+        for account, to, amount in self.orders:
+            ordered[account[0], to, amount] += amount
+        return ordered
+
+    def needs_finality(self, block):
+        """Whether it makes good a send that is not on a rival branch: a top-up, a forfeit or an heir's repayment."""
+        named = self.made.get(self.notes[block.id].send if block.id in self.notes else self.forfeits.get(block.id))
+        if named and named.account == block.account:
+            while block and block.id != named.id:
+                block = self.made.get(block.prev)
+        return bool(named and block)
+
+    def check_never_twice(self, valley):
+        view = self.view(valley)
+        if self.paid(view) - self.ordered():
+            # The one allowance: a node that lacks the checkpoint which rejected a send provisionally shows both.
+            def is_early(b):
+                return self.knew[b.id] > self.counted[valley] and self.needs_finality(b)
+
+            assert not self.paid(view, is_early) - self.ordered(), "an order was paid twice"
+            self.seen["stale views that provisionally showed both"] += 1
+        grants = Counter((self.names[b.id], b.to) for b in view.chain[AGENCY] if b.id in self.names)
+        assert max(grants.values(), default=0) <= 1, "a grant was paid twice"
+
+    def losses(self, view, accounts):
+        """What the claims of these accounts failed to bring, and what other sends have moved at the same prices."""
+
+        def order(send):
+            first = self.original(send)
+            return first.account, send.to, self.notes[send.id].face if send.id in self.notes else first.amount
+
+        claimed = {self.made[b.source] for who in accounts for b in view.chain[who] if b.source in self.made}
+        failed = {b.id: b for b in claimed if view.results[b.id].moved < b.amount}
+        orders = Counter(map(order, failed.values()))
+        came = sum(
+            view.results[b.id].moved for who in accounts for b in view.inbox[who] if orders[order(b)] > (b.id in failed)
+        )
+        return sum(b.amount - view.results[id].moved for id, b in failed.items()), came
+
+    def unpaid_sales(self, view):
+        for send, then in self.sales:
+            price, branch = view.price(send), view.branch(send)
+            bought = sum(b.amount for b, _ in self.sales if b.id in branch and view.price(b) == price)
+            sends = [
+                b
+                for b in view.chain[send.account] + view.heirs_blocks(send.account)
+                if b.kind == "send" and view.price(b) == price
+            ]
+            if send.id in {b.id for b in sends}:
+                bought, sends = send.amount, [b for b in sends if self.original(b).id == send.id]
+            if bought > -sum(rule.change(b, view.results[b.id]) for b in sends):
+                yield send, then
+
+    def check_end(self):
+        view, seen = self.view(0), self.seen
+        self.check_never_twice(0)
+        assert {(self.names[b.id], b.to) for b in view.chain[AGENCY] if b.id in self.names} == self.granted, (
+            "a grant was not paid"
+        )
+        rule.check({id: b._replace(**view.results[id]._asdict()) for id, b in view.blocks.items()})
+        unpaid = self.ordered() - self.paid(view)
+        seen["cents ordered"] += self.ordered().total()
+        seen["cents unpaid"] += unpaid.total()
+        seen["sales to cheats"] += len(self.sales)
+        wronged = 0
+        for who, known in self.addresses.items():
+            account, (failed, came) = known[-1], self.losses(view, known)
+            if view.balance(account) and account not in self.gone:
+                assert sum(cents for order, cents in unpaid.items() if order[0] == who) <= failed, (
+                    "a payee lacks money that the payer has"
+                )
+                assert not view.is_flagged(account), "a solvent honest owner is flagged"
+            if account not in self.gone and view.losers[account]:
+                seen["owners who forked"] += 1
+                seen["owners who forked, left in arrears"] += view.arrears(account) > 0
+                pairs = conflicts(view, account)
+                seen["owners who forked, and claimed one send on both branches"] += any(
+                    a.source and a.source == b.source for a, b in pairs
+                )
+                last = standing(view, self.counted[0], account)
+                assert not last.is_good or not is_risky(view, view.chain[account][-1], pairs, [last]), (
+                    "a good standing does not clear her"
+                )
+            if (
+                known == [who]
+                and not view.losers[who]
+                and any(view.shortfall(b) for b in view.chain[who] if b.kind == "send")
+            ):
+                taken = view.arrears(who) + sum(
+                    view.results[b.id].moved for b in view.chain[who] if b.id in self.notes and b.id not in self.tapped
+                )
+                seen["victims who never forked"] += 1
+                wronged += taken > came
+        seen["victims charged more than came back"] += wronged
+        for old in view.heir:
+            assert not view.balance(old) and not view.unclaimed(old), "money is stuck in a closed account"
+            kinds = [b.kind for b in view.chain[old]]
+            assert all(self.by[b.id] == "ledger" for b in view.chain[old][kinds.index("close") :]), "a closed key spent"
+            assert sum(b.amount for b in view.chain[AGENCY] if view.named(b).startswith(old + ".")) <= self.allowance(
+                view, old
+            ), "over the cap"
+        for send, then in self.unpaid_sales(view):
+            seen["sales to cheats, unpaid"] += 1
+            assert not then.is_clean(send, view.is_flagged), "goods were taken, and it cost no key"
+        assert not wronged, "a victim was charged more than came back to her"
+
+    def check_made_whole(self):
+        """With no tap, everybody is paid once the agency has closed all cheats and absentees, and paid what
+        is due from them."""
+        if self.stolen or any(self.view(0).losers[old] for who in self.gone for old in self.addresses[who[0]]):
+            return  # disowned sends and an absent owner's look-alikes need a person
+        seen, self.seen, self.cap = self.seen, Counter(), 10**6
+        self.closings = {who: (AGENCY, 0) for who in [*self.cheats, *sorted(self.gone)] if who not in self.view(0).heir}
+        for known in self.addresses.values():
+            self.sign(self.agency, "send", known[-1], 1000)
+        self.finish()
+        self.seen = seen
+        assert self.paid(self.view(0)) == self.ordered(), "compensation did not reach the last bearer exactly once"
+        seen["worlds made whole"] += 1
+
+    def check_any_order(self):
+        """A stranger gets all blocks and checkpoints in a random order."""
+        rng, end, places, may_flip = self.rng, self.view(0).results, Counter(map(rule.place, self.made)), set()
+        for b in self.made.values():
+            if places[rule.place(b.id)] > 1 or b.id in self.forced or {b.prev, b.source} & may_flip:
+                may_flip.add(b.id)
+        spread = rng.choice((5, 30, 1000))
+        arrival = [id for _, id in sorted((n + rng.gauss(0, spread), id) for n, id in enumerate(self.made))]
+        before, counted = {}, 0
+        for count in sorted(rng.choices(range(len(arrival)), k=8)) + [len(arrival)]:
+            held = set(arrival[:count])
+            while (
+                counted < len(self.checkpoints)
+                and held >= set(self.checkpoints[counted])
+                and (count == len(arrival) or rng.random() < 0.9)
+            ):
+                counted += 1
+            view = self.judge(arrival[:count], counted)
+            results, total = view.results, 0
+            assert self.judge(rng.sample(arrival[:count], count), counted).results == results, "order matters"
+            for chain in view.chain.values():
+                balance, decided = 0, [b.seq for b in chain if results[b.id] != rule.WAITING]
+                assert len(decided) == len(set(decided)), "two winners"
+                for b in chain:
+                    balance += rule.change(b, results[b.id])
+                    assert balance >= 0, "negative"
+                    assert not (b.source and results[b.id].moved) or results[b.source].verdict != "lost", (
+                        "a loser was received"
+                    )
+                total += balance
+            claimed = {b.source for b in view.blocks.values() if results[b.id].moved}
+            total += sum(
+                results[b.id].forfeited + results[b.id].moved * (b.id not in claimed)
+                for b in view.blocks.values()
+                if b.kind == "send"
+            )
+            assert total == sum(results[b.id].moved for b in view.blocks.values() if b.kind == "mint"), (
+                "money was made or lost"
+            )
+            for id, result in results.items():
+                assert not result.final or result[:3] == end[id][:3], "final was undone"
+                assert (
+                    id in may_flip or before.get(id, rule.WAITING) == rule.WAITING or before[id][::2] == result[::2]
+                ), "a flip with no rival"
+            before = results
+        assert before == end, "two nodes differ"
+
+
+if __name__ == "__main__":
+    seen: Counter[str] = Counter()
+    first, count, failed = int(sys.argv[1]), int(sys.argv[2]), defaultdict(list)
+    for seed in range(first, first + count):
+        try:
+            world = World(seed, seen, hostile="honest" not in sys.argv)
+            world.run()
+            world.check_end()
+            world.check_any_order()
+            world.check_made_whole()
+            seen["blocks"] += len(world.made)
+            seen["forced"] += len(world.forced)
+        except (AssertionError, rule.Wrong) as wrong:
+            failed[str(wrong)[:60]].append(seed)
+    print(BREAK or "checked", dict(sorted(seen.items())))
+    for what, seeds in failed.items():
+        print(f"BROKEN in {len(seeds)} of {count}: {what}", seeds[:6])
+    sys.exit(bool(failed))
