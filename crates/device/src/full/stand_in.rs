@@ -481,6 +481,11 @@ impl<D: Disk> Device<D> {
         self.full().is_some_and(|full| full.stand_in.is_some())
     }
 
+    /// The stand-in that it runs, even if that does not serve her yet.
+    pub fn stand_in_wallet(&self) -> Option<&LightWallet> {
+        Some(&self.full()?.stand_in.as_ref()?.light.wallet)
+    }
+
     /// Changes whenever the owner's history begins again from another store.
     pub fn store_changes(&self) -> u32 {
         self.full().map_or(0, |full| full.stand_ins.changes)
