@@ -13,6 +13,7 @@ mod cut_off_stall;
 mod delivery;
 mod earlier_finality;
 mod errands;
+mod final_payments;
 mod floor;
 mod floor_attacks;
 mod fourth_audit;

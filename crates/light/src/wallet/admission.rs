@@ -177,6 +177,7 @@ impl LightWallet {
         self.review(clock, is_starting);
         for account in Vec::from_iter(self.held().addresses()) {
             self.note_cheating(account);
+            self.note_settled_tips(account);
             self.watch_tips(clock, account);
             self.book_first_offer(clock, account);
         }

@@ -22,6 +22,8 @@ const SHARE: usize = 4;
 /// So many items of each list are kept of the owner's leaf, and of a carried one.
 const OWN_ITEMS: usize = 256;
 const CARRIED_ITEMS: usize = 16;
+/// A payer's settled blocks are kept only if they take no more than this.
+const CUSTOMER_BYTES: usize = 16 << 10;
 
 pub(super) struct Holdings {
     pub held: PartialLattice,
@@ -74,6 +76,8 @@ pub(super) struct Owned<'a> {
     pub linked: BTreeSet<BlockId>,
     /// Whether a certified node has said that a block is final.
     pub is_called_final: &'a dyn Fn(&BlockId) -> bool,
+    /// An account's last anchored send to her.
+    pub last_income_from: &'a dyn Fn(Address) -> Option<BlockId>,
 }
 
 /// How much of each kind of room is in use, in bytes.
@@ -342,7 +346,7 @@ impl Holdings {
         let mut accounts: Vec<Address> = held.addresses().collect();
         accounts.sort_by_key(|account| Reverse(self.touched.get(account)));
         let end = builder.bytes() + most;
-        for account in accounts_sources_first(held, accounts) {
+        for account in accounts_sources_first(held, accounts.clone()) {
             let Some(newest) = held.newest(&account) else { continue };
             let account_end = end.min(builder.bytes() + most / SHARE);
             let mut add = |add: &dyn Fn(&mut Builder<PartialLattice>) -> Result<(), TooLarge>| {
@@ -352,6 +356,13 @@ impl Holdings {
             for tip in held.tips(account).filter(|tip| !(owned.is_called_final)(tip)) {
                 // The way from a carried block to its leaf is what brings finality back to a village that is cut off.
                 add(&|builder| if held.is_anchored(&tip) { builder.add_links(&tip) } else { builder.add_chain(&tip) });
+            }
+        }
+        // A customer who comes back on an old disk must be shown her last payment here, or she would sign over it.
+        for send in accounts.into_iter().filter_map(owned.last_income_from) {
+            if held.holds(&send) && held.covered_since(&send).is_none() {
+                let room = end.saturating_sub(builder.bytes()).min(CUSTOMER_BYTES);
+                _ = builder.whole(room, |builder| builder.add_chain(&send));
             }
         }
     }

@@ -2,6 +2,7 @@
 //! has taken it in. After that only its entry is. Those of her own sends are never forgotten, since any may be retried.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use kestrel_lattice::{Address, Amount, BlockId, Body, Hash, Keyring, Verdict};
 use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
@@ -52,6 +53,8 @@ pub(super) struct Payments {
     open: BTreeSet<BlockId>,
     /// The closed payments to her that may be forgotten, by number. One that cost her money counts against her limit, and stays.
     forgettable: BTreeSet<u32>,
+    /// The payments to her whose sends are anchored.
+    settled_incomes: BTreeSet<BlockId>,
     /// Those for which [`Payments::brings_nothing`] holds.
     worthless: BTreeSet<BlockId>,
     /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
@@ -107,6 +110,7 @@ impl Payments {
             by_number: BTreeMap::new(),
             open: BTreeSet::new(),
             forgettable: BTreeSet::new(),
+            settled_incomes: BTreeSet::new(),
             worthless: BTreeSet::new(),
             unproved_claims: BTreeSet::new(),
             unseen: BTreeSet::new(),
@@ -136,6 +140,20 @@ impl Payments {
     pub fn sent_from(&self, seq: u32) -> impl Iterator<Item = (&BlockId, &Entry)> {
         let first = BlockId { account: self.owner, seq, hash: Hash::default() };
         self.entries.range(first..).take_while(|(send, _)| send.account == self.owner)
+    }
+
+    /// One payer's anchored sends to the owner that have these sequence numbers.
+    pub fn settled_incomes(
+        &self,
+        payer: Address,
+        seqs: RangeInclusive<u32>,
+    ) -> impl DoubleEndedIterator<Item = BlockId> {
+        let first = BlockId { account: payer, seq: *seqs.start(), hash: Hash::default() };
+        self.settled_incomes.range(first..=BlockId { account: payer, seq: *seqs.end(), hash: Hash::MAX }).copied()
+    }
+
+    pub fn is_settled_income(&self, send: &BlockId) -> bool {
+        self.settled_incomes.contains(send)
     }
 
     pub fn open_entries(&self) -> impl DoubleEndedIterator<Item = (&BlockId, &Entry)> {
@@ -592,6 +610,8 @@ impl Payments {
         }
         put(&mut self.open, send, entry.closed_at.is_none());
         put(&mut self.worthless, send, brings_nothing);
+        let is_anchored = entry.judgement.is_final && entry.judgement.verdict != Verdict::Lost;
+        put(&mut self.settled_incomes, send, is_incoming && is_anchored);
         let is_unproved_claim = is_incoming
             && entry.claim.is_some()
             && entry.judgement.verdict != Verdict::Applied
@@ -818,6 +838,7 @@ impl Payments {
             }
             self.unlisted.remove(&entry.number);
             self.unseen.remove(&send);
+            self.settled_incomes.remove(&send);
             self.is_reset = true;
         }
     }

@@ -97,6 +97,10 @@ impl Chains for LightChains<'_> {
         self.held().root(number).map_or_else(|| self.date_of_open(account), |root| Some(root.minute))
     }
 
+    fn is_superseded(&self, source: BlockId) -> bool {
+        self.0.is_superseded_source(&source)
+    }
+
     fn terms(&self, send: BlockId) -> (u32, u64) {
         (send.seq, self.held().judge_block(&send).moved)
     }

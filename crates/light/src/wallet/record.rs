@@ -114,6 +114,7 @@ impl LightWallet {
             open: Vec::new(),
             linked: BTreeSet::from([self.payments.memory.read_to]),
             is_called_final: &|id| self.watches.is_called_final(id),
+            last_income_from: &|payer| self.payments.settled_incomes(payer, 0..=u32::MAX).next_back(),
         };
         for (send, entry) in self.payments.open_entries() {
             owned.open.push(*send);

@@ -63,6 +63,15 @@ impl LightWallet {
         }
     }
 
+    /// A tip that the history lists as a final payment need not be delivered again after a restart.
+    pub(super) fn note_settled_tips(&mut self, account: Address) {
+        for tip in self.holdings.held.tips(account) {
+            if self.payments.is_settled_income(&tip) && !self.holdings.is_witnessed(&tip) {
+                self.watches.called_final.insert(tip);
+            }
+        }
+    }
+
     /// The owner's leaf shows only part of its lists. If that leaves a payment open, the next query asks about it.
     pub(super) fn ask_about_covered_payments(&mut self) {
         for (send, entry) in self.payments.open_entries() {

@@ -32,6 +32,8 @@ pub struct Funds {
     pub origin: Origin,
     /// On a light wallet, the date of the oldest proof that it rests on, in minutes since 1970.
     pub proof_date: Option<u32>,
+    /// Whether it needs the money of a send for which [`Chains::is_superseded`] holds.
+    pub has_superseded_source: bool,
 }
 
 /// Where the money of a send comes from. The worst comes last.
@@ -65,6 +67,11 @@ pub trait Chains {
     /// [`Funds::proof_date`] for one replayed send, its sources aside.
     fn proof_date(&self, _send: Self::Send, _start: Self::Start) -> Option<u32> {
         None
+    }
+
+    /// Whether later settled blocks of its payer speak against a provisional source, though they prove no verdict.
+    fn is_superseded(&self, _source: Self::Send) -> bool {
+        false
     }
 
     /// Whether all provisional money is clean, wherever it comes from. It is asked when the budget has run out.
@@ -147,6 +154,7 @@ struct Replay<S> {
     shortfall: Origin,
     /// [`Funds::proof_date`] of the receives that it has drawn on.
     proof_date: Option<u32>,
+    has_superseded_source: bool,
 }
 
 impl<C: Chains> Search<C> {
@@ -200,8 +208,8 @@ impl<C: Chains> Search<C> {
         let replay = self.replays.get(&start).filter(|replay| replay.next_seq == seq);
         let (settled, proof_date) = (replay.map_or(0, |it| it.settled.min(moved)), self.chains.proof_date(send, start));
         match self.chains.has_nothing_to_find() {
-            true => Funds { settled, clean: moved, origin: Origin::Clean, proof_date },
-            false => Funds { settled, clean: settled, origin: Origin::Untraced, proof_date },
+            true => Funds { settled, proof_date, ..Funds::granted(moved) },
+            false => Funds { settled, clean: settled, proof_date, ..Funds::none(Origin::Untraced) },
         }
     }
 
@@ -226,7 +234,8 @@ impl<C: Chains> Search<C> {
                 if replay.clean < moved
                     && let Some(&(cents, _, source)) = replay.spare.peek()
                 {
-                    let Lookup::Known(funds) = self.known(source) else { return Some(source) };
+                    let Lookup::Known(mut funds) = self.known(source) else { return Some(source) };
+                    funds.has_superseded_source |= self.chains.is_superseded(source);
                     let (_, sent) = self.chains.terms(source);
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds, sent.saturating_sub(cents)));
                     return None;
@@ -259,7 +268,7 @@ impl Funds {
 
     /// Of a send that has no clean money.
     pub fn none(origin: Origin) -> Self {
-        Self { settled: 0, clean: 0, origin, proof_date: None }
+        Self { settled: 0, clean: 0, origin, proof_date: None, has_superseded_source: false }
     }
 }
 
@@ -275,6 +284,7 @@ impl<S: Ord> Replay<S> {
             has_waiting_receive: false,
             shortfall,
             proof_date: None,
+            has_superseded_source: false,
         };
         late.into_iter().for_each(|(seq, step)| replay.receive(seq, step));
         replay
@@ -297,6 +307,7 @@ impl<S: Ord> Replay<S> {
         self.clean = self.clean.saturating_add(funds.clean.saturating_sub(lien));
         self.shortfall = self.shortfall.max(funds.origin);
         self.proof_date = oldest(self.proof_date, funds.proof_date);
+        self.has_superseded_source |= funds.has_superseded_source;
     }
 
     fn pay(&mut self, cents: u64, may_wait: bool) -> Funds {
@@ -305,6 +316,6 @@ impl<S: Ord> Replay<S> {
         self.was_short |= clean < cents;
         let clean = if may_wait { 0 } else { clean };
         let origin = if clean == cents { Origin::Clean } else { self.shortfall };
-        Funds { settled, clean, origin, proof_date: self.proof_date }
+        Funds { settled, clean, origin, proof_date: self.proof_date, has_superseded_source: self.has_superseded_source }
     }
 }
