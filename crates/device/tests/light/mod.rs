@@ -31,6 +31,7 @@ mod old_payments;
 mod pauses;
 mod reports;
 mod restarts;
+mod restored_stall;
 mod retries;
 mod returned_claims;
 mod roles;

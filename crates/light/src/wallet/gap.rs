@@ -72,6 +72,10 @@ impl LightWallet {
     fn read_page(&mut self, clock: &Clock, gap: Gap, page: &Run) {
         let undecided: BTreeSet<u32> = self.payments.open_own_blocks().map(|id| id.seq).collect();
         let blocks = Vec::from_iter(page.blocks(self.held().network()).filter(|(id, _)| id.seq > gap.after));
+        let sources = blocks.iter().filter_map(|(_, block)| block.source_id());
+        let claims = Vec::from_iter(sources.map(|send| (send.account, send.seq)));
+        self.payments.memory.note_old_claims(&claims);
+        self.records.push(Record::OldClaims(claims));
         for (id, block) in blocks.into_iter().rev() {
             self.losers.note_anchored(id);
             let send = match block.body {

@@ -1,14 +1,16 @@
 //! How much of her own chain the owner of a light wallet remembers, and so whether she can be sure that she has not
 //! claimed a send. Two receives of one send would brand her a cheat.
 //!
-//! A wallet that has lost its disk starts again from a leaf, which hides the claims before it. From then on she is sure
-//! only of a send that her own leaf lists as unclaimed, or that a leaf of its payer, at least as new, ends before.
+//! A wallet that has lost its disk starts again from a leaf, which hides her earlier blocks. Those are a [`Gap`], which she
+//! reads before she signs again. Until then she is sure only of a send that her own leaf lists as unclaimed, or that a leaf
+//! of its payer, at least as new, ends before.
 //!
-//! The leaf hides her earlier sends too. Those are a [`Gap`], which she reads before she signs again.
+//! The history has no room for every claim. But the wallet remembers how far along each payer's chain the claims outside the
+//! history reach, so any later send of that payer's is known to be new, however old its proof is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockId, Keyring};
+use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_proof::{PartialLattice, Prover};
 
 use super::gap::Gap;
@@ -25,6 +27,9 @@ pub(super) struct Memory {
     pub missing: Option<BlockId>,
     /// The blocks before `read_to` that her history does not reflect after all.
     pub gap: Option<Gap>,
+    /// By payer, the highest sequence number of a send that she has claimed in a gap, or that her history has forgotten.
+    /// None if her log had left out claims before it began to record this.
+    pub claimed_up_to: Option<BTreeMap<Address, u32>>,
 }
 
 /// What she has learned of her own chain.
@@ -40,12 +45,12 @@ pub(super) struct Reading {
 
 impl Memory {
     pub fn new(open: BlockId) -> Self {
-        Self { read_to: open, since: 0, missing: None, gap: None }
+        Self { read_to: open, since: 0, missing: None, gap: None, claimed_up_to: None }
     }
 
     /// A new ledger key has voided leaves that she has relied on.
     pub fn start_again(&mut self, open: BlockId) {
-        *self = Self { read_to: open, since: NO_ROOT, missing: None, gap: None };
+        (self.read_to, self.since, self.missing, self.gap) = (open, NO_ROOT, None, None);
     }
 
     /// The block of hers that she must be shown next. She signs nothing while there is one.
@@ -58,6 +63,22 @@ impl Memory {
         let ends_before =
             |proof: &kestrel_proof::AccountProof| proof.number >= self.since && proof.leaf.head.seq < send.seq;
         self.missing.is_none() && (self.since == 0 || held.leaves(&send.account).any(ends_before))
+    }
+
+    /// Whether she has read her whole chain, and any claim of this send would therefore be in her history.
+    pub fn follows_old_claims(&self, send: &BlockId) -> bool {
+        let Some(claimed_up_to) = &self.claimed_up_to else { return false };
+        let has_read_all = self.lacking().is_none() && self.since != NO_ROOT;
+        has_read_all && claimed_up_to.get(&send.account).is_none_or(|seq| *seq < send.seq)
+    }
+
+    /// Takes note of claims that her history may not keep. Each is named by its send's account and sequence number.
+    pub fn note_old_claims(&mut self, claims: &[(Address, u32)]) {
+        let Some(claimed_up_to) = &mut self.claimed_up_to else { return };
+        for &(payer, seq) in claims {
+            let highest = claimed_up_to.entry(payer).or_default();
+            *highest = seq.max(*highest);
+        }
     }
 
     /// She no longer remembers a payment that was over by the root with this number.

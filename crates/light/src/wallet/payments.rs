@@ -765,7 +765,9 @@ impl Payments {
 
     /// Whether it is sure that she has not claimed a send in some block that is not held.
     fn cannot_have_claimed(&self, held: &PartialLattice, send: &BlockId) -> bool {
-        self.memory.would_remember(held, send) || self.is_unclaimed_in_leaf(held, send) && self.memory.missing.is_none()
+        self.memory.would_remember(held, send)
+            || self.memory.follows_old_claims(send)
+            || self.is_unclaimed_in_leaf(held, send) && self.memory.missing.is_none()
     }
 
     /// The payee's receive of a send, unless it has lost. `known` may no longer be held.
@@ -835,6 +837,7 @@ impl Payments {
             if entry.claim.is_some() && entry.terms.is_none_or(|terms| terms.to == self.owner) {
                 // Her own leaf had taken the claim in, whatever newer roots others had shown her.
                 self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
+                self.memory.note_old_claims(&[(send.account, send.seq)]);
             }
             self.unlisted.remove(&entry.number);
             self.unseen.remove(&send);

@@ -59,6 +59,10 @@ pub enum Record {
     Reopened(BlockId),
     /// A new ledger key has voided the proof of this payment, which was not anchored. Only a compacted log needs to say so.
     VoidedProof(BlockId),
+    /// Every claim of the owner's is in her history so far. From here on, [`Record::OldClaims`] covers those that leave it.
+    TracksOldClaims,
+    /// She has claimed sends of these payers, up to these sequence numbers, that her history may lack.
+    OldClaims(Vec<(Address, u32)>),
 }
 
 impl Record {
@@ -145,6 +149,9 @@ impl LightWallet {
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));
         log.extend(self.payments.voided_proofs.iter().copied().map(Record::VoidedProof));
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
+        if let Some(claims) = &memory.claimed_up_to {
+            log.extend([Record::TracksOldClaims, Record::OldClaims(claims.clone().into_iter().collect())]);
+        }
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(statements.late);
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
@@ -182,6 +189,8 @@ impl LightWallet {
             Record::LostPage(last, page, is_relayed) => self.lost_pages.add(last, page, is_relayed),
             Record::Reopened(send) => _ = self.payments.reopened.insert(send),
             Record::VoidedProof(send) => _ = self.payments.voided_proofs.insert(send),
+            Record::TracksOldClaims => _ = self.payments.memory.claimed_up_to.get_or_insert_default(),
+            Record::OldClaims(claims) => self.payments.memory.note_old_claims(&claims),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
