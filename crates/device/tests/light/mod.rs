@@ -29,6 +29,7 @@ mod no_cure;
 mod offers;
 mod old_payments;
 mod pauses;
+mod proof_age;
 mod reports;
 mod restarts;
 mod restored_stall;

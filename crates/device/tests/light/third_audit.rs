@@ -42,9 +42,7 @@ fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
 }
 
 /// Anybody who has been to town can bring a state root and nothing else. No villager's proof is as new as that.
-/// This attack works: see "What remains" in docs/threat-model.md.
 #[test]
-#[should_panic(expected = "left: (Outdated, false)")]
 fn herald_a_bare_state_root_does_not_stop_a_cut_off_village_from_trading() {
     const PAYER: usize = 1;
     const STALL: usize = 2;

@@ -102,6 +102,7 @@ impl LightWallet {
     /// Takes a state root from any neighbour.
     pub fn hear_root(&mut self, root: StateRoot) {
         if self.root.is_none_or(|known| root.number > known.number) && root.is_authentic(self.held().network()) {
+            self.note_residents_before(&root);
             self.root = Some(root);
             self.records.push(Record::Root(root));
             self.revision += 1;

@@ -20,7 +20,7 @@ use kestrel_lattice::{Address, BlockId, Hash, Keyring};
 use kestrel_proof::Changes;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use super::view::OUTDATED_MINUTES;
+use super::proof_age::OUTDATED_MINUTES;
 use super::{LightWallet, Record};
 use crate::message::MOST_ERRANDS;
 use crate::{Destination, Errand, ErrandKind, Exchange, Item, Message};
@@ -132,6 +132,13 @@ impl ErrandLists {
     /// The accounts to fetch leaves for, the most urgent first.
     pub fn accounts(&self) -> impl Iterator<Item = Address> {
         self.lost_chains.in_turns(None).chain(self.payments.in_turns(None)).map(|errand| errand.account)
+    }
+
+    /// The neighbours that have given it a list, each with the ledger's clock in the leaf that she said she had.
+    pub fn leaf_dates(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.payments.kept.iter().filter_map(|(neighbour, errands)| {
+            Some((*neighbour, errands.iter().find(|errand| errand.account == *neighbour)?.minute))
+        })
     }
 
     /// The blocks from which the owner of this account is said to lack her anchored chain.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checks::base_of;
 use super::holdings::Owned;
+use super::proof_age::Residents;
 use super::{Entry, Gap, LightWallet};
 use crate::{Errand, ErrandKind, SignedConfirmation};
 
@@ -63,6 +64,8 @@ pub enum Record {
     TracksOldClaims,
     /// She has claimed sends of these payers, up to these sequence numbers, that her history may lack.
     OldClaims(Vec<(Address, u32)>),
+    /// The accounts whose proofs a visitor's state root does not make outdated.
+    Residents(Residents),
 }
 
 impl Record {
@@ -141,6 +144,7 @@ impl LightWallet {
         let mut log = vec![Record::of_network(network)];
         log.extend(network.handover().cloned().map(Record::Handover));
         log.extend(self.root.map(Record::Root));
+        log.push(Record::Residents(self.proof_age.residents.clone()));
         log.extend(statements.early);
         log.extend(held);
         log.extend(self.cheats.records());
@@ -191,6 +195,7 @@ impl LightWallet {
             Record::VoidedProof(send) => _ = self.payments.voided_proofs.insert(send),
             Record::TracksOldClaims => _ = self.payments.memory.claimed_up_to.get_or_insert_default(),
             Record::OldClaims(claims) => self.payments.memory.note_old_claims(&claims),
+            Record::Residents(residents) => self.proof_age.residents = residents,
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
