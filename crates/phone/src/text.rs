@@ -71,6 +71,7 @@ names!(Stage {
 names!(Check {
     Passed => "passed",
     Pending => "pending",
+    Delayed => "delayed",
     Failed => "failed",
     Unchecked => "unchecked",
     Outdated => "outdated",

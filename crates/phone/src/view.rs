@@ -155,10 +155,10 @@ pub struct HistoryEntry {
     #[schema(value_type = Option<String>)]
     pub origin: Option<Origin>,
     /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a
-    /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `failed`: a certified
-    /// node does not confirm it. `unchecked`: none has answered. `outdated`: none has, and its proof is over a day older
-    /// than the newest state root. `maybe-claimed`: the owner cannot tell it from an old payment that she has claimed.
-    /// A full node gives only `pending`, while it waits for a backlog.
+    /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `delayed`: a certified
+    /// node has yet to get what it needs. `failed`: one knows something against it. `unchecked`: none could judge it.
+    /// `outdated`: its proof is over a day older than others here, or settled blocks have passed it. `maybe-claimed`: the
+    /// owner cannot tell it from an old payment that she has claimed. A full node gives a check only while it is behind.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub check: Option<Check>,

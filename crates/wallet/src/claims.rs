@@ -89,7 +89,8 @@ impl Claims {
             let trace = if view.is_all_clean() { None } else { Some(view.trace(&send)) };
             match trace {
                 Some(trace) if !is_safe_to_claim(&trace) => {
-                    self.awaits_check |= trace.check == Check::Pending && trace.funds.origin == Origin::Clean;
+                    self.awaits_check |=
+                        matches!(trace.check, Check::Pending | Check::Delayed) && trace.funds.origin == Origin::Clean;
                     self.withheld.insert(send)
                 }
                 _ => self.due.insert(send),

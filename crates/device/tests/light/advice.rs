@@ -499,8 +499,7 @@ fn seconds_risky((mut mesh, last): (Mesh, BlockId)) -> usize {
     let mut risky = 0;
     for _ in 0..150 {
         mesh.wait(1);
-        let is_failed = mesh.check(STALL, &last) == Check::Failed;
-        risky += usize::from(is_failed && advice(&mut mesh, &last) == Some(Advice::Risky));
+        risky += usize::from(advice(&mut mesh, &last) == Some(Advice::Risky));
     }
     assert!(mesh.is_final(STALL, &last));
     risky
@@ -534,7 +533,7 @@ fn a_better_node_gets_its_time_to_take_a_payment_before_the_check_fails() {
     mesh.delay(STALL, GATEWAY, Duration::from_millis(200));
     mesh.join(STALL, GATEWAY);
     mesh.within(10, |mesh| {
-        assert!(matches!(mesh.check(STALL, &send), Check::Passed | Check::Pending));
+        assert!(matches!(mesh.check(STALL, &send), Check::Passed | Check::Delayed));
         mesh.is_final(STALL, &send)
     });
 }
@@ -553,9 +552,9 @@ fn a_stall_waits_until_she_has_delivered_a_dead_payer_s_long_run_herself() {
 }
 
 #[test]
-fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_check_within_60_s() {
+fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_is_called_delayed_within_60_s() {
     let (mut mesh, last) = pay_in_a_burst_and_hang(300);
-    mesh.throughout(10, |mesh| mesh.check(STALL, &last) == Check::Pending);
+    mesh.throughout(10, |mesh| advice(mesh, &last) == Some(Advice::Wait));
     mesh.meddle(|from, to, message| match &message {
         _ if from == BUSY_PAYER => Vec::new(),
         Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
@@ -563,7 +562,7 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_fails_its_che
         _ => vec![message],
     });
     mesh.throughout(50, |mesh| advice(mesh, &last) != Some(Advice::Accept));
-    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
+    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
 }
 
 /// The payer has died, and the road drops her run from the stall's very first query.
@@ -582,10 +581,10 @@ fn nor_is_one_accepted_whose_payer_has_died() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.within(150, |mesh| {
         let seen = (mesh.check(STALL, &last), advice(mesh, &last));
-        assert!(matches!(seen, (Check::Pending, Some(Advice::Wait)) | (Check::Failed, Some(Advice::Risky))));
-        seen.0 == Check::Failed
+        assert!(matches!(seen, (Check::Pending | Check::Delayed, Some(Advice::Wait))));
+        seen.0 == Check::Delayed
     });
-    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Failed);
+    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
 }
 
 /// It waits its turn behind the other payments, and ends after 127 s.
@@ -594,7 +593,7 @@ fn nor_is_one_accepted_whose_payer_has_died() {
 fn the_check_of_a_dead_payer_s_last_payment_ends_within_60_s() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));
-    assert_eq!(mesh.check(STALL, &last), Check::Failed, "the check is still pending");
+    assert_eq!(mesh.check(STALL, &last), Check::Delayed, "the check is still pending");
 }
 
 /// The stall is their witness, so she delivers them as soon as the payer's link is down.
@@ -605,7 +604,6 @@ fn nor_is_the_last_of_a_dead_payer_s_1500_payments_to_one_stall_ever_risky() {
 
 /// She asks about 64 payments a round trip, and must ask about each three times to see that its payer has stalled.
 #[test]
-#[should_panic(expected = "an honest payment was risky")]
 fn nor_is_the_last_of_1500_from_a_payer_who_stays_linked_and_delivers_none() {
     let seconds = seconds_risky(pay_in_a_burst_and_hang(1500));
     assert!(seconds == 0, "an honest payment was risky for {seconds} s");
@@ -689,7 +687,7 @@ fn stall_with_a_newer_leaf(is_gateway: bool) -> (Mesh, BlockId) {
     }
     mesh.join(PAYER, GATEWAY);
     mesh.within(30, |mesh| mesh.is_final(PAYER, &earlier));
-    mesh.within(70, |mesh| mesh.check(STALL, &send) == Check::Failed);
+    mesh.within(70, |mesh| mesh.check(STALL, &send) == Check::Delayed);
     mesh.join(PAYER, STALL);
     mesh.within(5, |mesh| mesh[STALL].light_wallet().unwrap().held().covered_since(&earlier).is_some());
     (mesh, send)
@@ -698,18 +696,18 @@ fn stall_with_a_newer_leaf(is_gateway: bool) -> (Mesh, BlockId) {
 #[test]
 fn a_newer_leaf_of_the_payer_s_does_not_undo_a_gateway_s_word_that_it_lacks_the_payment() {
     for cuts_power in [false, true] {
-        assert_eq!(check_after_a_newer_leaf(true, cuts_power), Check::Failed);
+        assert_eq!(check_after_a_newer_leaf(true, cuts_power), Check::Delayed);
     }
 }
 
 #[test]
 fn nor_does_it_undo_the_word_of_a_node_that_was_cut_off() {
-    assert_eq!(check_after_a_newer_leaf(false, false), Check::Failed);
+    assert_eq!(check_after_a_newer_leaf(false, false), Check::Delayed);
 }
 
 #[test]
 fn nor_does_a_restart_after_that_leaf() {
-    assert!(check_after_a_newer_leaf(false, true) == Check::Failed, "the failed check was forgotten");
+    assert!(check_after_a_newer_leaf(false, true) == Check::Delayed, "the node's word was forgotten");
 }
 
 /// The stall starts again, rewrites her log, and starts from that.
@@ -726,7 +724,7 @@ fn nor_does_a_restart_from_a_compacted_log() {
     let (mut mesh, send) = stall_with_a_newer_leaf(false);
     for _ in 0..2 {
         restart_from_compacted_log(&mut mesh);
-        assert_eq!(mesh.check(STALL, &send), Check::Failed);
+        assert_eq!(mesh.check(STALL, &send), Check::Delayed);
     }
 }
 

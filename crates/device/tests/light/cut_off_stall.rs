@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_lattice::{Block, BlockId, Body, StoredProof};
+use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
 use kestrel_light::{Item, Message as Light};
 use kestrel_store::MemoryDisk;
 use kestrel_wallet::history::Advice;
@@ -323,7 +323,6 @@ fn money_from_a_traveller_is_not_risky_when_it_is_spent_again() {
 }
 
 #[test]
-#[should_panic(expected = "honest money is risky")]
 fn money_that_a_traveller_has_received_in_town_is_not_risky_when_it_is_spent_again() {
     let mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
     assert_ne!(check_of_money_spent_again(mesh, BALANCE + 200), Check::Failed, "honest money is risky");
@@ -351,7 +350,6 @@ fn check_of_money_that_was_settled_in_town(is_paid_in_town: bool) -> Check {
 }
 
 #[test]
-#[should_panic(expected = "final money is risky")]
 fn a_traveller_s_final_money_is_not_risky_for_where_it_came_from() {
     assert_ne!(check_of_money_that_was_settled_in_town(false), Check::Failed, "the control");
     assert_ne!(check_of_money_that_was_settled_in_town(true), Check::Failed, "final money is risky");
@@ -486,7 +484,6 @@ fn an_honest_payer_who_has_lost_her_settled_blocks_still_trades_at_each_stall() 
 
 /// The two branches that the kiosk is shown have no sequence number in common.
 #[test]
-#[should_panic(expected = "the second stall is not warned")]
 fn a_cheat_who_withholds_his_blocks_cannot_spend_from_two_leaves_around_the_kiosk() {
     let mut mesh = stalls_around_kiosk();
     restore_in_town(&mut mesh, 1);
@@ -498,11 +495,48 @@ fn a_cheat_who_withholds_his_blocks_cannot_spend_from_two_leaves_around_the_kios
 }
 
 #[test]
-fn provisional_money_that_the_kiosk_has_not_judged_still_fails_the_check() {
-    for (own_payment, check) in [(BALANCE + 400, Check::Failed), (BALANCE + 200, Check::Unchecked)] {
+fn honest_provisional_money_that_the_kiosk_cannot_judge_is_unchecked() {
+    for own_payment in [BALANCE + 400, BALANCE + 200] {
         let mut mesh = after_payment_from_another_traveller(BALANCE + 200);
-        assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, own_payment), check);
+        assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, own_payment), Check::Unchecked);
     }
+}
+
+/// A cheat spends all his money at the kiosk, and out of its reach spends that again on a traveller. She needs it, and her money
+/// from town, to pay a light stall. So the kiosk has her payment as waiting, and has not seen its source.
+#[test]
+fn provisional_money_that_was_spent_at_the_kiosk_is_never_accepted_however_slow_its_rival_is() {
+    let mut mesh = Mesh::new("LGGlll");
+    visit_town(&mut mesh, |mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    let backup = mesh.backup(NEIGHBOUR);
+    meet(&mut mesh, NEIGHBOUR, STALL);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, STALL, BALANCE);
+    mesh.start_from(NEIGHBOUR, backup);
+    meet(&mut mesh, NEIGHBOUR, PAYER);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, BALANCE);
+    mesh.pay(PAYER, NEIGHBOUR, BALANCE + 300);
+    mesh.wait(2);
+    mesh.cut_off(NEIGHBOUR);
+
+    let cheat = mesh.address(NEIGHBOUR);
+    mesh.meddle(move |_, to, message| {
+        let evidence = match &message {
+            Message::Light(Light::Query { query, .. }) => &query.evidence,
+            Message::Light(Light::FloodedQuery(_)) => return Vec::new(),
+            Message::Light(Light::Supply(_, evidence)) => evidence,
+            _ => return vec![message],
+        };
+        if to == STALL && evidence.runs.iter().any(|run| run.account == cheat) { Vec::new() } else { vec![message] }
+    });
+    mesh.chain(&[STALL, PAYER, FRIEND, STALL]);
+    mesh.wait(1);
+    let send = mesh.pay(PAYER, FRIEND, 500);
+    mesh.throughout(40, |mesh| advice(mesh, FRIEND, &send) != Some(Advice::Accept));
+    assert!(mesh.is_applied(FRIEND, &send) && mesh.verdict(STALL, &send) == Some(Verdict::Waiting));
+
+    withhold_proofs_of_cheating(&mut mesh);
+    mesh.throughout(200, |mesh| advice(mesh, FRIEND, &send) != Some(Advice::Accept) && !mesh.is_claimed(FRIEND, &send));
+    assert!(matches!(advice(&mut mesh, FRIEND, &send), Some(Advice::Risky | Advice::Refuse)));
 }
 
 /// Only the kiosk's reports can then warn the light stall.
@@ -527,7 +561,7 @@ fn show_kiosk_a_fork(mesh: &mut Mesh, account: usize) {
 }
 
 #[test]
-fn so_does_money_from_town_if_the_kiosk_knows_that_she_is_a_cheat() {
+fn money_from_town_fails_the_check_if_the_kiosk_knows_that_its_payer_is_a_cheat() {
     let mut mesh = after_buying_at_kiosk();
     mesh.wait(5);
     withhold_proofs_of_cheating(&mut mesh);
@@ -545,7 +579,7 @@ fn so_does_money_that_she_has_from_a_cheat_whom_the_kiosk_knows() {
 }
 
 #[test]
-fn so_does_money_from_town_while_the_kiosk_awaits_a_backlog() {
+fn money_from_town_waits_while_the_kiosk_awaits_a_backlog() {
     let mut mesh = after_buying_at_kiosk();
     mesh.cut_off(GATEWAY);
     mesh.wait(70);
@@ -556,7 +590,7 @@ fn so_does_money_from_town_while_the_kiosk_awaits_a_backlog() {
     });
     mesh.join(GATEWAY, STALL);
     mesh.wait(10);
-    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Failed);
+    assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Delayed);
 }
 
 #[test]

@@ -69,6 +69,7 @@ pub(super) fn history(payments: &Value) -> String {
             stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
             stage if payment["origin"] == "cheat" => format!("{stage}, but its money comes from a known cheat"),
             stage if payment["check"] == "failed" => format!("{stage}, but a certified node does not confirm it"),
+            stage if payment["check"] == "delayed" => format!("{stage}, and a certified node cannot check it yet"),
             stage if payment["check"] == "maybe-claimed" => {
                 format!("{stage}, but it may be an old payment shown again")
             }

@@ -1,28 +1,66 @@
-//! The signed blocks that a full node has been shown and could not take, since it lacks those before them.
+//! The signed blocks and the leaves that a full node has been shown and could not take, since it lacks the blocks before them.
 //!
 //! A node that is cut off has no opinion of such a payment, so a payer who keeps his settled blocks from it could spend the
-//! same money at every stall in its reach. But two of his blocks with one sequence number show a fork all the same.
+//! same money at every stall in its reach. But two of his blocks with one sequence number show a fork all the same. And a
+//! payment that turns up after a leaf which has passed its sequence number replays an older state.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_lattice::{Address, BlockId, BlockStore, Body, Hash, Lattice, Ref};
+use kestrel_proof::{Base, Verified};
 
 /// So many blocks are remembered, which takes about 10 MB. The oldest go first.
 const MOST_BLOCKS: usize = 1 << 16;
+/// The same for leaves.
+const MOST_LEAVES: usize = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct Unrooted {
     hashes: BTreeMap<(Address, u32), Hash>,
     order: VecDeque<(Address, u32)>,
     forked: BTreeSet<Address>,
+    /// The heads of leaves, each with the first block that the lattice took after it.
+    leaves: BTreeMap<BlockId, Ref>,
+    leaf_order: VecDeque<BlockId>,
+    /// The payees of those sends in `hashes` that came after a leaf which had passed them.
+    replays: BTreeMap<(Address, u32), Address>,
 }
 
 impl Unrooted {
-    /// Takes note of a block that its owner's signature covers. Says whether it is the first to show that he has forked.
-    pub fn note(&mut self, id: &BlockId) -> bool {
+    /// Takes note of what the lattice could not take of some evidence. Says whether that is the first to show some fork.
+    pub fn note(&mut self, lattice: &Lattice<impl BlockStore>, evidence: &Verified) -> bool {
+        let forks = self.forked.len();
+        for run in evidence.runs().iter().filter(|run| run.run().proof.is_some()) {
+            let Some(parent) = run.missing_parent(lattice) else { continue };
+            self.note_block(lattice, &parent);
+            for (id, block) in run.run().blocks(lattice.network()) {
+                let is_new = self.note_block(lattice, &id);
+                if let Body::Send { to, .. } = block.body
+                    && is_new
+                    && self.leaves_beyond(lattice, &id).next().is_some()
+                {
+                    self.replays.insert((id.account, id.seq), to);
+                }
+            }
+        }
+        for base in evidence.bases() {
+            if let Base::Leaf(_, proof) = base {
+                self.note_leaf(lattice, proof.leaf.head);
+            }
+        }
+        self.forked.len() > forks
+    }
+
+    /// The owner's signature covers this block. Says whether it is the first with its sequence number.
+    fn note_block(&mut self, lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
         let slot = (id.account, id.seq);
-        if let Some(hash) = self.hashes.get(&slot) {
-            return *hash != id.hash && self.forked.insert(id.account);
+        let held = lattice.account(&id.account).and_then(|account| lattice.winner(account, id.seq));
+        let known = self.hashes.get(&slot).copied().or(held.map(|at| lattice.id(at).hash));
+        if let Some(hash) = known {
+            if hash != id.hash {
+                self.forked.insert(id.account);
+            }
+            return false;
         }
         self.hashes.insert(slot, id.hash);
         self.order.push_back(slot);
@@ -30,12 +68,46 @@ impl Unrooted {
             && let Some(oldest) = self.order.pop_front()
         {
             self.hashes.remove(&oldest);
+            self.replays.remove(&oldest);
         }
-        false
+        true
+    }
+
+    fn note_leaf(&mut self, lattice: &Lattice<impl BlockStore>, head: BlockId) {
+        if lattice.find(&head).is_some() || self.leaves.contains_key(&head) {
+            return;
+        }
+        self.leaves.insert(head, Ref(lattice.len()));
+        self.leaf_order.push_back(head);
+        if self.leaf_order.len() > MOST_LEAVES
+            && let Some(oldest) = self.leaf_order.pop_front()
+        {
+            self.leaves.remove(&oldest);
+        }
+    }
+
+    /// For each leaf that has passed a block, and whose head the lattice lacks: the first block that came after that leaf.
+    fn leaves_beyond(&self, lattice: &Lattice<impl BlockStore>, id: &BlockId) -> impl Iterator<Item = Ref> {
+        let first = BlockId { hash: Hash::default(), ..*id };
+        let leaves = self.leaves.range(first..).take_while(|(head, _)| head.account == id.account);
+        leaves.filter(move |(head, _)| *head != id && lattice.find(head).is_none()).map(|(_, next)| *next)
     }
 
     /// Whether the owner of this block has forked, or has signed another in its place.
     pub fn shows_fork(&self, id: &BlockId) -> bool {
         self.forked.contains(&id.account) || self.hashes.get(&(id.account, id.seq)).is_some_and(|hash| *hash != id.hash)
+    }
+
+    /// Whether this is a send to `payee` that the node first saw after a leaf which had passed it.
+    ///
+    /// Others are not told of that. A traveller's earlier payment often comes late, as the source of somebody else's money.
+    pub fn is_replay_to(&self, lattice: &Lattice<impl BlockStore>, id: &BlockId, payee: &Address) -> bool {
+        let Some(first_after_leaf) = self.leaves_beyond(lattice, id).min() else { return false };
+        match lattice.find(id) {
+            Some(at) => {
+                at >= first_after_leaf && matches!(lattice.block(at).body, Body::Send { to, .. } if to == *payee)
+            }
+            None => self.replays.get(&(id.account, id.seq)) == Some(payee),
+        }
     }
 }

@@ -202,6 +202,9 @@ impl LightWallet {
                 if is_provisional && send.account != self.me && may_be_answered {
                     self.checks.begin(clock, *send, self.queries.congestion());
                 }
+                if entry.claim.is_none() {
+                    self.ask_about_sources(*send);
+                }
                 self.note_payment(clock, send);
                 self.watch(clock, *send);
             }

@@ -138,7 +138,10 @@ impl LightWallet {
         self.review_all(clock, false);
         self.payments.forget_anchored();
 
-        let is_disputable = |send: &BlockId| self.payments.get(send).is_some_and(Entry::is_disputable);
+        self.source_checks.retain(|send| self.payments.get(send).is_some_and(|entry| !entry.judgement.is_final));
+        let is_disputable = |send: &BlockId| {
+            self.payments.get(send).is_some_and(Entry::is_disputable) || self.source_checks.contains(send)
+        };
         let statements = self.checks.compact(is_disputable, |send| base_of(&self.holdings.held, send));
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];

@@ -116,7 +116,7 @@ impl LightWallet {
         if self.open_entry(id).is_some() || self.is_only_heard_of(id) || self.lacks_own(id) {
             return true;
         }
-        if self.is_unsettled_tip(id) || self.holdings.is_witnessed(id) {
+        if self.is_unsettled_tip(id) || self.holdings.is_witnessed(id) || self.source_checks.awaits(id) {
             return true;
         }
         // The leaf of a block that was brought from where the ledger is out of reach may have to be taken back there.

@@ -56,7 +56,7 @@ impl AdviceContext {
         if self.at_risk > self.limit {
             return Advice::Risky;
         }
-        if check == Check::Pending || self.may_have_claimed {
+        if matches!(check, Check::Pending | Check::Delayed) || self.may_have_claimed {
             return Advice::Wait;
         }
         if origin == Origin::Untraced || check == Check::Outdated {

@@ -14,7 +14,7 @@
 mod full;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 pub use full::{FullChains, Horizon, Provenance};
 
@@ -126,6 +126,7 @@ pub struct Search<C: Chains> {
     budget: u32,
     replays: BTreeMap<C::Start, Replay<C::Send>>,
     sends: BTreeMap<C::Send, Funds>,
+    drawn_on: BTreeSet<C::Send>,
 }
 
 /// What a search has learnt, so that it can go on in a later turn. That is sound only if it reads final blocks alone.
@@ -160,7 +161,12 @@ struct Replay<S> {
 impl<C: Chains> Search<C> {
     /// A search that may take `budget` steps, each of which reads one block.
     pub fn through(chains: C, budget: u32) -> Self {
-        Self { chains, budget, replays: BTreeMap::new(), sends: BTreeMap::new() }
+        Self { chains, budget, replays: BTreeMap::new(), sends: BTreeMap::new(), drawn_on: BTreeSet::new() }
+    }
+
+    /// The sources whose money the sends followed so far have needed.
+    pub fn sources(&self) -> &BTreeSet<C::Send> {
+        &self.drawn_on
     }
 
     /// The steps that are left.
@@ -236,6 +242,7 @@ impl<C: Chains> Search<C> {
                 {
                     let Lookup::Known(mut funds) = self.known(source) else { return Some(source) };
                     funds.has_superseded_source |= self.chains.is_superseded(source);
+                    self.drawn_on.insert(source);
                     let (_, sent) = self.chains.terms(source);
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds, sent.saturating_sub(cents)));
                     return None;

@@ -199,13 +199,20 @@ fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_f
         let state = look(town, &mut stall, true).state;
         let just_started = AdviceContext { may_have_claimed: true, ..CONTEXT };
         assert_eq!(just_started.advise(&state, Origin::Clean, Check::Passed), Advice::Wait);
-        let checks = [Check::Unchecked, Check::Pending, Check::Outdated, Check::Failed, Check::MaybeClaimed];
+        let checks =
+            [Check::Unchecked, Check::Pending, Check::Delayed, Check::Outdated, Check::Failed, Check::MaybeClaimed];
         checks.map(|check| CONTEXT.advise(&state, Origin::Clean, check))
     };
     town.send(0, 1, 60);
-    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Risky, Advice::Risky, Advice::Risky]);
+    assert_eq!(
+        advice(&town),
+        [Advice::Accept, Advice::Wait, Advice::Wait, Advice::Risky, Advice::Risky, Advice::Risky]
+    );
     town.anchor();
-    assert_eq!(advice(&town), [Advice::Accept, Advice::Accept, Advice::Accept, Advice::Accept, Advice::Risky]);
+    assert_eq!(
+        advice(&town),
+        [Advice::Accept, Advice::Accept, Advice::Accept, Advice::Accept, Advice::Accept, Advice::Risky]
+    );
 }
 
 #[test]

@@ -88,7 +88,7 @@ function origin(payment, isCaughtUp) {
 /** What a light wallet could and could not check. It cannot see for itself that the payer has since spent the money. */
 function replay({ check, proof_time: time, can_flip, verdict, payer_forked }) {
   const line = (tone, picture, text) => h(`li.${tone}.${check}`, {}, icon(picture), text);
-  if (check === "pending") return line("plain", "wait", t("check-pending"));
+  if (check === "pending" || check === "delayed") return line("plain", "wait", t(`check-${check}`));
   if (check === "failed" || check === "maybe-claimed") return line("care", "warning", t(`check-${check}`));
   if (!check || !can_flip || verdict !== "applied" || payer_forked) return null;
   if (check === "passed") return line("good", "yes", t("check-passed"));

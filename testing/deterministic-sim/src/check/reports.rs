@@ -90,7 +90,7 @@ impl World {
                     ensure!(standings.iter().any(agrees), "{send:?} has passed its check on no certified node's word");
                     self.coverage.note(Event::Confirmed);
                 }
-                Check::Failed => {
+                Check::Failed | Check::Delayed => {
                     ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");
                     self.coverage.note(Event::CheckFailed);
                 }

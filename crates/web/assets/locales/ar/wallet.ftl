@@ -110,6 +110,7 @@ check-origin-untraced = لا يمكن معرفة مصدر هذا المال
 check-passed = تحقق منها هاتف معتمد من الهيئة
 check-failed = فحصها هاتف معتمد من الهيئة، ولم يؤكد هذا المال
 check-pending = جارٍ التحقق مع هواتف أخرى
+check-delayed = ما زال هاتف معتمد من الهيئة يجمع ما يلزم للتحقق منها
 check-unchecked = لم يتحقق أي هاتف معتمد من الهيئة من أن هذا المال لم يُصرف.
 check-proof-age = صدر إثباته { $age }.
 check-proof-undated = إثباته بلا تاريخ.

@@ -107,6 +107,7 @@ check-origin-untraced = Cannot tell where this money came from
 check-passed = Checked by an agency-approved phone
 check-failed = An agency-approved phone checked this, and does not confirm the money
 check-pending = Checking with other phones
+check-delayed = An agency-approved phone is still getting what it needs to check this
 check-unchecked = No agency-approved phone has checked that this money is still unspent.
 check-proof-age = Its proof is from { $age }.
 check-proof-undated = Its proof has no date.

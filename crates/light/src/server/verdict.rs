@@ -1,0 +1,66 @@
+//! What a full node says of one block that a query names. It warns only of what it holds, and never of what it lacks.
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
+use kestrel_proof::{Judgement, Prover};
+use kestrel_wallet::provenance::Origin;
+
+use super::Answerer;
+use super::unrooted::Unrooted;
+use crate::{Destination, Standing};
+
+/// `trace` finds the origin of a payment to the asker, which has the given verdict.
+pub(super) fn standing<S: BlockStore>(
+    node: &Answerer<S>,
+    unrooted: &Unrooted,
+    asker: &Address,
+    id: &BlockId,
+    trace: impl FnOnce(Ref, Judgement) -> Origin,
+) -> Standing {
+    let lattice = node.lattice;
+    // A block that came in a slice of a large bundle has no proof until a later slice.
+    let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
+        let is_risky = is_signer_risky(lattice, unrooted, id) || unrooted.is_replay_to(lattice, id, asker);
+        return Standing { id: *id, judgement: None, is_risky, head: head(lattice, &id.account) };
+    };
+    let judgement = node.prover.judge(asker, id);
+    let plain = Standing { id: *id, judgement: Some(judgement), is_risky: false, head: None };
+    let LocalBody::Send { to, .. } = lattice.fields(at).body else { return plain };
+    if lattice.status(at).is_final {
+        return plain;
+    }
+    if is_signer_risky(lattice, unrooted, id) || unrooted.is_replay_to(lattice, id, asker) {
+        return Standing { is_risky: true, ..plain };
+    }
+
+    let is_to_asker = lattice.address(to) == *asker;
+    let origin = if is_to_asker { trace(at, judgement) } else { Origin::Clean };
+    let is_cut_off = node.destination != Destination::Ledger;
+    // The asker may hold the missing source, or a leaf that settles the doubtful one. She then asks about those that she needs.
+    let asker_may_know_better = is_cut_off && (origin == Origin::Untraced || node.lag.is_behind);
+    if origin != Origin::Clean && !asker_may_know_better {
+        return Standing { is_risky: true, ..plain };
+    }
+    if !matches!(judgement.verdict, Verdict::Applied | Verdict::Waiting) {
+        return plain;
+    }
+    let waiting = Standing { judgement: Some(Judgement::WAITING), ..plain };
+    if is_to_asker && node.lag.delays_check(lattice, at) {
+        // Silence would let her accept it unchecked, and a warning would outweigh the word of a node that knows better.
+        waiting
+    } else if is_cut_off && (judgement.verdict == Verdict::Waiting || origin != Origin::Clean) {
+        Standing { head: head(lattice, &id.account), ..waiting }
+    } else {
+        plain
+    }
+}
+
+/// Whether a block's account has forked, or has blocks that the node has refused and that may be rivals.
+fn is_signer_risky(lattice: &Lattice<impl BlockStore>, unrooted: &Unrooted, id: &BlockId) -> bool {
+    let account = lattice.account(&id.account);
+    unrooted.shows_fork(id) || account.is_some_and(|account| lattice.is_cheat(account) || lattice.is_refused(account))
+}
+
+/// An account's last winner.
+pub(super) fn head(lattice: &Lattice<impl BlockStore>, account: &Address) -> Option<BlockId> {
+    Some(lattice.id(lattice.winners(lattice.account(account)?).last()?))
+}

@@ -1,0 +1,179 @@
+//! What a certified node's word means for a payment to the owner.
+//!
+//! A check fails only for something that the node holds against the payment, and never for something that it lacks. A node that
+//! is cut off lacks whatever has been settled elsewhere since, and no wallet can give it that. It may still hold a rival of a
+//! provisional send that funds the payment. So if it cannot judge a payment, the wallet asks it about each of those *sources*.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_proof::{Builder, Evidence, Prover};
+use kestrel_wallet::Check;
+use kestrel_wallet::provenance::{Search, TRACE_BUDGET};
+
+use super::checks::base_of;
+use super::provenance::LightChains;
+use super::{Entry, LightWallet};
+use crate::{Destination, SignedConfirmation, Standing};
+
+/// A query has so many bytes of leaves for a node that is behind them.
+const LEAVES_BYTES: usize = 8 << 10;
+
+/// What a certified node has said of one send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Opinion {
+    /// It knows something against the payer or the money.
+    Risky,
+    /// It gives the send this verdict, which is not `waiting`.
+    Decided(Verdict),
+    /// It has yet to get the send, the money for it or a backlog, and can get them.
+    NotYet,
+    /// It is cut off, lacks blocks that the send rests on, and knows nothing against the payer.
+    CannotJudge,
+}
+
+impl Opinion {
+    /// `base` is the sequence number from which the wallet could give the node the payer's chain.
+    pub fn of(standing: &Standing, signed: &SignedConfirmation, base: u32) -> Self {
+        let is_cut_off = signed.confirmation.destination != Destination::Ledger;
+        match standing.judgement.map(|judgement| judgement.verdict) {
+            _ if standing.is_risky => Self::Risky,
+            None if is_cut_off && standing.head.map_or(0, |head| head.seq) < base => Self::CannotJudge,
+            Some(Verdict::Waiting) if is_cut_off && standing.head.is_some() => Self::CannotJudge,
+            None | Some(Verdict::Waiting) => Self::NotYet,
+            Some(verdict) => Self::Decided(verdict),
+        }
+    }
+}
+
+/// The sources of the payments that a certified node cannot judge.
+#[derive(Default)]
+pub(super) struct SourceChecks {
+    /// For each payment, the last source from each account. That stands for the account's earlier ones.
+    by_payment: BTreeMap<BlockId, Vec<BlockId>>,
+    /// All those sources.
+    sources: BTreeSet<BlockId>,
+    /// Those that the node has not looked at since a payment needed them.
+    awaited: BTreeSet<BlockId>,
+}
+
+impl SourceChecks {
+    pub fn contains(&self, source: &BlockId) -> bool {
+        self.sources.contains(source)
+    }
+
+    pub fn awaits(&self, source: &BlockId) -> bool {
+        self.awaited.contains(source)
+    }
+
+    /// Forgets all but the payments that are still provisional.
+    pub fn retain(&mut self, is_provisional: impl Fn(&BlockId) -> bool) {
+        self.by_payment.retain(|send, _| is_provisional(send));
+        self.sources = self.by_payment.values().flatten().copied().collect();
+        self.awaited.retain(|source| self.sources.contains(source));
+    }
+}
+
+impl LightWallet {
+    /// The check that certified nodes' words give a provisional payment. None if they leave it unchecked.
+    pub(super) fn certified_check(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
+        if self.checks.is_pending(send) {
+            return Some(Check::Pending);
+        }
+        let ours = entry.judgement.verdict;
+        match self.opinion(send)? {
+            Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),
+            // This wallet only lacks the proof. The node has not disagreed, and the payment waits for that anyway.
+            Opinion::Decided(Verdict::Applied) if ours == Verdict::Waiting => None,
+            Opinion::Risky | Opinion::Decided(_) => Some(Check::Failed),
+            Opinion::NotYet => Some(Check::Delayed),
+            Opinion::CannotJudge => self.check_of_sources(send, entry),
+        }
+    }
+
+    fn check_of_sources(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
+        let mut check = None;
+        for source in self.source_checks.by_payment.get(send)? {
+            if self.held().judge_block(source).is_final {
+                continue;
+            }
+            match self.opinion(source) {
+                None | Some(Opinion::Decided(Verdict::Applied) | Opinion::NotYet | Opinion::CannotJudge) => {}
+                Some(Opinion::Risky | Opinion::Decided(_)) => return Some(Check::Failed),
+            }
+            // A later payment may need the same source, and must not take back the advice on one that is claimed.
+            if entry.claim.is_none() && self.source_checks.awaits(source) {
+                check = Some(Check::Delayed);
+            }
+        }
+        check
+    }
+
+    fn opinion(&self, send: &BlockId) -> Option<Opinion> {
+        self.checks.opinion(send, base_of(self.held(), send))
+    }
+
+    /// Follows up a report that [`super::checks::Checks`] has just heard.
+    pub(super) fn hear_of_sources(&mut self, signed: &SignedConfirmation) {
+        for standing in &signed.confirmation.blocks {
+            if self.payments.get(&standing.id).is_some_and(|entry| entry.claim.is_none()) {
+                self.ask_about_sources(standing.id);
+            }
+        }
+        for Standing { id, .. } in &signed.confirmation.blocks {
+            if self.source_checks.awaits(id) && self.opinion(id) != Some(Opinion::NotYet) {
+                self.source_checks.awaited.remove(id);
+                self.revision += 1;
+            }
+        }
+    }
+
+    /// Finds the sources again after a start. Those of a claimed payment matter only if a node has warned of something.
+    pub(super) fn resume_source_checks(&mut self) {
+        let has_warning = self.checks.has_warning();
+        let open = self.payments.open_entries().filter(|(_, entry)| has_warning || entry.claim.is_none());
+        for send in Vec::from_iter(open.map(|(send, _)| *send)) {
+            self.ask_about_sources(send);
+        }
+    }
+
+    /// Begins to ask about the sources of a payment, if it counts here and the node cannot judge it.
+    pub(super) fn ask_about_sources(&mut self, send: BlockId) {
+        let counts = self.payments.get(&send).is_some_and(|it| it.judgement.moved > 0 && !it.judgement.is_final);
+        if !counts || self.source_checks.by_payment.contains_key(&send) {
+            return;
+        }
+        if self.opinion(&send) != Some(Opinion::CannotJudge) {
+            return;
+        }
+        let mut search = Search::through(LightChains(self), TRACE_BUDGET);
+        search.of(send);
+        let mut last_of_each = BTreeMap::from_iter(search.sources().iter().map(|source| (source.account, *source)));
+        last_of_each.retain(|account, _| ![self.me, send.account].contains(account));
+        let sources = Vec::from_iter(last_of_each.into_values());
+        for source in &sources {
+            self.watches.add(*source, Duration::ZERO, true);
+        }
+        self.source_checks.sources.extend(&sources);
+        self.source_checks.awaited.extend(&sources);
+        self.source_checks.by_payment.insert(send, sources);
+        self.revision += 1;
+    }
+
+    /// The payers' leaves, for those of these payments that a cut-off node has just been unable to take. It cannot judge by
+    /// them, but they show it if one of those payers goes on to replay an older state at another stall.
+    pub(super) fn leaves_beyond_node<'a>(&self, sends: impl Iterator<Item = &'a BlockId>) -> Evidence {
+        let mut builder = Builder::new(self.held(), LEAVES_BYTES);
+        for send in sends {
+            let is_just_lacking = self.watches.get(send).is_some_and(|watch| watch.is_lacking() && watch.repeats == 0);
+            if is_just_lacking
+                && self.opinion(send) == Some(Opinion::CannotJudge)
+                && let Some(base) = self.held().start_before(send)
+            {
+                _ = builder.whole(usize::MAX, |builder| builder.add_base(base.id(), &[], 0));
+            }
+        }
+        builder.finish_message()
+    }
+}
