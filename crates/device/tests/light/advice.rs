@@ -141,7 +141,8 @@ fn a_walker_who_has_brought_a_bare_root_brings_the_payer_s_leaf_on_her_next_trip
     visit(&mut mesh, STALL);
     let first = mesh.pay(PAYER, STALL, 7);
     mesh.wait(10);
-    assert_eq!(mesh.check(STALL, &first), Check::Outdated);
+    let proof_date = |mesh: &Mesh, send| mesh[STALL].view().unwrap().trace(&send).funds.proof_date;
+    assert_eq!((mesh.check(STALL, &first), proof_date(&mesh, first)), (Check::Unchecked, Some(MINUTE)));
 
     visit(&mut mesh, LEDGER);
     visit(&mut mesh, STALL);
@@ -149,6 +150,7 @@ fn a_walker_who_has_brought_a_bare_root_brings_the_payer_s_leaf_on_her_next_trip
     assert!(mesh.is_claimed(STALL, &first));
     let second = mesh.pay(PAYER, STALL, 7);
     mesh.within(2, |mesh| advice(mesh, &second) == Some(Advice::Accept));
+    assert_eq!(proof_date(&mesh, second), Some(MINUTE + 25 * 60));
 }
 
 #[test]

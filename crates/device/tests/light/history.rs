@@ -284,8 +284,8 @@ fn losers_that_an_earlier_build_dropped_reach_the_ledger() {
     assert!(reach_ledger(true), "the losers have not reached the ledger");
 }
 
-/// A restored wallet is paid on a proof from before it was restored, so it cannot tell the payment from an old one. The
-/// ledger anchors a rival, and so many blocks after that. Returns what the wallet then says of the payment.
+/// A wallet that an earlier build restored is paid on a proof from before that, so it cannot tell the payment from an old one.
+/// The ledger anchors a rival, and so many blocks after that. Returns what the wallet then says of the payment.
 fn doubtful_payment_loses(later_blocks: usize) -> Option<Judgement> {
     let mut mesh = Mesh::new("LGll");
     (0..100).for_each(|_| _ = mesh.town.send(WALLET, STRANGER, 1));
@@ -294,7 +294,12 @@ fn doubtful_payment_loses(later_blocks: usize) -> Option<Judgement> {
     mesh.lose_disk(WALLET);
     mesh.chain(&[LEDGER, GATEWAY, WALLET]);
     mesh.within(60, |mesh| mesh[WALLET].may_sign());
-    mesh.cut_off(WALLET);
+    assert!(mesh[WALLET].keep_all());
+    let (mut disk, name) = (mesh.disk(WALLET).copy(), format!("light-{}.log", mesh.address(WALLET)));
+    let (mut log, mut records) = RecordLog::open::<Record>(&mut disk, name).unwrap();
+    records.retain(|record| !matches!(record, Record::TracksOldClaims | Record::OldClaims(_)));
+    assert!(log.replace(&mut disk, &records).is_ok());
+    mesh.start_from(WALLET, disk);
 
     mesh.join(PAYER, WALLET);
     let doubtful = mesh.pay(PAYER, WALLET, 700);

@@ -55,7 +55,7 @@ fn visitors_root_does_not_outdate_a_resident_even_after_a_compaction_and_a_resta
     spend_in_town_two_days_later(&mut mesh, IN_TOWN);
     visit(&mut mesh, VISITOR, LEDGER);
     mesh.configure(STALL, Config { light_slack_bytes: 0, ..Config::DEFAULT });
-    visit(&mut mesh, VISITOR, PAYER);
+    visit(&mut mesh, VISITOR, STALL);
     for _ in 0..2 {
         assert!(mesh[STALL].keep_all());
         mesh.cut_power(STALL);

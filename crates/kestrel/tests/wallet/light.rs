@@ -136,7 +136,7 @@ fn pay(payer: &Node, to: &str, amount: u64) -> String {
 }
 
 #[test]
-fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outdated() {
+fn trade_goes_on_three_days_from_a_gateway_and_an_old_proof_that_nothing_explains_is_outdated() {
     let mut village = Village::new("0,all,0,1,5000,1\n", "--settled-all");
     let root = {
         let mut folder = village.folder("net/all");
@@ -190,7 +190,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250,")), "{dump}");
     assert!(dump.contains(&format!(",receive,,,{id},,applied,0,1250")), "{dump}");
 
-    // A walker has brought today's root, and the payer shows a proof that is three days older.
+    // The stall has today's root, and no record that the payer was here before it. The payer shows a proof that is three days older.
     let today = village.sign(StateRoot { number: root.number + 1, minute: root.minute + THREE_DAYS, ..root });
     let log = RecordLog::open::<Record>(&mut village.folder("stall"), format!("light-{to}.log"));
     log.unwrap().0.append(&[Record::Root(today)]).unwrap();

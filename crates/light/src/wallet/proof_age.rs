@@ -10,6 +10,7 @@ use kestrel_lattice::Address;
 use kestrel_proof::StateRoot;
 use serde::{Deserialize, Serialize};
 
+use super::asking::LEAF_MINUTES;
 use super::{LightWallet, Record};
 use crate::{Confirmation, Destination};
 
@@ -28,13 +29,18 @@ pub struct Residents {
 #[derive(Default)]
 pub(super) struct ProofAge {
     pub residents: Residents,
-    /// If the last certified node to report was cut off, the ledger's clock in its state.
+    /// The ledger's clock in the state of the last certified node to report.
+    pub node_minute: u32,
+    /// The same, if that node was cut off.
     cut_off_node_minute: Option<u32>,
+    /// The same when the wallet last sent a query just to get the owner a newer leaf.
+    asked_at_minute: u32,
 }
 
 impl ProofAge {
     /// Takes note of a certified node's report.
     pub fn hear(&mut self, confirmation: &Confirmation) {
+        self.node_minute = confirmation.minute;
         let is_cut_off = confirmation.destination != Destination::Ledger && confirmation.root > 0;
         self.cut_off_node_minute = if is_cut_off { Some(confirmation.minute) } else { None };
     }
@@ -61,6 +67,16 @@ impl LightWallet {
             }
         }
         true
+    }
+
+    /// Whether to ask at once for a newer leaf of the owner's, since her visit to this node may be short. It says so only once.
+    pub(super) fn take_leaf_query(&mut self) -> bool {
+        let (own, offered) = (self.leaf_date(&self.me), self.proof_age.node_minute);
+        let is_due = own > 0 && offered.saturating_sub(own.max(self.proof_age.asked_at_minute)) > 2 * LEAF_MINUTES;
+        if is_due {
+            self.proof_age.asked_at_minute = offered;
+        }
+        is_due
     }
 
     /// Call it before taking a newer root. If that is the first to outdate the owner's own leaf, this notes who is here already.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_lattice::{Address, BlockId, Hash, Verdict};
 use kestrel_light::{Query, Report, Standing};
 use kestrel_wallet::{Check, View};
 
@@ -90,7 +90,11 @@ impl World {
                     ensure!(standings.iter().any(agrees), "{send:?} has passed its check on no certified node's word");
                     self.coverage.note(Event::Confirmed);
                 }
-                Check::Failed | Check::Delayed => {
+                Check::Delayed => {
+                    let is_undecided = |it: &Standing| it.judgement.is_none_or(|it| it.verdict == Verdict::Waiting);
+                    ensure!(standings.iter().any(is_undecided), "{send:?} is delayed on no certified node's word");
+                }
+                Check::Failed => {
                     ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");
                     self.coverage.note(Event::CheckFailed);
                 }
