@@ -4,7 +4,7 @@
 //! anchored blocks of the same account, without the blocks between. Its history remembers those that paid the owner long
 //! after compaction has dropped their proofs. None of this changes a verdict, since no proof of it could be passed on.
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{BlockId, Body, Purpose};
 use kestrel_proof::Prover;
 
 use super::LightWallet;
@@ -30,6 +30,11 @@ impl LightWallet {
         let held = self.held();
         let Some(Body::Send { to, .. }) = held.block(source).map(|block| block.body) else { return false };
         if self.contradicts_final_payment(source) {
+            return true;
+        }
+        // A repayment is on another branch. Unless a leaf stands between the two, the rule itself rejects the source.
+        let repays_it = |body: &Body| matches!(body.purpose(), Some(Purpose::Repays { send, .. }) if send == *source);
+        if held.covered_since(source).is_some() && held.blocks_of(source.account).any(|(_, body)| repays_it(body)) {
             return true;
         }
         // A leaf does not say what its unclaimed sends are for, so any later one from this payer may repay the source.
