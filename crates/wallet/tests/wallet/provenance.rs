@@ -15,13 +15,13 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
     (0..300).for_each(|hop| _ = town.pay(2 + hop % 2, 3 - hop % 2, 50));
     town.pay(2, 4, 50);
     let [covered, mixed] = [15, 30].map(|cents| town.send(4, 5, cents));
-    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, origin: Origin::Clean, proof_date: None });
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, ..Funds::none(Origin::Clean) });
     assert_eq!(trace(&town, &mixed, 100).origin, Origin::Clean, "with no cheat known, there is nothing to find");
 
     town.fork(1, &first, false);
-    assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, origin: Origin::Untraced, proof_date: None });
-    assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, origin: Origin::Clean, proof_date: None });
-    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, origin: Origin::Cheat, proof_date: None });
+    assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, ..Funds::none(Origin::Untraced) });
+    assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, ..Funds::none(Origin::Clean) });
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, ..Funds::none(Origin::Cheat) });
     town.anchor_only([1]);
     assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
 }
@@ -58,7 +58,7 @@ fn a_mule_cannot_hide_a_cheats_money_by_having_its_receive_anchored_first() {
     town.anchor();
     let source = town.sign(1, withheld.body);
     let paid = town.send(2, 3, 50);
-    assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, origin: Origin::Clean, proof_date: None });
+    assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, ..Funds::none(Origin::Clean) });
     town.fork(1, &source, false);
     assert_eq!(trace(&town, &paid, 100).origin, Origin::Cheat);
 }
