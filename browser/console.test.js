@@ -1,7 +1,7 @@
 // The console's main paths, as the agency and a kiosk's operator take them.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { Node, PHONE, Rig, shot, until } from "./rig.js";
@@ -26,13 +26,109 @@ async function mint(page, amount, name) {
   await click(page, /^Mint$/);
 }
 
+async function create(page, programme) {
+  await page.getByLabel(/^New programme/).fill(programme);
+  await click(page, /^Create$/);
+}
+
 async function check(page, programme, text) {
-  await page.getByLabel(/^Programme/).fill(programme);
+  await page.getByLabel(/^Programme/).selectOption(programme);
   await page.getByLabel(/^File/).setInputFiles(csv(text));
   await click(page, "Check it first");
 }
 
-describe("the console", { concurrency: 2 }, () => {
+/** The agency's page of grants, with 1,000.00 minted and the programme "May food". Accounts 1 to 3 are enrolled. */
+async function grantsPage(t) {
+  const rig = new Rig(t);
+  rig.forge([1, 2, 3].map((account) => `${TODAY},all,0,${account},100,1`), [0, 1, 2, 3]);
+  const ledger = await rig.ledger();
+  const agency = await rig.phone(0, { peers: [ledger] });
+  await agency.ready();
+  const page = await consoleOf(rig, agency);
+  await click(page, "Grants");
+  await mint(page, "1,000.00", "Appeal");
+  await sees(page, ".mints tr", /Appeal.*1,000\.00/);
+  await create(page, "May food");
+  await sees(page, ".programmes .note.good", "Created");
+  const addresses = [1, 2, 3].map((account) => rig.run(`key address --key net/keys/${account}.key`));
+  return { rig, page, addresses };
+}
+
+describe("the console", { concurrency: 3 }, () => {
+  test("a programme is chosen from a list, and pays an account again only for a ticked row", async (t) => {
+    const { page, addresses: [a, b] } = await grantsPage(t);
+    await check(page, "May food", `May round\nReference;Wallet;Amount\n00101;${a};50,00\n00102;${b};50,00\nTotal;;100,00\n`);
+    await click(page, /Pay .?100\.00/);
+    await sees(page, ".programmes tr", /May food.*100\.00/);
+
+    await create(page, "May food.");
+    await sees(page, ".programmes .note.care", "looks like an earlier one");
+    await create(page, "MAY FOOD");
+    await sees(page, ".programmes .note.care", "exists already");
+    assert.equal(await page.locator(".programmes tbody tr").count(), 1);
+    await mint(page, "1,000", "Second appeal");
+    await sees(page, ".mint .note.bad");
+    page.removeAllListeners("dialog");
+    await mint(page, "1000", "Appeal.");
+    await sees(page, ".mint .note.care", "looks like an earlier one");
+
+    await check(page, "May food", `reference,address,amount\n101,${a},50\n102,${b},50\n103,${b},30\n`);
+    await sees(page, ".grants tr", /2Held back.*50\.00/);
+    await sees(page, ".grants .note.care", "Several rows pay the same account");
+    await page.getByLabel("Pay this row as well").last().check();
+    await shot(page, "console-held-back");
+    await click(page, "Check again with the ticked rows");
+    await click(page, /Pay .?30\.00/);
+    await sees(page, ".programmes tr", /May food.*130\.00/);
+    await sees(page, "output.reserve", "870.00");
+  });
+
+  test("a file that is faulty or has changed on disk is never shown as fine", async (t) => {
+    const { rig, page, addresses: [a, b] } = await grantsPage(t);
+    await check(page, "May food", `address,cents,name\n${a},500,"A\n${b}x,500,B"\n`);
+    await sees(page, ".grants tr", /2A quote is left open/);
+
+    const path = join(rig.dir, "may.csv");
+    writeFileSync(path, `address,cents\n${a}x,500\n${b},five\n`);
+    await page.getByLabel(/^File/).setInputFiles(path);
+    await click(page, "Check it first");
+    await sees(page, ".grants tr", "not an address");
+    await sees(page, ".grants .note.bad", "Nothing can be paid");
+    assert.equal(await page.locator(".grants .note.good").count(), 0);
+
+    writeFileSync(path, `address,cents\n${a},500\n${b},500\n`);
+    utimesSync(path, TODAY, TODAY);
+    await click(page, "Check it first");
+    await sees(page, ".grants .note.care", "Choose it again");
+    await page.getByLabel(/^File/).setInputFiles(path);
+    await click(page, "Check it first");
+    await sees(page, ".grants button.main", /Pay .?10\.00/);
+  });
+
+  test("a cut-off kiosk counts the same final money as its phones, and shows each enrolment once", async (t) => {
+    const rig = new Rig(t);
+    rig.forge([`${TODAY},all,0,1,5700,1`, `${TODAY},all,0,2,4550,0`], [0, 2, 3]);
+    const ledger = await rig.ledger();
+    const kiosk = await rig.phone(0, { peers: [ledger] });
+    await until(async () => (await kiosk.call("status")).provisional === 0);
+    await ledger.stop();
+    const phone = await rig.phone(2, { peers: [kiosk] });
+    await until(async () => (await phone.call("wallet")).money?.final === 4550);
+    const page = await consoleOf(rig, kiosk);
+    await sees(page, ".tile.unclaimed output", /^0\.00$/);
+    assert.equal(await page.locator(".tile.settled output").textContent(), "102.50");
+
+    await click(page, "Enrol");
+    const [first, second] = ["first", "second"].map((name) => rig.run(`key new --key ${name}.key`) && rig.run(`key public --key ${name}.key`));
+    await page.getByLabel("public key").fill(first);
+    for (let clicks = 0; clicks < 2; clicks++) {
+      await page.locator("button.main").click();
+      assert.equal(await page.locator(".voucher .note").textContent(), "Enrolled.");
+    }
+    await page.getByLabel("public key").fill(second);
+    assert.equal(await page.locator(".voucher").count(), 0);
+  });
+
   test("a mint that no other device has yet is not shown as done", async (t) => {
     const rig = new Rig(t);
     rig.forge([`${TODAY},all,0,1,5000,1`], [0, 1]);
@@ -75,6 +171,7 @@ describe("the console", { concurrency: 2 }, () => {
     const page = await consoleOf(rig, agency);
     await click(page, "Grants");
     const file = `address,cents\n${address},5000\n${address},5000\n${kiosk.address},12.50\n`;
+    await create(page, "May");
     await check(page, "May", file);
     await sees(page, ".note.bad", /short by .?50\.00/);
     await sees(page, "tr", /3.*duplicate of line .?2/);
@@ -85,6 +182,8 @@ describe("the console", { concurrency: 2 }, () => {
     await sees(page, ".note.good", "All are paid and saved");
     await shot(page, "console-grants");
     await check(page, "May", file);
+    await sees(page, ".note.bad", "Nothing can be paid");
+    await check(page, "May", `address,cents\n${address},5000\n`);
     await sees(page, ".note.good", "nothing to pay");
     await until(async () => (await phone.call("wallet")).money?.final === 5000);
     await click(page, "Overview");
@@ -116,6 +215,7 @@ describe("the console", { concurrency: 2 }, () => {
     await click(office, "Grants");
     await mint(office, "150", "Losses");
     await sees(office, ".mint .note.good", "Minted");
+    await create(office, "losses");
     await check(office, "losses", losses);
     await click(office, /Pay .?90\.00/);
     await sees(office, ".note.good", "All are paid and saved");

@@ -14,6 +14,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
 | | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
+| | [named-grants](named-grants.md) | The agency's chain records which programme has paid which account, and a second row for an account needs a person's word. |
+| | [grant-files](grant-files.md) | The header settles a file's layout, and a number with two readings pays nothing. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [archive](archive.md) | Settled history takes about 20 bytes a block, and leaves the heap. A whole month, measured. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
@@ -106,7 +108,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | B8 | [A provisional forfeit was paid](b08-provisional-forfeit.md) |
 | B8 | [A name that was typed again in capitals paid and minted twice](b08-names-in-capitals.md) |
 | B8 | [A name that differed by an invisible character paid and minted twice](b08-invisible-characters.md) |
-| B8 | [Keys that were signed without the marker (open)](b08-keys-signed-without-the-marker.md) |
+| B8 | [Keys that were signed without the marker](b08-keys-signed-without-the-marker.md) |
 | B8 | [The paying node took the cap and the loss from the file](b08-cap-from-the-file.md) |
 | B9 | [An old payment was shown to a light stall as a new one](b09-old-payment-shown-again.md) |
 | B9 | [One payment answered two requests](b09-one-payment-two-requests.md) |

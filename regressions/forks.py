@@ -152,6 +152,8 @@ def agency_backup_while_the_ledger_is_away(binary, trigger):
 
         assert not mesh.run("mint", 100_000, "--name", "appeal", "--data", agency.data).returncode
         settled(agency)
+        before = [need(node.money, "balance")["final"] for node in (agency, r, q)]
+        expected = [before[0] - 10_000, before[1] + 5000, before[2] + 5000]
         time.sleep(5)
         mesh.cut("A-F")
         agency.back_up()
@@ -164,11 +166,14 @@ def agency_backup_while_the_ledger_is_away(binary, trigger):
         entry = r.advice(june := grant(r, "June"))
         mesh.heal()
         end = r.see_final(june)
+        poll(r.money, lambda money: money.get("final") == expected[1], 60)
         settled(agency)
+        after = [node.money().get("final") for node in (agency, r, q)]
         mesh.cut("A-L")
         later = r.advice(grant(r, "July"))
         return (
-            end["moved"] == 5000,
+            after == expected,
+            f"the agency and the residents end with {after}, where {expected} is right; "
             f"the resident is told {told(entry)}, and it ends {end['verdict']}; "
             f"the agency is a cheat: {is_cheat(mesh, agency, 1)}; its next grant gets {told(later)}, "
             f"withheld={later.get('withheld')}",

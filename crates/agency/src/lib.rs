@@ -3,7 +3,8 @@
 //! | Module | Idea |
 //! |---|---|
 //! | [`enrolment`] | the three texts that people carry in order to enrol |
-//! | [`grants`] | reading a file of grants |
+//! | [`grants`] | reading a file of grants, and finding which are due |
+//! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
 //! | [`LossSearch`], [`DoubleSpend`] | what each double spend did, and who lost how much |
 //! | [`compensation`] | how much of that the agency pays |
@@ -15,6 +16,7 @@
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
 pub mod audit;
+pub mod catalogue;
 pub mod compensation;
 pub mod enrolment;
 mod evidence;

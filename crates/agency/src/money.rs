@@ -1,6 +1,7 @@
 //! Where all the money is.
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody};
+use kestrel_lattice::{Acct, BlockStore, Lattice};
+use kestrel_wallet::names::sure_balance;
 
 /// In cents. The last five add up to the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -9,7 +10,7 @@ pub struct Money {
     pub issued: u64,
     /// Still in the agency's account.
     pub reserve: u64,
-    /// In other accounts, and final.
+    /// In other accounts, and final as their wallets count it: a final payment is, even if its claim is not anchored yet.
     pub settled: u64,
     /// In other accounts, and not final yet.
     pub provisional: u64,
@@ -20,14 +21,14 @@ pub struct Money {
 }
 
 impl Money {
-    /// Adds up the balances. It reads no block but those that forfeited, so it can be done at one go and the parts always agree.
+    /// Adds up the balances. It reads no final block but those that forfeited, so it can be done at one go and the parts always agree.
     pub fn of(lattice: &Lattice<impl BlockStore>) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
         let reserve = agency.map_or(0, |agency| lattice.balance(agency));
         let forfeited = lattice.forfeits().map(|(_, cents)| cents).sum();
         let mut money = Self { issued: lattice.minted(), reserve, forfeited, ..Self::default() };
         for account in (0..lattice.store().addresses()).map(Acct).filter(|account| Some(*account) != agency) {
-            let settled = lattice.final_balance(account).min(lattice.balance(account));
+            let settled = sure_balance(lattice, account);
             money.settled += settled;
             money.provisional += lattice.balance(account) - settled;
         }
@@ -37,15 +38,5 @@ impl Money {
 
 /// The agency's balance, less what it has received from sends that are not final. A grant that this covers cannot end unfunded.
 pub fn sure_reserve(lattice: &Lattice<impl BlockStore>) -> u64 {
-    let Some(agency) = lattice.account(&lattice.network().agency().address()) else { return 0 };
-    let mut reserve = lattice.balance(agency);
-    for at in lattice.unanchored(agency).iter().copied().chain(lattice.unsettled_receives(agency)) {
-        if !matches!(lattice.fields(at).body, LocalBody::Receive { .. }) {
-            continue;
-        }
-        if lattice.source(at, &lattice.record(at)).is_some_and(|send| !lattice.status(send).is_final) {
-            reserve = reserve.saturating_sub(lattice.moved(at));
-        }
-    }
-    reserve
+    lattice.account(&lattice.network().agency().address()).map_or(0, |agency| sure_balance(lattice, agency))
 }

@@ -9,6 +9,7 @@ use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
+use kestrel_wallet::names::NameIndex;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
@@ -25,6 +26,8 @@ const CLAIMS_A_FLUSH: usize = 64;
 /// The owner, and her wallet log.
 pub(crate) struct Account<F> {
     pub owner: Owner,
+    /// It stays empty unless the owner is the agency.
+    pub names: NameIndex,
     pub head_queries: HeadQueries,
     pub earlier_finality: EarlierFinality,
     /// What she was last said to wait for, in the log.
@@ -275,6 +278,7 @@ impl<D: Disk> Device<D> {
         let synced_head = self.role.view().last_block();
         self.account = Some(Account {
             owner,
+            names: NameIndex::default(),
             head_queries,
             earlier_finality: EarlierFinality::default(),
             reported,
@@ -338,6 +342,7 @@ impl<D: Disk> Device<D> {
         self.poll_head_query();
         self.claim();
         self.poll_waits();
+        self.repeat_lost_payments();
         self.poll_requests();
         self.poll_saved();
         self.seek_witnesses();

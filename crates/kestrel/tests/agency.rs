@@ -1,5 +1,7 @@
 //! The agency's commands, against real processes. The console's page is tested in `browser/`.
 
+mod programmes;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -176,9 +178,10 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
     machine.kill("net/all");
     machine.run("rm -r net/all");
     machine.start(AGENCY);
-    machine.refuses(pay, "no record");
-    machine.refuses(&format!("kestrel mint {} --name appeal --data net/all", 2 * total), "no record");
+    assert!(machine.run(pay).contains("Paid 0 grants"));
+    assert!(machine.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total)).contains("Nothing new"));
     assert!(machine.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], total);
     assert_eq!(machine.get("net/all", "console")["money"]["unclaimed"], total);
 }
 
@@ -197,52 +200,6 @@ fn a_grant_for_a_send_that_has_moved_its_money_is_refused() {
     let send: Value = request.send().unwrap().json().unwrap();
     machine.write("grant.csv", &format!("address,cents,reference\n{payee},50,{}\n", send["id"].as_str().unwrap()));
     machine.refuses("kestrel grants grant.csv --programme missing --data net/all --pay", "that send has arrived");
-}
-
-#[test]
-fn a_key_that_an_earlier_build_would_not_find_makes_that_build_refuse_the_folder() {
-    for command in [
-        "mint 5 --name 'Große Flut'",
-        "grants a.csv --programme 'Mayıs gıda' --pay",
-        "grants b.csv --programme May --pay",
-    ] {
-        let mut machine = Machine::new();
-        machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
-        machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
-        let accounts = machine.read("net/accounts.csv");
-        let payee = accounts.lines().nth(2).unwrap().split_once(',').unwrap().1;
-        machine.write("a.csv", &format!("address,cents\n{payee},5\n"));
-        machine.write("b.csv", &format!("address,cents,reference\n{payee},5,{payee}.9.{}\n", "ab".repeat(32)));
-        machine.start(LEDGER);
-        machine.start(AGENCY);
-        machine.run("kestrel mint 1000 --name 'First appeal' --data net/all");
-        machine.run("kestrel grants a.csv --programme 'Aide février' --data net/all --pay");
-        let marker = machine.dir.path().join("net/all/wallet-keys.log");
-        assert!(!marker.exists(), "an earlier build finds these");
-
-        machine.run(&format!("kestrel {command} --data net/all"));
-        // A wallet log's record: its mark, length and CRC, and then the version.
-        assert!(fs::read(marker).is_ok_and(|record| record[8] == 8), "`{command}` would be signed again");
-        machine.kill("net/all");
-        machine.start(AGENCY);
-    }
-}
-
-/// One build signed under the newer keys and wrote no marker. Deleting the marker gives the folder that it left.
-#[test]
-#[should_panic(expected = "an earlier build would mint it again")]
-fn such_a_key_that_was_signed_without_the_marker_gets_one() {
-    let mut machine = Machine::new();
-    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
-    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
-    machine.start(LEDGER);
-    machine.start(AGENCY);
-    machine.run("kestrel mint 5 --name 'Große Flut' --data net/all");
-    machine.kill("net/all");
-    let marker = machine.dir.path().join("net/all/wallet-keys.log");
-    fs::remove_file(&marker).unwrap();
-    machine.start(AGENCY);
-    assert!(marker.exists(), "an earlier build would mint it again");
 }
 
 #[test]
@@ -402,7 +359,7 @@ fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
     machine.start(AGENCY);
     PATIENCE.until(|| has_caught_up(&machine, 1800));
     machine.refuses(june, "no record");
-    machine.refuses("kestrel mint 5500 --name losses --data net/all", "no record");
+    machine.refuses("kestrel mint 5500 --name losses --data net/all", "another amount");
     assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
 }
 
@@ -424,7 +381,7 @@ fn programmes_with_different_dates_each_pay() {
 }
 
 #[test]
-fn a_mint_that_lost_is_not_called_minted() {
+fn a_mint_that_lost_is_made_again_once() {
     let mut machine = Machine::new();
     // On the other side the agency has signed something else in the place of the mint, and that is anchored first.
     machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,other,0,1,5,1\n"));
@@ -445,7 +402,9 @@ fn a_mint_that_lost_is_not_called_minted() {
     PATIENCE.until(|| machine.get("net/other", "status")["provisional"] == 0);
     machine.start(AGENCY);
     PATIENCE.until(|| machine.get("net/all", "status")["provisional"] == 0);
-    machine.refuses(mint, "was rejected");
+    PATIENCE.until(|| machine.get("net/ledger", "console")["money"]["reserve"] == 5000);
+    assert!(machine.run(mint).contains("Nothing new"));
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 5000);
 }
 
 #[test]

@@ -14,12 +14,6 @@ pub const OLDEST_FORMAT: u32 = 5;
 /// log, since every version checks the format of those before it changes anything.
 pub const UPGRADE_MARKER: &str = "wallet-format.log";
 
-/// Marks a folder whose wallet log has idempotency keys that the first builds of format 7 do not look up, so that they
-/// would pay again. Like [`UPGRADE_MARKER`], it is named and framed as a wallet log.
-pub const NEW_KEYS_MARKER: &str = "wallet-keys.log";
-/// The version in that file, which those builds refuse. No other file has it, so the next [`FORMAT`] is 9.
-pub const NEW_KEYS_FORMAT: u32 = 8;
-
 /// The message of a read that finds a bad parity byte.
 pub const CORRUPTED: &str = "the data folder was corrupted while in use; start again, and it is repaired";
 

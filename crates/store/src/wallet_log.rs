@@ -15,7 +15,7 @@ use kestrel_lattice::Address;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{NEW_KEYS_FORMAT, NEW_KEYS_MARKER, UPGRADE_MARKER, is_readable};
+use crate::format::{UPGRADE_MARKER, is_readable};
 use crate::{Disk, Error, FORMAT, File};
 
 const PREFIX: &str = "wallet-";
@@ -147,7 +147,6 @@ pub fn check_format(disk: &mut impl Disk, names: &[String]) -> Result<(), Error>
     for name in names.iter().filter(|name| is_wallet_log(name)) {
         if let Some(format) = format_of(disk.open(name)?.bytes())
             && !is_readable(format)
-            && (name.as_str(), format) != (NEW_KEYS_MARKER, NEW_KEYS_FORMAT)
         {
             return Err(Error::OtherFormat(format));
         }
@@ -165,19 +164,10 @@ pub fn mark_upgraded(disk: &mut impl Disk, log_format: u32) -> io::Result<()> {
     if oldest == FORMAT {
         return Ok(());
     }
-    write_marker(disk, UPGRADE_MARKER, FORMAT)
-}
-
-/// Makes the builds that do not know the agency's newer idempotency keys refuse a folder. Call this before signing under one.
-pub fn mark_new_keys(disk: &mut impl Disk) -> io::Result<()> {
-    write_marker(disk, NEW_KEYS_MARKER, NEW_KEYS_FORMAT)
-}
-
-fn write_marker(disk: &mut impl Disk, name: &str, format: u32) -> io::Result<()> {
-    let mut marker = disk.open(name)?;
-    if format_of(marker.bytes()) != Some(format) {
+    let mut marker = disk.open(UPGRADE_MARKER)?;
+    if format_of(marker.bytes()) != Some(FORMAT) {
         marker.truncate(0)?;
-        marker.append(&frame(&format)?.repeat(COPIES))?;
+        marker.append(&frame(&FORMAT)?.repeat(COPIES))?;
     }
     // A killed process may have written it and not synced it.
     marker.sync()

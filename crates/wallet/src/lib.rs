@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `readiness` | May she sign? |
 //! | `orders` | Was this request paid before, and is that payment saved? |
+//! | [`names`] | What does the agency's chain say that it has paid? |
 //! | `claims` | Which payments to her should she claim? |
 //! | `witness` | Whom does she ask for a receipt, and when does a witness give one? |
 //! | [`provenance`] | Where does a payment's money come from? |
@@ -23,6 +24,7 @@ mod identity;
 pub mod keystore;
 mod log;
 mod message;
+pub mod names;
 mod orders;
 mod owner;
 pub mod page;

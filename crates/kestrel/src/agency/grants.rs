@@ -4,12 +4,13 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use reqwest::Method;
 use reqwest::blocking::Response;
 use serde_json::Value;
 
+use crate::client::api;
 use crate::client::words::{amount, list, money, text};
 
 /// The agency's node may be a moment behind the one that has just exported a file.
@@ -17,9 +18,9 @@ const WAIT_FOR_LOSSES: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// CSV with the columns address and cents, and perhaps reference; or the losses, decisions or forfeits of an export
+    /// CSV with a column address, a column amount or cents, and perhaps reference; or the losses, decisions or forfeits of an export
     file: PathBuf,
-    /// Any text. One programme pays an account once for each reference, however often it is run
+    /// One of `kestrel programmes`, or a new name. A programme pays an account once, however often it is run
     #[arg(long, value_name = "TEXT")]
     programme: String,
     // Off because a grant cannot be taken back; there is no gain to measure. Give it once the dry run's totals are
@@ -32,10 +33,13 @@ pub struct Args {
     /// Go on with the sound rows even if others have faults
     #[arg(long)]
     skip_faults: bool,
-    // Gains grants to earlier payees after the agency has lost its folder; there is no gain to measure. Off because the
-    // blocks do not say what a payment was for, so a row could be paid twice. Give it once a person or a backup has
-    // shown that these rows are unpaid. See journal/b08-agency-paid-twice.md.
-    /// Pay a row even if the agency has made payments that could be for it, and this data folder has no record of them
+    /// Pay these lines although they are held back, as in 5,9-12
+    #[arg(long, value_name = "LINES")]
+    confirm: Vec<String>,
+    // Gains compensation after the agency has lost its folder, and grants to accounts that an earlier version paid; there
+    // is no gain to measure. Off because those blocks do not say what they were for, so a row could be paid twice. Give it
+    // once a person or a backup has shown that these rows are unpaid. See journal/b08-agency-paid-twice.md.
+    /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for
     #[arg(long)]
     even_if_doubtful: bool,
     #[command(flatten)]
@@ -46,8 +50,15 @@ pub fn run(args: &Args) -> Result<()> {
     let (file, api) = (std::fs::read(&args.file).with_context(|| args.file.display().to_string())?, args.node.api()?);
     let flags = [("skip_faults", args.skip_faults), ("even_if_doubtful", args.even_if_doubtful)];
     let call = |path| {
-        let request = api.request(Method::POST, path).query(&[("programme", &args.programme)]).query(&flags);
-        super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())))
+        let terms = [("programme", &args.programme), ("confirm", &args.confirm.join(","))];
+        let request = api.request(Method::POST, path).query(&terms).query(&flags);
+        let answer = super::patiently(|| api.open(request.try_clone().expect("it has no body yet").body(file.clone())));
+        answer.map_err(|error| match api::code(&error) {
+            Some("similar-name") => anyhow!(
+                "{error}. Choose a name from `kestrel programmes`, or first use `kestrel programmes --create NAME --even-if-similar`"
+            ),
+            _ => error,
+        })
     };
 
     let mut plan: Value = call("grants/check")?.json()?;
@@ -57,15 +68,9 @@ pub fn run(args: &Args) -> Result<()> {
         plan = call("grants/check")?.json()?;
     }
     print(&plan);
-    ensure!(
-        list(&plan["faults"]).count() == 0 || args.skip_faults,
-        "nothing was paid. Correct those rows, or add --skip-faults to leave them out{}",
-        if list(&plan["faults"]).any(|row| row["code"] == "doubtful") {
-            ". If you are sure that this programme did not make the earlier payments, add --even-if-doubtful"
-        } else {
-            ""
-        }
-    );
+    if list(&plan["faults"]).count() > 0 && !args.skip_faults {
+        bail!("nothing was paid. Correct those rows, or add --skip-faults to leave them out{}", advice(&plan));
+    }
     let short = number(&plan["due"]["cents"]).saturating_sub(number(&plan["reserve"]));
     ensure!(short == 0, "nothing was paid. The agency is short by {}: `kestrel mint {short}` first", money(short));
     if !args.pay {
@@ -77,6 +82,24 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// What else can be done about the rows that are held back.
+fn advice(plan: &Value) -> String {
+    let by_fault = [
+        (
+            "paid-before",
+            ". If a row that is held back really is a further grant to its account, add --confirm with its line",
+        ),
+        (
+            "paid-before-upgrade",
+            ". If this programme is new, create it first with `kestrel programmes --create NAME`. If it began before the \
+             upgrade, add --confirm with the lines that are unpaid",
+        ),
+        ("doubtful", ". If you are sure that the earlier payments were not for these rows, add --even-if-doubtful"),
+    ];
+    let relevant = by_fault.into_iter().filter(|(code, _)| list(&plan["faults"]).any(|row| row["code"] == *code));
+    relevant.map(|(_, advice)| advice).collect()
+}
+
 fn print(plan: &Value) {
     for row in list(&plan["faults"]) {
         println!("line {}: {}", row["line"], text(&row["detail"]));
@@ -86,6 +109,34 @@ fn print(plan: &Value) {
     }
     println!("{:<13}{:>8} rows", "with faults", list(&plan["faults"]).count());
     println!("{:<29}{:>15}", "the agency holds", amount(&plan["reserve"]));
+
+    let (columns, amounts) = (&plan["columns"], &plan["amounts"]);
+    if !columns.is_null() {
+        let unit = if columns["in_cents"] == true { "1250 pays 12.50" } else { "1250 pays 1250.00" };
+        let reference = columns["reference"].as_str().map_or(String::new(), |title| format!(", {title:?}"));
+        println!("Columns read: {}, {} ({unit}){reference}.", columns["address"], columns["amount"]);
+    }
+    if !amounts.is_null() {
+        let [smallest, median, largest] = ["smallest", "median", "largest"].map(|name| amount(&amounts[name]));
+        println!("Amounts: smallest {smallest}, median {median}, largest {largest}.");
+    }
+    if plan["new_programme"] == true {
+        println!("This name is not in the list of programmes yet. Paying adds it.");
+    }
+    for warning in list(&plan["warnings"]) {
+        println!("Warning: {}{}.", lines(warning), text(&warning["detail"]));
+    }
+}
+
+/// Such as "lines 3, 8 and 12 more: ".
+fn lines(warning: &Value) -> String {
+    let lines = Vec::from_iter(list(&warning["lines"]).map(Value::to_string));
+    match (lines.len(), number(&warning["rows"]).saturating_sub(lines.len() as u64)) {
+        (0, _) => String::new(),
+        (1, _) => format!("line {}: ", lines[0]),
+        (_, 0) => format!("lines {}: ", lines.join(", ")),
+        (_, more) => format!("lines {} and {more} more: ", lines.join(", ")),
+    }
 }
 
 /// Draws the progress, and returns how many were paid.

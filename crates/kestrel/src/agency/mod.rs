@@ -4,6 +4,7 @@ mod approve;
 mod export;
 mod founding;
 mod grants;
+mod programmes;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -45,15 +46,19 @@ pub enum Command {
         /// Any text, such as a donor's reference. One name never mints twice
         #[arg(long, value_name = "TEXT")]
         name: String,
-        // Gains a mint after the agency has lost its folder; there is no gain to measure. Off because the blocks do not
-        // say what a mint was for, so it could be made twice. Give it once a person or a backup has shown that this one
-        // is new. See journal/b08-agency-paid-twice.md.
-        /// Mint even if money was minted under a name that this data folder does not know
+        // Gains a mint that only resembles an earlier one; there is no gain to measure. Off because a name that is typed
+        // again a little differently would mint twice. Give it once `kestrel mints` has shown that this one is new.
+        // See journal/named-grants.md.
+        /// Mint even if the name looks like an earlier one, or an earlier version may have made this mint
         #[arg(long)]
         even_if_doubtful: bool,
         #[command(flatten)]
         node: Node,
     },
+    /// At the agency's running node, list the mints
+    Mints(Node),
+    /// At the agency's running node, list the programmes of grants, or create one
+    Programmes(programmes::Args),
     /// At the agency's running node, check a CSV file of grants, and with --pay pay it
     Grants(grants::Args),
     /// Copy the postings, the losses and their evidence out of a running ledger or gateway
@@ -78,6 +83,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::CertifyNode(args) => founding::certify_node(&args),
         Command::Enrol { applicant, node } => enrol(&node.api()?, &applicant),
         Command::Mint { cents, name, even_if_doubtful, node } => mint(&node.api()?, cents, &name, even_if_doubtful),
+        Command::Mints(node) => programmes::list_mints(&node.api()?),
+        Command::Programmes(args) => programmes::run(&args),
         Command::Grants(args) => grants::run(&args),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),
@@ -109,7 +116,7 @@ fn mint(api: &Api, amount: Amount, name: &str, even_if_doubtful: bool) -> Result
     let order = json!({ "name": name, "amount": amount.cents(), "even_if_doubtful": even_if_doubtful });
     let minted = patiently(|| api.send(api.request(Method::POST, "mints").json(&order)));
     let minted = minted.map_err(|error| match api::code(&error) {
-        Some("doubtful") => anyhow!("{error}. If this is new money, add --even-if-doubtful"),
+        Some("doubtful" | "similar-name") => anyhow!("{error}. If this is new money, add --even-if-doubtful"),
         _ => error,
     })?;
     let how = if minted["new"] == true { "Minted" } else { "Nothing new: that name has already minted" };

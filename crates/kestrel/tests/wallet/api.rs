@@ -189,6 +189,10 @@ fn the_description_of_the_console_is_true() {
     api.post("enrolments", json!({ "key": cheat }), 422);
     api.post("mints", json!({ "name": "one", "amount": 70 }), 200);
     api.post("mints", json!({ "name": " ", "amount": 70 }), 422);
+    api.post("programmes", json!({ "name": "May" }), 200);
+    api.post("programmes", json!({ "name": "May." }), 422);
+    assert_eq!(api.get("programmes", 200)["programmes"][0]["name"], "May");
+    assert_eq!(api.get("mints", 200)["mints"][0]["cents"], 70);
     let file = format!("address,cents\n{cheat},5\n{cheat},5\n");
     let grants = |api: &Examiner, rest: &str| api.request(&format!("post /v1/grants{rest}")).body(file.clone());
     api.check(grants(&api, "/check?programme=May"), 200);

@@ -2,6 +2,7 @@
 
 mod authorship;
 mod chain;
+mod named;
 mod neighbours;
 mod signing;
 

@@ -62,17 +62,6 @@ impl Owner {
         Ok(LogEntry::Signed { block, signature, request: Some(order.request), recovered: None })
     }
 
-    /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
-    pub fn mint(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
-        assert_eq!(self.already_paid(order), Ok(None), "one request never signs two blocks");
-        let block = Block::after(&self.ready_head(view)?, Body::mint(order.amount));
-        assert!(order.to == block.account && view.network().admits(&block).is_ok(), "only the agency mints");
-        if order.amount.cents() > view.balance().mintable {
-            return Err(Refusal::TooMuch);
-        }
-        Ok(self.sign(view, block, Some(order.request), None))
-    }
-
     /// Does what is due of comparing her chain and of tracing payments. `claimable` are the sends to her that may have
     /// become worth claiming since the last call.
     pub fn poll(&mut self, clock: &Clock, view: &dyn View, hearsay: Hearsay, claimable: Vec<BlockId>) {
@@ -115,7 +104,7 @@ impl Owner {
         self.receive(view, head, send).ok_or(Refusal::NotClaimable)
     }
 
-    fn ready_head(&self, view: &dyn View) -> Result<BlockId, Refusal> {
+    pub(super) fn ready_head(&self, view: &dyn View) -> Result<BlockId, Refusal> {
         match (self.readiness(view), self.head(view)) {
             (Readiness::Ready, _) if self.comparison.is_paused() => Err(Refusal::Checking),
             (Readiness::Ready, Some(head)) => Ok(head),

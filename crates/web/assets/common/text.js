@@ -70,8 +70,12 @@ export function ago(seconds) {
 /** What somebody typed, as cents, or null. Arabic and Persian digits are digits too. */
 export function toCents(typed) {
   const digits = typed.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) % 16);
-  // Three digits after the mark may be thousands, so they are refused rather than guessed at.
-  const parts = digits.match(/^(\d{0,12})(?:[.,٫](\d{0,2}))?$/);
+  const marked = digits.replaceAll("،", ",");
+  // Thousands are marked as `money` prints them. Decimals, a second mark or the Arabic mark show that they are thousands.
+  const grouped = marked.match(/^[1-9]\d{0,2}([.,٬\s])\d{3}(\1\d{3})*((?!\1)[.,٫]\d{1,2})?$/);
+  const isThousands = grouped && (grouped[2] || grouped[3] || !".,".includes(grouped[1]));
+  // Otherwise three digits after the mark may be thousands or not, so they are refused rather than guessed at.
+  const parts = (isThousands ? marked.replaceAll(grouped[1], "") : marked).match(/^(\d{0,12})(?:[.,٫](\d{0,2}))?$/);
   return parts && /\d/.test(digits) ? Number(parts[1] + (parts[2] ?? "").padEnd(2, "0")) : null;
 }
 

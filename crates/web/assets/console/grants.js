@@ -1,67 +1,117 @@
-// The agency mints, and pays a file of grants: a dry run first, and then a progress bar.
+// The agency pays a file of grants: a dry run first, and then a progress bar.
 
-import { call, request } from "../common/api.js";
+import { request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, money, t, toCents } from "../common/text.js";
-import { attempt, card, field, state, table } from "./parts.js";
+import { count, explain, money, t } from "../common/text.js";
+import { mintCard } from "./mint.js";
+import { attempt, card, field, table } from "./parts.js";
+import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
+const HELD_BACK = ["paid-before", "paid-before-upgrade"];
+
+/**
+ * What is checked and then paid, whatever happens to the form or the file in between.
+ * @typedef {{programme: string, body: Uint8Array, confirmed: number[]}} Round
+ */
 
 export function grants(_, watch) {
-  const reserve = h("output.reserve");
-  watch(() => show(reserve, state.node.money && money(state.node.money.reserve)));
-  return h("div.pair", {}, card("grants", t("pay-grants"), grantsForm()), card("mint", t("reserve"), reserve, mintForm()));
+  const programme = h("select", { required: true });
+  const paying = card("grants", t("pay-grants"), grantsForm(programme));
+  return h("div.pair", {}, paying, h("div.screen", {}, programmesCard(programme, watch), mintCard(watch)));
 }
 
-function mintForm() {
-  const [amount, name] = [h("input", { inputmode: "decimal", placeholder: "0.00", dir: "ltr", required: true }), h("input", { required: true })];
-  const outcome = h("div.stack", { role: "alert" });
-  const onsubmit = attempt(outcome, async () => {
-    const cents = toCents(amount.value);
-    if (!cents) return note("bad", "warning", t("problem-bad-amount"));
-    if (!confirm(t("mint-confirm", { amount: money(cents) }))) return null;
-    const minted = await call("mints", { body: { name: name.value, amount: cents } });
-    const done = t(minted.new ? "minted" : "minted-before", { amount: money(cents) });
-    if (!minted.saved) return note("care", "warning", `${done} ${t("mint-unsaved")}`);
-    return note(minted.new ? "good" : "care", "yes", done);
-  });
-  return h("form.stack", { onsubmit }, field(t("mint-amount"), amount), field(t("mint-name"), name, t("mint-name-means")), h("button", {}, t("mint")), outcome);
-}
-
-function grantsForm() {
-  const [programme, file] = [h("input", { required: true }), h("input", { type: "file", accept: ".csv,text/csv", required: true })];
+/** @param {HTMLSelectElement} programme */
+function grantsForm(programme) {
+  const file = h("input", { type: "file", accept: ".csv,.tsv,.txt,text/csv", required: true });
   const outcome = h("div.stack", { role: "status" });
   const onsubmit = attempt(outcome, async () => {
-    // What is paid must be what was checked, whatever happens to the form or the file afterwards.
-    const [terms, body] = [new URLSearchParams({ programme: programme.value }), new Uint8Array(await file.files[0].arrayBuffer())];
-    const plan = await (await request(`grants/check?${terms}`, { body })).json();
-    return dryRun(plan, () => request(`grants?${terms}&skip_faults=${plan.faults.length > 0}`, { body }));
+    let body;
+    try {
+      body = new Uint8Array(await file.files[0].arrayBuffer());
+    } catch {
+      // A browser does not read a file that has changed since it was chosen.
+      file.value = "";
+      return note("care", "warning", t("file-changed"));
+    }
+    return dryRun({ programme: programme.value, body, confirmed: [] }, outcome);
   });
   const fields = [field(t("programme"), programme, t("programme-means")), field(t("file"), file, t("file-means"))];
   return [h("form.stack", { onsubmit, oninput: () => show(outcome) }, fields, h("button", {}, t("check"))), outcome];
 }
 
-function dryRun({ due, paid, reserve, faults }, start) {
-  const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("b", {}, t(name)), h("output", {}, count(figure)), h("span.soft", {}, below));
-  const fault = ({ line, code, first_line }) => [count(line), t(`fault-${code}`, { line: first_line ?? 0 })];
-  const outcome = h("div.stack");
+/**
+ * @param {Round} round
+ * @param {Element} outcome Where the result is shown. Confirming rows replaces it.
+ */
+async function dryRun(round, outcome) {
+  const { programme, body, confirmed } = round;
+  const terms = new URLSearchParams({ programme, confirm: confirmed.join(",") });
+  const plan = await (await request(`grants/check?${terms}`, { body })).json();
+  const { due, paid, reserve, faults } = plan;
+
+  const progress = h("div.stack");
   const onclick = ({ currentTarget }) => {
     currentTarget.remove();
-    pay(start, outcome);
+    pay(() => request(`grants?${terms}&skip_faults=${faults.length > 0}`, { body }), progress);
   };
   const verdict = () => {
     if (due.cents > reserve) return note("bad", "warning", t("short", { amount: money(due.cents - reserve) }));
-    if (!due.grants) return note("good", "yes", t("nothing-due"));
-    return h("button.main", { onclick }, t(faults.length ? "pay-sound" : "pay-all", { amount: money(due.cents) }));
+    if (due.grants) return h("button.main", { onclick }, t(faults.length ? "pay-sound" : "pay-all", { amount: money(due.cents) }));
+    if (faults.length) return note("bad", "warning", t("nothing-payable"));
+    return paid.grants ? note("good", "yes", t("nothing-due")) : note("care", "warning", t("nothing-due"));
   };
+  const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("b", {}, t(name)), h("output", {}, count(figure)), h("span.soft", {}, below));
   return [
     h("div.tiles", {}, tile("unclaimed", "due", due.grants, money(due.cents)), tile("settled", "paid-before", paid.grants, money(paid.cents)), tile("faults", "faults", faults.length, t("faults-means"))),
-    faults.length > 0 && table(["line#", "fault"], faults.slice(0, MOST_FAULTS).map(fault)),
-    faults.length > MOST_FAULTS && h("p.soft", {}, t("more-faults")),
+    summary(plan),
+    faults.length > 0 && faultList(faults, round, outcome),
     verdict(),
-    outcome,
+    progress,
   ];
+}
+
+/**
+ * How the file was read, and what looks like a mistake.
+ * @param {{columns: ?object, amounts: ?object, warnings: object[]}} plan
+ */
+function summary({ columns, amounts, warnings }) {
+  const warning = ({ code, rows, lines, column }) => {
+    const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
+    return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
+  };
+  return [
+    columns && h("p.soft", {}, t(columns.in_cents ? "read-cents" : "read-units", { address: columns.address, amount: columns.amount })),
+    amounts && h("p.soft", {}, t("spread", { smallest: money(amounts.smallest), median: money(amounts.median), largest: money(amounts.largest) })),
+    warnings.map(warning),
+  ];
+}
+
+/**
+ * A row that is held back has a box to tick. There is none that ticks them all, since that would pay a round twice.
+ * @param {{line: number, code: string, first_line: ?number, paid: ?number}[]} faults
+ * @param {Round} round
+ * @param {Element} outcome
+ */
+function faultList(faults, round, outcome) {
+  const row = ({ line, code, first_line, paid }) => {
+    const box = HELD_BACK.includes(code) && h("label.row", {}, h("input", { type: "checkbox", name: "line", value: line }), t("confirm-row"));
+    return [count(line), [t(`fault-${code}`, { line: first_line ?? 0, amount: money(paid ?? 0) }), box]];
+  };
+  const shown = faults.slice(0, MOST_FAULTS);
+  const onsubmit = attempt(outcome, () => {
+    const ticked = new FormData(form).getAll("line").map(Number);
+    return dryRun({ ...round, confirmed: [...round.confirmed, ...ticked] }, outcome);
+  });
+  const form = h(
+    "form.stack",
+    { onsubmit },
+    table(["line#", "fault"], shown.map(row)),
+    faults.length > MOST_FAULTS && h("p.soft", {}, t("more-faults")),
+    shown.some(({ code }) => HELD_BACK.includes(code)) && h("button", {}, t("confirm-rows")),
+  );
+  return form;
 }
 
 async function pay(start, outcome) {

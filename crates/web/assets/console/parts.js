@@ -1,10 +1,14 @@
 // Pieces that several screens use.
 
+import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
 import { explain, t } from "../common/text.js";
 
-/** `node` is the last answer of `/v1/console`. */
+/**
+ * `node` is the last answer of `/v1/console`.
+ * @type {{node: any}}
+ */
 export const state = { node: null };
 
 export const stage = (name, text = t(`stage-${name}`)) => h(`span.stage.${name}`, {}, icon(name), text);
@@ -44,6 +48,26 @@ export function attempt(outcome, work) {
     button.disabled = false;
   };
 }
+
+/**
+ * One of the agency's lists, or null while its node may lack some of its payments.
+ * @param {string} path
+ * @returns {Promise<?object>}
+ */
+export async function listed(path) {
+  try {
+    return await call(path);
+  } catch (error) {
+    if (error.code === "not-ready") return null;
+    throw error;
+  }
+}
+
+/**
+ * The name of a programme or a mint.
+ * @param {{name: ?string}} entry
+ */
+export const nameOf = ({ name }) => (name ? h("bdi", {}, name) : h("span.soft", {}, t("name-unknown")));
 
 /** Hands the browser a file to keep. */
 export function download(name, blob) {

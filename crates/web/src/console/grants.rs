@@ -1,4 +1,4 @@
-//! Paying a file of grants. Each call takes the whole file and keeps nothing, so any of them can be made again.
+//! Paying a file of grants. Each call takes the whole file, so any of them can be made again.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -8,19 +8,19 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::response::IntoResponse;
-use kestrel_agency::grants::{Fault, Grant, Purpose};
+use kestrel_agency::grants::{Concern, Fault, Grant, Layout, Warning};
 use kestrel_lattice::Amount;
+use kestrel_node::Handle;
 use kestrel_node::api::Problem;
-use kestrel_node::{Device, Handle};
-use kestrel_store::Folder;
-use kestrel_wallet::{Order, Refusal};
+use kestrel_wallet::Refusal;
+use kestrel_wallet::names::NamedOrder;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Console;
-use super::plan::{Plan, Rules, prevent_downgrade};
+use super::plan::Plan;
+use super::{Console, payouts, refuse};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
@@ -31,14 +31,17 @@ const LOOK_FOR_RECEIPTS: Duration = Duration::from_millis(250);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Terms {
-    /// Any text. One programme pays an account once for each reference.
-    programme: String,
-    /// Pay the sound rows even if others have faults.
+    /// The programme's name. A new name starts a programme, unless it looks like an earlier one.
+    pub programme: String,
+    /// Pay the sound rows even if others have faults or are held back.
     #[serde(default)]
     skip_faults: bool,
-    /// Pay a row even if the agency has made payments that could be for it, and this data folder has no record of them.
+    /// The lines to pay even if they would be held back, as in `5,9-12`.
     #[serde(default)]
-    even_if_doubtful: bool,
+    pub confirm: String,
+    /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for.
+    #[serde(default)]
+    pub even_if_doubtful: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -51,6 +54,44 @@ pub(super) struct DryRun {
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,
+    /// What looks like a mistake, but would be paid.
+    warnings: Vec<Oddity>,
+    /// Whether paying would start a programme.
+    new_programme: bool,
+    /// Which columns were read. Missing for an export's files.
+    columns: Option<Columns>,
+    /// Of the amounts that would be paid now, if there are any.
+    amounts: Option<Spread>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Columns {
+    address: String,
+    amount: String,
+    /// Whether the amounts were read as cents, and not as whole units.
+    in_cents: bool,
+    reference: Option<String>,
+}
+
+/// In cents.
+#[derive(Serialize, ToSchema)]
+struct Spread {
+    smallest: u64,
+    median: u64,
+    largest: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Oddity {
+    /// `no-rows`, `ignored-column`, `note`, `exponent`, `large`, `small`, `shared-account` or `repeat`.
+    code: &'static str,
+    detail: String,
+    /// How many rows it is about, or 0 for the whole file.
+    rows: usize,
+    /// The lines of the first ten.
+    lines: Vec<u64>,
+    /// For `ignored-column`, its title.
+    column: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -62,13 +103,16 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `unfunded`,
-    /// `over-cap`, `over-loss`, `moved`, `unconfirmed`, `in-export`, `not-payee`, `not-short`, `passed-on`,
-    /// `unapproved` or `doubtful`.
+    /// A row with `paid-before` or `paid-before-upgrade` is held back, and can be confirmed. The others are `columns`,
+    /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
+    /// `unknown-payee`, `changed`, `rejected`, `unfunded`, `over-cap`, `over-loss`, `moved`, `unconfirmed`, `in-export`,
+    /// `not-payee`, `not-short`, `passed-on`, `unapproved` and `doubtful`.
     code: &'static str,
     detail: String,
-    /// For a duplicate, the line that it repeats.
+    /// For `duplicate` and `currency`, the earlier line.
     first_line: Option<u64>,
+    /// For `paid-before`, the cents that the programme has paid that account.
+    paid: Option<u64>,
 }
 
 /// One line of the answer. The last has `done` or a `problem`, unless the node stopped.
@@ -87,13 +131,13 @@ pub(super) struct Progress {
 
 /// A dry run of a file of grants
 ///
-/// The body is CSV with the columns `address` and `cents`, and perhaps `reference`.
+/// The body is CSV with a column `address`, a column `amount` or `cents`, and perhaps `reference`.
 #[utoipa::path(post, path = "/v1/grants/check", operation_id = "check_grants", params(Terms),
     request_body(content = String, content_type = "text/csv"),
     responses(
         (status = 200, description = "Nothing was signed", body = DryRun),
         (status = 403, description = "This is not the agency's node"),
-        (status = 422, description = "No name, or no header"),
+        (status = 422, description = "The name or the file cannot be used: see `code`"),
         (status = 503, description = "The wallet may not sign yet"),
     ),
 )]
@@ -102,16 +146,20 @@ pub(super) async fn check(
     Query(terms): Query<Terms>,
     file: Bytes,
 ) -> Result<Json<DryRun>, Problem> {
-    let Plan { due, paid, faults, .. } = Plan::of(&console, &terms.programme, terms.even_if_doubtful, file).await?;
-    let bad_row = |(line, fault): (u64, Fault)| {
-        let first_line = if let Fault::Duplicate(first) = fault { Some(first) } else { None };
-        BadRow { line, code: fault.code(), detail: fault.to_string(), first_line }
-    };
+    let plan = Plan::of(&console, &terms, file).await?;
+    let mut due = Vec::from_iter(plan.due_amounts());
+    due.sort_unstable();
+    let spread =
+        |last: usize| Spread { smallest: due[0].cents(), median: due[last / 2].cents(), largest: due[last].cents() };
     Ok(Json(DryRun {
-        due: total(due.iter().map(|(_, order)| order.amount)),
-        paid: total(paid.into_iter()),
+        due: total(due.iter().copied()),
+        paid: total(plan.paid.into_iter()),
         reserve: console.reserve().await?,
-        faults: faults.into_iter().map(bad_row).collect(),
+        faults: plan.faults.into_iter().map(BadRow::of).collect(),
+        warnings: plan.warnings.iter().map(Oddity::of).collect(),
+        new_programme: plan.is_new_programme,
+        columns: plan.layout.map(Columns::of),
+        amounts: due.len().checked_sub(1).map(spread),
     }))
 }
 
@@ -132,18 +180,32 @@ pub(super) async fn pay(
     Query(terms): Query<Terms>,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
-    let plan = Plan::of(&console, &terms.programme, terms.even_if_doubtful, file).await?;
+    let plan = Plan::of(&console, &terms, file).await?;
     if !plan.faults.is_empty() && !terms.skip_faults {
-        let why = "some rows have faults, so nothing was paid: correct them, or choose to skip them";
-        return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("faults"));
+        return Err(refuse(
+            "some rows have faults, so nothing was paid: correct them, or choose to skip them",
+            "faults",
+        ));
     }
     let reserve = console.reserve().await?;
     // Running out half way would favour whoever is first in the file.
-    if total(plan.due.iter().map(|(_, order)| order.amount)).cents > reserve {
+    if total(plan.due_amounts()).cents > reserve {
         return Err(Refusal::TooLittle { balance: reserve }.into());
     }
-    let left = plan.due.into_iter().map(|(grant, _)| grant).collect();
-    let run = Run { handle: console.handle.clone(), rules: plan.rules, left, signed: 0 };
+    if let Some(programme) = &plan.programme {
+        let mut catalogue = console.catalogue.lock().await;
+        // Somebody else may have started a programme with nearly this name in the meantime.
+        catalogue.is_new(programme, &console.chain_totals().await?)?;
+        catalogue.add(programme).await?;
+    }
+    let run = Run {
+        handle: console.handle.clone(),
+        grants: plan.due.into(),
+        unnamed_payments: plan.unnamed_payments,
+        losses: plan.losses.due.into_iter().map(|(grant, _)| grant).collect(),
+        rules: plan.losses.rules,
+        signed: 0,
+    };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
         let mut run = run?;
         let progress = run.step().await?;
@@ -155,59 +217,88 @@ pub(super) async fn pay(
 
 struct Run {
     handle: Handle,
-    rules: Rules,
-    left: VecDeque<Grant>,
+    grants: VecDeque<NamedOrder>,
+    /// See [`Plan::unnamed_payments`].
+    unnamed_payments: usize,
+    losses: VecDeque<Grant>,
+    rules: payouts::Rules,
     signed: usize,
 }
 
 impl Run {
     async fn step(&mut self) -> Option<Progress> {
-        let batch: Vec<Grant> = self.left.iter().take(BATCH).cloned().collect();
-        if batch.is_empty() {
+        let outcome = if !self.grants.is_empty() {
+            self.pay_grants().await
+        } else if !self.losses.is_empty() {
+            self.pay_losses().await
+        } else {
             tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
-        }
-        let (rules, rows) = (self.rules.clone(), batch.len());
-        let turn = self.handle.with(move |device| (pay_batch(device, rules, &batch), device.unsaved()));
-        let (outcome, unsaved) = turn.await.ok()?;
-        if let Ok(signed) = outcome {
-            self.signed += signed;
-            self.left.drain(..rows);
-        }
+            Ok(())
+        };
+        let unsaved = self.handle.with(|device| device.unsaved()).await.ok()?;
+        let left = self.grants.len() + self.losses.len();
         Some(Progress {
-            due: self.signed + self.left.len(),
+            due: self.signed + left,
             signed: self.signed,
             unsaved,
-            done: self.left.is_empty() && unsaved == 0,
+            done: left == 0 && unsaved == 0,
             problem: outcome.err(),
         })
     }
+
+    async fn pay_grants(&mut self) -> Result<(), Problem> {
+        let batch = Vec::from_iter(self.grants.iter().take(BATCH).copied());
+        let (rows, unnamed_payments) = (batch.len(), self.unnamed_payments);
+        let turn = self.handle.with(move |device| {
+            let outdated = || refuse("the agency's payments have changed since the file was checked", "faults");
+            if device.agency_record()?.unnamed_count() != unnamed_payments {
+                return Err(outdated());
+            }
+            match device.pay_named(&batch) {
+                Err(Refusal::KeyReused) => Err(outdated()),
+                signed => Ok(signed?),
+            }
+        });
+        self.signed += turn.await??;
+        self.grants.drain(..rows);
+        Ok(())
+    }
+
+    async fn pay_losses(&mut self) -> Result<(), Problem> {
+        let batch = Vec::from_iter(self.losses.iter().take(BATCH).cloned());
+        let (rows, rules) = (batch.len(), self.rules.clone());
+        self.signed += self.handle.with(move |device| payouts::pay_batch(device, rules, &batch)).await??;
+        self.losses.drain(..rows);
+        Ok(())
+    }
 }
 
-/// Decides and signs in one turn, and returns how many it signed. Since the file was planned, another call may have
-/// paid, or a peer may have brought back payments from a lost disk.
-fn pay_batch(device: &mut Device<Folder>, rules: Rules, batch: &[Grant]) -> Result<usize, Problem> {
-    let mut plan = Plan::new(rules);
-    plan.add(device, batch)?;
-    if let Some((line, fault)) = plan.faults.first() {
-        let why = format!("line {line} now has a fault: {fault}");
-        return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("faults"));
+impl BadRow {
+    fn of((line, fault): (u64, Fault)) -> Self {
+        let (first_line, paid) = match fault {
+            Fault::Duplicate(first) | Fault::Currency(first) => (Some(first), None),
+            Fault::PaidBefore(cents) => (None, Some(cents)),
+            _ => (None, None),
+        };
+        Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid }
     }
-    let orders: Vec<Order> = plan.due.into_iter().map(|(_, order)| order).collect();
-    if !orders.is_empty() {
-        let reserve = kestrel_agency::sure_reserve(device.lattice());
-        if total(orders.iter().map(|order| order.amount)).cents > reserve {
-            return Err(Refusal::TooLittle { balance: reserve }.into());
-        }
-    }
-    let keys = batch.iter().filter_map(|grant| match &grant.purpose {
-        Purpose::Programme(keys) => Some(keys),
-        Purpose::Compensation(_) => None,
-    });
-    prevent_downgrade(device, keys)?;
-    device.grant(&orders)?;
-    Ok(orders.len())
 }
 
-fn total(amounts: impl ExactSizeIterator<Item = Amount>) -> Total {
-    Total { grants: amounts.len(), cents: amounts.fold(0, |sum, amount| sum.saturating_add(amount.cents())) }
+impl Oddity {
+    fn of(Warning { concern, rows, lines }: &Warning) -> Self {
+        let column = if let Concern::IgnoredColumn(title) = concern { Some(title.clone()) } else { None };
+        Self { code: concern.code(), detail: concern.to_string(), rows: *rows, lines: lines.clone(), column }
+    }
+}
+
+impl Columns {
+    fn of(Layout { address, amount, is_in_cents, reference }: Layout) -> Self {
+        Self { address, amount, in_cents: is_in_cents, reference }
+    }
+}
+
+fn total(amounts: impl Iterator<Item = Amount>) -> Total {
+    let add =
+        |sum: Total, amount: Amount| Total { grants: sum.grants + 1, cents: sum.cents.saturating_add(amount.cents()) };
+    amounts.fold(Total { grants: 0, cents: 0 }, add)
 }

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
-use kestrel_agency::grants::RequestKeys;
-use kestrel_node::api::{Problem, await_witness};
+use kestrel_agency::grants::{Fault, Kind};
+use kestrel_node::api::{Problem, await_witness, minute};
+use kestrel_wallet::names::{NamedOrder, PaymentName};
+use kestrel_wallet::{Order, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Console, plan};
+use super::programmes::{parse_name, record};
+use super::{Console, refuse};
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct Mint {
@@ -19,7 +21,7 @@ pub(super) struct Mint {
     /// In cents.
     #[schema(minimum = 1)]
     amount: u64,
-    /// Mint even if money has been minted under a name that this data folder does not know.
+    /// Mint even if the name looks like an earlier one, or an earlier version may have made this mint.
     #[serde(default)]
     even_if_doubtful: bool,
 }
@@ -45,26 +47,45 @@ pub(super) struct Minted {
 pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<Mint>) -> Result<Json<Minted>, Problem> {
     console.require_agency()?;
     let (to, amount) = (console.agency, mint.amount.try_into()?);
-    let (keys, forged_blocks) = (RequestKeys::of_mint(plan::named(&mint.name)?, &to), console.forged_blocks);
+    let (name, forged_blocks) = (parse_name(Kind::Mint, &mint.name)?, console.forged_blocks);
+    let (keys, series) = (name.keys(&to, ""), name.series());
+    let mut catalogue = console.catalogue.lock().await;
+    if !mint.even_if_doubtful {
+        catalogue.is_new(&name, &console.chain_totals().await?)?;
+    }
     let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
-        plan::is_ready(device)?;
-        let order = plan::order_for(device, &keys, to, amount);
-        let earlier =
-            device.already_paid(&order).map_err(|_| refuse("that name has minted another amount", "name-used"))?;
-        if earlier.is_some_and(|id| plan::rejection(device, &id).is_some()) {
-            let why = "that name's mint was rejected, because the agency's key has signed on two machines";
-            return Err(refuse(why, "mint-rejected"));
+        let (record, name) = (record(device)?, PaymentName { series, ordinal: 0, approved: 1 });
+        let unnamed = keys.all().filter_map(|key| record.signed_for(key)).find(|earlier| earlier.name.is_none());
+        if let Some(earlier) = record.find(&name, &to).or(unnamed) {
+            if earlier.amount != amount {
+                return Err(refuse("that name has minted another amount", "name-used"));
+            }
+            if Fault::of_verdict(record.lattice.status(earlier.at).verdict).is_some() {
+                let why = "that name's mint was rejected, because the agency's key has signed on two machines";
+                return Err(refuse(why, "mint-rejected"));
+            }
+            return Ok((record.lattice.id(earlier.at), false));
         }
-        let is_new = earlier.is_none();
-        if is_new && !mint.even_if_doubtful && device.has_unrecorded_payment(Some(to), forged_blocks)? {
-            let why = "money has been minted before, and this data folder has no record of under what name";
-            return Err(refuse(why, "doubtful"));
+
+        // An unnamed mint of the same amount may be this one in another spelling. A forgotten one may be anything.
+        let is_doubtful = record.unnamed_payments(&to).any(|earlier| {
+            earlier.seq >= forged_blocks && (earlier.amount == amount || !record.knows_request(&earlier))
+        });
+        if is_doubtful && !mint.even_if_doubtful {
+            return Err(refuse(
+                "an earlier version made a mint that could be this one, and left no record of its name",
+                "doubtful",
+            ));
         }
-        plan::prevent_downgrade(device, std::iter::once(&keys))?;
-        Ok((device.mint(&order)?, is_new))
+        device
+            .pay_named(&[NamedOrder { name, order: Order { request: keys.current, to, amount, minute: minute() } }])?;
+        let id = device.owner().and_then(|owner| owner.signed_for(&keys.current));
+        Ok((id.ok_or(Refusal::NotReady)?, true))
     });
     let (id, new) = signed.await??;
+    catalogue.add(&name).await?;
+    drop(catalogue);
     if new {
         await_witness(saved, id).await;
     }
@@ -75,8 +96,4 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
         reserve: device.lattice().account(&to).map_or(0, |agency| device.lattice().balance(agency)),
     });
     Ok(Json(minted.await?))
-}
-
-fn refuse(why: &str, code: &'static str) -> Problem {
-    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code(code)
 }

@@ -6,7 +6,9 @@ mod forfeits;
 mod gateways;
 mod grants;
 mod mint;
+mod payouts;
 mod plan;
+mod programmes;
 mod spends;
 
 use std::sync::Arc;
@@ -45,6 +47,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         agency: config.network.agency().address(),
         forged_blocks,
         gateways,
+        catalogue: Mutex::new(programmes::CatalogueFile::open(config.data.join("programmes.json"))),
         spends: Mutex::default(),
     };
     let calls = OpenApiRouter::new()
@@ -52,7 +55,8 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(grants::pay))
         .layer(DefaultBodyLimit::max(grants::LARGEST_FILE))
         .routes(routes!(overview))
-        .routes(routes!(mint::mint))
+        .routes(routes!(programmes::list_programmes, programmes::create))
+        .routes(routes!(programmes::list_mints, mint::mint))
         .routes(routes!(enrol::enrol))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
@@ -70,6 +74,7 @@ struct Console {
     agency: Address,
     forged_blocks: u32,
     gateways: gateways::Watch,
+    catalogue: Mutex<programmes::CatalogueFile>,
     spends: Mutex<Option<spends::Kept>>,
 }
 
@@ -171,6 +176,11 @@ fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready"));
     }
     Ok(())
+}
+
+/// Refuses a call that has changed nothing.
+fn refuse(why: impl ToString, code: &'static str) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code(code)
 }
 
 /// Runs long work where it holds up neither the device nor the links.

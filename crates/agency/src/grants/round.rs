@@ -1,0 +1,211 @@
+//! Which rows of a programme's file are paid, which are due, and which need a person's word.
+//!
+//! An account's rows are judged together. Each is first matched with a payment that the programme has made to the account.
+//! If the programme has made any, a row that matches none is held back, whatever its reference: it may be a second
+//! household on the same phone, or the same household after a spreadsheet has turned `00101` into `101`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use kestrel_lattice::{Amount, BlockStore};
+use kestrel_wallet::Order;
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName};
+
+use super::{Fault, Grant, Name, Purpose, RequestKeys};
+
+/// Another programme counts as recent for so many minutes.
+const RECENT_MINUTES: u32 = 7 * 24 * 60;
+
+/// The terms on which a file is paid.
+#[derive(Debug, Clone)]
+pub struct Round {
+    /// Its programme.
+    pub programme: Name,
+    /// The rows that a person wants paid even if they would be held back.
+    pub confirmed: ConfirmedLines,
+    /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
+    pub unnamed_from: Option<u32>,
+    /// This device's clock.
+    pub minute: u32,
+}
+
+/// What to do with a row.
+#[derive(Debug, Clone, Copy)]
+pub enum Outcome {
+    /// Nothing: it has been paid.
+    Paid,
+    /// Sign this.
+    Due(NamedOrder),
+    /// Report this.
+    Fault(Fault),
+}
+
+/// Line numbers, written as `5,9-12`.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ConfirmedLines(Vec<RangeInclusive<u64>>);
+
+impl Round {
+    /// Judges all the rows that a file has for one account. The outcomes are in no particular order.
+    pub fn judge<'a>(&self, record: &AgencyRecord<impl BlockStore>, rows: &'a [Grant]) -> Vec<(&'a Grant, Outcome)> {
+        let Some(to) = rows.first().map(|row| row.to) else { return Vec::new() };
+        let payments = record.payments(&self.programme.series(), &to);
+        let mut matching = Matching { unmatched: payments.clone(), ..Matching::default() };
+        matching.by_reference(record, rows);
+        // A confirmed row that has been paid must find its payment before a row that is still held back takes it.
+        matching.unpaid.sort_by_key(|row| (!self.confirmed.contains(row.line), row.amount));
+        matching.by_amount(record);
+        if matching.unpaid.is_empty() {
+            return matching.outcomes;
+        }
+
+        let held_back = self.reason_to_hold_back(record, &payments, &matching);
+        let is_enrolled = record.lattice.enrolled(&to).is_some();
+        let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
+        for row in matching.unpaid {
+            match held_back {
+                _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
+                Some(fault) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::Fault(fault))),
+                _ => due.push(row),
+            }
+        }
+        let approved = u32::try_from(payments.len() + due.len()).unwrap_or(u32::MAX);
+        for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
+            let name = PaymentName { series: self.programme.series(), ordinal, approved };
+            let order = Order { request: keys(row).current, to, amount: row.amount, minute: self.minute };
+            outcomes.push((row, Outcome::Due(NamedOrder { name, order })));
+        }
+        outcomes
+    }
+
+    /// Whether this programme has paid nothing, and another has recently made most of these payments.
+    pub fn repeats_another(&self, record: &AgencyRecord<impl BlockStore>, due: &[NamedOrder]) -> bool {
+        let mut others = record.totals();
+        if others.contains_key(&self.programme.series()) {
+            return false;
+        }
+        others
+            .retain(|_, total| total.last_minute.is_some_and(|last| self.minute.saturating_sub(last) < RECENT_MINUTES));
+        others.keys().any(|series| {
+            let is_repeat = |due: &&NamedOrder| {
+                record.payments(series, &due.order.to).values().any(|paid| paid.amount == due.order.amount)
+            };
+            2 * due.iter().filter(is_repeat).count() > due.len()
+        })
+    }
+
+    fn reason_to_hold_back(
+        &self,
+        record: &AgencyRecord<impl BlockStore>,
+        payments: &BTreeMap<u32, AgencyPayment>,
+        matching: &Matching,
+    ) -> Option<Fault> {
+        // A run was interrupted between two rows of this account, and the file still has the rows that were paid.
+        let approved = payments.values().filter_map(|payment| payment.name).map(|name| name.approved).max();
+        let rows = payments.len() + matching.unpaid.len();
+        if matching.unmatched.is_empty() && approved.is_some_and(|approved| rows <= approved as usize) {
+            return None;
+        }
+
+        let to = matching.unpaid[0].to;
+        let mut paid = Vec::from_iter(payments.values().chain(&matching.unnamed).copied());
+        let last_unnamed = record.unnamed_payments(&to).map(|payment| payment.seq).max();
+        if paid.is_empty() && last_unnamed.is_some() {
+            // An earlier version may have paid the row before the file had references.
+            paid.extend(self.programme.keys(&to, "").all().find_map(|key| record.signed_for(key)));
+        }
+        if !paid.is_empty() {
+            let cents = paid.iter().map(|payment| payment.amount.cents());
+            return Some(Fault::PaidBefore(cents.fold(0, u64::saturating_add)));
+        }
+        match (last_unnamed, self.unnamed_from) {
+            (Some(last), Some(first)) if last >= first => Some(Fault::PaidBeforeUpgrade),
+            _ => None,
+        }
+    }
+}
+
+/// One account's rows, as they are paired with its payments.
+#[derive(Default)]
+struct Matching<'a> {
+    outcomes: Vec<(&'a Grant, Outcome)>,
+    /// The rows that have no payment so far.
+    unpaid: Vec<&'a Grant>,
+    /// The named payments that have no row so far, by ordinal.
+    unmatched: BTreeMap<u32, AgencyPayment>,
+    /// The payments that an earlier version made for some of the rows.
+    unnamed: Vec<AgencyPayment>,
+}
+
+impl<'a> Matching<'a> {
+    fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, rows: &'a [Grant]) {
+        for row in rows {
+            let signed = keys(row).all().find_map(|key| record.signed_for(key));
+            let payment = match signed {
+                // If that block has lost, another has taken over its name.
+                Some(AgencyPayment { name: Some(name), .. }) => self.unmatched.remove(&name.ordinal),
+                _ => {
+                    self.unnamed.extend(signed);
+                    signed
+                }
+            };
+            self.pair(record, row, payment);
+        }
+    }
+
+    /// The references of some payments went with a lost disk. Each of those pays one row of the same amount.
+    fn by_amount(&mut self, record: &AgencyRecord<impl BlockStore>) {
+        if self.unpaid.is_empty() {
+            return;
+        }
+        let forgotten = self.unmatched.iter().filter(|(_, payment)| !record.knows_request(payment));
+        let mut forgotten: BTreeSet<(Amount, u32)> = forgotten.map(|(ordinal, it)| (it.amount, *ordinal)).collect();
+        for row in std::mem::take(&mut self.unpaid) {
+            let found = forgotten.range((row.amount, 0)..=(row.amount, u32::MAX)).next().copied();
+            let payment = found.and_then(|found| {
+                forgotten.remove(&found);
+                self.unmatched.remove(&found.1)
+            });
+            self.pair(record, row, payment);
+        }
+    }
+
+    fn pair(&mut self, record: &AgencyRecord<impl BlockStore>, row: &'a Grant, payment: Option<AgencyPayment>) {
+        let Some(payment) = payment else { return self.unpaid.push(row) };
+        let fault = if payment.amount == row.amount {
+            Fault::of_verdict(record.lattice.status(payment.at).verdict)
+        } else {
+            Some(Fault::Changed)
+        };
+        self.outcomes.push((row, fault.map_or(Outcome::Paid, Outcome::Fault)));
+    }
+}
+
+fn keys(row: &Grant) -> &RequestKeys {
+    match &row.purpose {
+        Purpose::Programme(keys) => keys,
+        Purpose::Compensation(_) => unreachable!("compensation belongs to no programme"),
+    }
+}
+
+impl ConfirmedLines {
+    fn contains(&self, line: u64) -> bool {
+        self.0.iter().any(|lines| lines.contains(&line))
+    }
+}
+
+impl FromStr for ConfirmedLines {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut ranges = Vec::new();
+        for range in text.split_terminator(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            match (first.trim().parse(), last.trim().parse()) {
+                (Ok(first), Ok(last)) if first <= last => ranges.push(first..=last),
+                _ => return Err("give the lines to confirm by their numbers, as in 5,9-12"),
+            }
+        }
+        Ok(Self(ranges))
+    }
+}

@@ -1,0 +1,121 @@
+//! What can be paid as it stands, but looks like a mistake.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::Grant;
+
+/// An amount is unusual if it differs from the median by this factor, as it does with a zero too many or too few.
+const UNUSUAL_FACTOR: u64 = 10;
+/// A warning names no more lines than this.
+const MOST_LINES: usize = 10;
+
+/// The reason for a warning.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Concern {
+    /// The file has a header and nothing else.
+    NoRows,
+    /// The column with this title speaks of money, and is not read.
+    IgnoredColumn(String),
+    /// Text between or below the rows, which is skipped.
+    Note,
+    /// An amount such as 1.25E+05.
+    Exponent,
+    /// An amount far above the median.
+    Large,
+    /// An amount far below it. The file may have been cut short.
+    Small,
+    /// An account that has several rows.
+    SharedAccount,
+    /// A new programme would pay again what another has just paid.
+    Repeat,
+}
+
+/// A concern, and the rows that it is about.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Warning {
+    /// Why.
+    pub concern: Concern,
+    /// How many rows. It is 0 for a concern about the whole file.
+    pub rows: usize,
+    /// The lines of the first few.
+    pub lines: Vec<u64>,
+}
+
+/// One warning for each concern, however many rows raise it.
+#[derive(Debug, Default)]
+pub struct Warnings(BTreeMap<Concern, Warning>);
+
+impl Warnings {
+    /// Adds a concern about one line, or about the whole file.
+    pub fn add(&mut self, concern: Concern, line: Option<u64>) {
+        let warning = self.0.entry(concern.clone()).or_insert(Warning { concern, rows: 0, lines: Vec::new() });
+        let Some(line) = line else { return };
+        warning.rows += 1;
+        if warning.lines.len() < MOST_LINES {
+            warning.lines.push(line);
+        }
+    }
+
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Warning> {
+        self.0.values()
+    }
+
+    /// Compares the grants of a file with each other.
+    pub(super) fn compare(&mut self, grants: &[Grant]) {
+        let mut amounts = Vec::from_iter(grants.iter().map(|grant| grant.amount.cents()));
+        amounts.sort_unstable();
+        let Some(&median) = amounts.get(amounts.len().saturating_sub(1) / 2) else { return };
+        let mut payees = Vec::from_iter(grants.iter().map(|grant| grant.to));
+        payees.sort_unstable();
+        let shared = Vec::from_iter(payees.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+
+        for grant in grants {
+            if grant.amount.cents() / UNUSUAL_FACTOR >= median {
+                self.add(Concern::Large, Some(grant.line));
+            }
+            if grant.amount.cents() <= median / UNUSUAL_FACTOR {
+                self.add(Concern::Small, Some(grant.line));
+            }
+            if shared.binary_search(&grant.to).is_ok() {
+                self.add(Concern::SharedAccount, Some(grant.line));
+            }
+        }
+    }
+}
+
+impl Concern {
+    /// Its name over HTTP.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NoRows => "no-rows",
+            Self::IgnoredColumn(_) => "ignored-column",
+            Self::Note => "note",
+            Self::Exponent => "exponent",
+            Self::Large => "large",
+            Self::Small => "small",
+            Self::SharedAccount => "shared-account",
+            Self::Repeat => "repeat",
+        }
+    }
+}
+
+impl fmt::Display for Concern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoRows => write!(f, "the file has no rows"),
+            Self::IgnoredColumn(title) => write!(f, "the column {title:?} is ignored"),
+            Self::Note => write!(f, "skipped as a note, since it has neither an address nor an amount"),
+            Self::Exponent => write!(f, "the amount has an exponent, so the spreadsheet may have rounded it"),
+            Self::Large => write!(f, "the amount is at least {UNUSUAL_FACTOR} times the file's median"),
+            Self::Small => write!(f, "the amount is at most 1/{UNUSUAL_FACTOR} of the file's median"),
+            Self::SharedAccount => write!(f, "several rows pay the same account"),
+            Self::Repeat => write!(
+                f,
+                "this programme has paid nothing yet, and another has paid most of these accounts the same amounts \
+                 within the last week"
+            ),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Files of grants as offices save them. `{A}`, `{B}` and `{C}` stand for addresses.
+
+use std::sync::LazyLock;
+
+use kestrel_agency::grants::{BadFile, Fault, GrantFile, Purpose};
+use kestrel_lattice::fixture::Fixture;
+use kestrel_lattice::{Address, Network};
+
+static NETWORK: LazyLock<Network> = LazyLock::new(|| Fixture::new(1).network);
+const PLAIN: &str = "name,address,cents\nH1,{A},5000\nH2,{B},125000\nH3,{C},7550\n";
+
+fn fill(text: &str) -> String {
+    let [a, b, c] = [1, 2, 3].map(|n| Address([n; 32]).to_string());
+    let text = text.replace("{AGENCY}", &NETWORK.agency().address().to_string());
+    text.replace("{A}", &a).replace("{B}", &b).replace("{C}", &c)
+}
+
+fn read(text: &str) -> Result<GrantFile, BadFile> {
+    GrantFile::read(&NETWORK, "May", fill(text).as_bytes())
+}
+
+fn faults(text: &str) -> Vec<(u64, Fault)> {
+    read(text).unwrap().faults
+}
+
+fn warnings(text: &str) -> Vec<(&'static str, Vec<u64>)> {
+    read(text).unwrap().warnings.iter().map(|warning| (warning.concern.code(), warning.lines.clone())).collect()
+}
+
+/// What the first of these cells pays, in a file with semicolons.
+fn amount(title: &str, cells: &[&str]) -> Result<u64, Fault> {
+    let rows = cells.iter().enumerate().map(|(reference, cell)| format!("{{A}};{cell};{reference}\n"));
+    let file = read(&format!("address;{title};reference\n{}", Vec::from_iter(rows).concat())).unwrap();
+    match file.faults.first() {
+        Some((2, fault)) => Err(*fault),
+        _ => Ok(file.grants[0].amount.cents()),
+    }
+}
+
+fn assert_three_grants(bytes: &[u8]) {
+    let file = GrantFile::read(&NETWORK, "May", bytes).unwrap_or_else(|why| panic!("{why}: {}", bytes.escape_ascii()));
+    let grants = Vec::from_iter(file.grants.iter().map(|grant| (grant.to.0[0], grant.amount.cents())));
+    assert_eq!((grants, file.faults), (vec![(1, 5000), (2, 125_000), (3, 7550)], vec![]), "{}", bytes.escape_ascii());
+}
+
+#[test]
+fn separators_line_ends_and_encodings_do_not_matter() {
+    for separator in [",", ";", "\t", "|", ", "] {
+        for line_end in ["\n", "\r\n", "\r", "\r\r\n"] {
+            let text = fill(PLAIN).replace(',', separator).replace('\n', line_end);
+            let marked = format!("\u{feff}{text}");
+            assert_three_grants(text.as_bytes());
+            assert_three_grants(marked.as_bytes());
+            assert_three_grants(&Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes)));
+            assert_three_grants(&Vec::from_iter(marked.encode_utf16().flat_map(u16::to_be_bytes)));
+            assert_three_grants(&Vec::from_iter(text.bytes().map(|byte| if byte == b'H' { 0xe9 } else { byte })));
+        }
+    }
+}
+
+#[test]
+fn titles_totals_and_other_platforms_columns_are_read() {
+    for text in [
+        &format!("sep=,\nMay \"food round,,\n,,\n{PLAIN}"),
+        &format!("{PLAIN}Total,,137550\n\nPrepared by the field office,,\n"),
+        &format!("{PLAIN},,137550"),
+        "name,address,cents\nH1,{A},5000\nH2,{B},125000\nSubtotal,,130000\nname,address,cents\nH3,{C},7550\n\
+         Subtotal,,7550\n,Grand Total,137550",
+        "address,cents\n#beneficiary+account,#value\n{A},5000\n{B},125000\n{C},7550",
+        "referenceId,amount,address\nH1,50,{A}\nH2,1250,{B}\nH3,75.5,{C}",
+        "phone,walletAddress,walletAddressMemo,id,amount,paymentID\n1,{A},,1,50,P1\n2,{B},,2,1250.0000000,P2\n3,{C},,3,75.5,",
+        "Address,Wallet address,\"Amount\n(KES)\"\n1 River Road,{A},50\nHill,{B},\"1,250\"\nFord,{C},75.50",
+        "Adresse;Montant\n{A};50,00 €\n{B};1\u{202f}250,00 €\n{C};75,50 €",
+        "العنوان,المبلغ\n\u{200f}{A},٥٠\n{B}\u{a0},١٬٢٥٠\nkestrel:{C},٧٥٫٥",
+        "address,cents,,\n{A},5000.0\n{B},\"125,000\",,,\n'{C},=\"7550\",,",
+    ] {
+        assert_three_grants(fill(text).as_bytes());
+    }
+}
+
+#[test]
+fn a_number_with_one_meaning_is_read() {
+    for (cell, cents) in [
+        ("1,250.00", 125_000),
+        ("1.250,00", 125_000),
+        ("1'250.00", 125_000),
+        ("1 250", 125_000),
+        ("1,25,000", 12_500_000),
+        ("1.250.000", 125_000_000),
+        ("KES 75", 7500),
+        ("US$75.5", 7550),
+        ("+.5", 50),
+        ("0.500", 50),
+        ("5.000E+01", 5000),
+        ("５０．００", 5000),
+        ("1e+05", 10_000_000),
+        ("75.49999999999999", 7550),
+    ] {
+        assert_eq!(amount("amount", &[cell]), Ok(cents), "{cell}");
+    }
+    assert_eq!(amount("amount", &["1,250", "75.50"]), Ok(125_000));
+    assert_eq!(amount("amount", &["1.250", "75,50"]), Ok(125_000));
+}
+
+#[test]
+fn a_number_with_two_meanings_pays_nothing() {
+    for cells in [&["1,250"][..], &["1.250", "50"], &["1.234"], &["1.250", "75.50"], &["1,250", "75.50", "75,50"]] {
+        assert_eq!(amount("amount", cells), Err(Fault::AmbiguousAmount), "{cells:?}");
+    }
+    for cell in ["5.000", "5,000", "50.00", "$50"] {
+        assert_eq!(amount("cents", &[cell]), Err(Fault::AmbiguousAmount), "{cell}");
+    }
+}
+
+#[test]
+fn what_is_no_amount_pays_nothing() {
+    let huge = "9".repeat(50);
+    for cell in
+        ["", "0", "-5", "(5)", "5-", "5k", "5 mil", "5%", "1,2,3", "12.3456", "0.001", "1e99", "1e-99", "#REF!", &huge]
+    {
+        assert_eq!(amount("amount", &[cell]), Err(Fault::Amount), "{cell}");
+    }
+    assert_eq!(amount("cents", &["12.50"]), Err(Fault::Amount));
+}
+
+#[test]
+fn each_fault_has_the_line_that_an_editor_shows() {
+    let text = "\u{feff}Cents,name,Address\r\n100,\"Amal,\r\nof Dar\", {A}\r\n\r\n12.50,,{B}\r\n12,50,,{B}\r\n0,,{B}\r\n\
+                ,,\r\n7,,{B}x\r\n200,,{A}\r\n300,,{B}\r\n5,,{AGENCY}\r\n,Dana,";
+    let file = read(text).unwrap();
+    assert_eq!(
+        Vec::from_iter(file.grants.iter().map(|grant| (grant.line, grant.amount.cents()))),
+        [(2, 100), (11, 300)]
+    );
+    let expected = [
+        (5, Fault::Amount),
+        (6, Fault::Columns),
+        (7, Fault::Amount),
+        (9, Fault::Address),
+        (10, Fault::Duplicate(2)),
+        (12, Fault::OwnAddress),
+        (13, Fault::Address),
+    ];
+    assert_eq!(file.faults, expected);
+}
+
+#[test]
+fn a_decimal_comma_that_splits_a_cell_is_a_fault() {
+    for text in ["address,amount\n{A},12,50", "address,amount,note\n{A},12,50,", "address,amount,\n{A},12,50"] {
+        assert_eq!(faults(text), [(2, Fault::Columns)], "{text}");
+    }
+}
+
+#[test]
+fn a_row_is_never_taken_for_a_title_or_a_total() {
+    assert_eq!(faults(&format!("{PLAIN}Total,,142550")), [(5, Fault::Total)]);
+    assert_eq!(faults("address,cents\n{A},5000\n,5000"), [(3, Fault::Address)]);
+    assert_eq!(faults(&format!("{PLAIN}H4,,137550")), [(5, Fault::Address)]);
+    assert_eq!(faults("{A},5000\naddress,cents\n{B},5000"), [(1, Fault::AboveHeader)]);
+}
+
+#[test]
+fn a_second_currency_is_a_fault() {
+    assert_eq!(faults("address,amount\n{A},$50\n{B},50\n{C},KES 50"), [(4, Fault::Currency(2))]);
+    assert_eq!(faults("address,amount,currency\n{A},50,USD\n{B},50,KES"), [(3, Fault::Currency(2))]);
+}
+
+#[test]
+fn a_quote_that_swallows_rows_is_a_fault() {
+    for rest in ["{B},5,Dana\n{C},5,Farid", "{B},5,Dana\"\n", "mistyped,5,Dana\n", "mistyped,5,Dana\"\n"] {
+        let file = read(&format!("address,cents,name\n{{A}},5,\"Abu Sami\n{rest}")).unwrap();
+        assert_eq!((file.grants.len(), file.faults), (0, vec![(2, Fault::Quote)]), "{rest}");
+    }
+    assert_eq!(faults("name,address,cents\n\"A,mistyped,5\nB\",{B},5\n"), [(2, Fault::Quote)]);
+}
+
+#[test]
+fn a_file_whose_columns_are_unclear_is_refused() {
+    for text in [
+        "",
+        "{A},100",
+        "address,cents,\"name\n{A},5,Amal\n",
+        "address,amount in thousands\n{A},5",
+        "address,amount paid\n{A},5",
+    ] {
+        assert_eq!(read(text).err(), Some(BadFile::NoHeader), "{text}");
+    }
+    for text in [
+        "address,cents,Cents\n{A},5,6",
+        "address,amount USD,amount KES\n{A},5,6",
+        "old wallet,new wallet,cents\n{A},{B},5",
+    ] {
+        assert!(matches!(read(text), Err(BadFile::AmbiguousColumns(..))), "{text}");
+    }
+}
+
+#[test]
+fn what_looks_like_a_mistake_gets_a_warning() {
+    assert_eq!(warnings("address,cents\n{A},5000\n{B},7500\n{C},2500"), []);
+    assert_eq!(warnings("address,cents\n"), [("no-rows", vec![])]);
+    assert_eq!(warnings("address,cents\n{A},5000\n{B},5000\n{C},50"), [("small", vec![4])]);
+    assert_eq!(warnings("address,cents\n{A},5000\n{B},50000\n{C},5000"), [("large", vec![3])]);
+    assert_eq!(warnings("address,cents,reference\n{A},5,1\n{B},5,2\n{A},5,3"), [("shared-account", vec![2, 4])]);
+    assert_eq!(warnings("address,cents\n{A},1.25E+05"), [("exponent", vec![2])]);
+    assert_eq!(warnings("address,amount,paymentAmountMultiplier\n{A},5,2"), [("ignored-column", vec![])]);
+    assert_eq!(warnings("address,cents\n{A},5\n\nChecked on Monday,"), [("note", vec![4])]);
+}
+
+#[test]
+fn a_grants_key_depends_on_programme_payee_and_reference_alone() {
+    let key = |programme, text| match GrantFile::read(&NETWORK, programme, fill(text).as_bytes())
+        .unwrap()
+        .grants
+        .remove(0)
+        .purpose
+    {
+        Purpose::Programme(keys) => keys.current,
+        Purpose::Compensation(_) => panic!("it was read as compensation"),
+    };
+    let may = key("May rice", "address,cents\n{A},5");
+    assert_eq!(may, key(" may  Rice", "amount;address;reference\n\n9;{A}; "));
+    assert_ne!(may, key("June rice", "address,cents\n{A},5"));
+    assert_ne!(may, key("May rice", "address,cents,reference\n{A},5,second"));
+}

@@ -1,0 +1,247 @@
+//! One file of grants after another, against the agency's chain and wallet log. `{1}` stands for the address of account 1.
+
+use kestrel_agency::catalogue::{Catalogue, LookAlike};
+use kestrel_agency::grants::{Fault, GrantFile, Kind, Name, Outcome, Round};
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
+use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder};
+use kestrel_wallet::{LogEntry, Owner};
+
+struct Agency {
+    town: Town,
+    owner: Owner,
+    index: NameIndex,
+    /// The first of its blocks that the test has signed.
+    first_seq: u32,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Run {
+    due: Vec<u64>,
+    paid: Vec<u64>,
+    faults: Vec<(u64, Fault)>,
+}
+
+impl Agency {
+    fn new() -> Self {
+        let town = Town::new(&[0, 0, 0]);
+        Self { owner: empty_log(&town), index: NameIndex::default(), first_seq: town.heads[0].seq + 1, town }
+    }
+
+    fn lose_disk(&mut self) {
+        (self.owner, self.index) = (empty_log(&self.town), NameIndex::default());
+    }
+
+    fn record(&mut self) -> AgencyRecord<'_, impl BlockStore + use<>> {
+        self.index.update(&self.town.lattice, self.town.account(0));
+        AgencyRecord { lattice: &self.town.lattice, index: &self.index, owner: &self.owner }
+    }
+
+    /// The lines of each outcome, and the orders. `rows` are `{account},cents,reference`, and the first is line 2.
+    fn check(&mut self, programme: &str, rows: &str, confirmed: &str) -> (Run, Vec<NamedOrder>) {
+        let mut text = format!("address,cents,reference\n{}", rows.replace(' ', "\n"));
+        for (number, head) in self.town.heads.iter().enumerate() {
+            text = text.replace(&format!("{{{number}}}"), &head.account.to_string());
+        }
+        let mut file = GrantFile::read(&self.town.fixture.network, programme, text.as_bytes()).unwrap();
+        file.grants.sort_by_key(|grant| grant.to);
+        let (programme, confirmed) = (Name::new(Kind::Programme, programme), confirmed.parse().unwrap());
+        let round = Round { programme, confirmed, unnamed_from: Some(self.first_seq), minute: 0 };
+        let record = self.record();
+        let mut outcomes =
+            Vec::from_iter(file.grants.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows)));
+        outcomes.sort_by_key(|(row, _)| row.line);
+
+        let (mut run, mut orders) = (Run { faults: file.faults, ..Run::default() }, Vec::new());
+        for (row, outcome) in outcomes {
+            match outcome {
+                Outcome::Paid => run.paid.push(row.line),
+                Outcome::Fault(fault) => run.faults.push((row.line, fault)),
+                Outcome::Due(order) => {
+                    run.due.push(row.line);
+                    orders.push(order);
+                }
+            }
+        }
+        (run, orders)
+    }
+
+    fn pay(&mut self, rows: &str, confirmed: &str) -> Run {
+        let (run, orders) = self.check("May", rows, confirmed);
+        orders.iter().for_each(|order| self.sign_named(order));
+        run
+    }
+
+    fn sign_named(&mut self, named: &NamedOrder) {
+        self.town.heads[0] = self.sign_after(self.town.heads[0], body(named), named.order.request);
+    }
+
+    /// Pays a row as the versions before names did.
+    fn pay_unnamed(&mut self, programme: &str, account: usize, cents: u64, reference: &str) {
+        let to = self.town.heads[account].account;
+        let request = Name::new(Kind::Programme, programme).keys(&to, reference).current;
+        self.town.heads[0] = self.sign_after(self.town.heads[0], Body::send(to, cents.try_into().unwrap(), 0), request);
+    }
+
+    fn sign_after(&mut self, head: BlockId, body: Body, request: Hash) -> BlockId {
+        let (network, block) = (&self.town.fixture.network, Block::after(&head, body));
+        let id = network.id(&block);
+        let signature = self.town.keys[0].sign_block(&id);
+        self.town.lattice.insert(&id, &block, Some(&StoredProof::Signed(signature)));
+        self.town.lattice.update();
+        self.owner.record(network, LogEntry::Signed { block, signature, request: Some(request), recovered: None });
+        id
+    }
+
+    /// Anchors the chain, and signs the orders on a branch that leaves it after `head`.
+    fn sign_losers(&mut self, mut head: BlockId, orders: &[NamedOrder]) {
+        self.town.anchor();
+        for named in orders {
+            head = self.sign_after(head, body(named), named.order.request);
+        }
+    }
+
+    /// Returns the amounts.
+    fn repeat_lost(&mut self) -> Vec<u64> {
+        let mut amounts = Vec::new();
+        loop {
+            self.index.update(&self.town.lattice, self.town.account(0));
+            let Some(named) = self.index.next_lost(&self.town.lattice) else { return amounts };
+            self.sign_named(&named);
+            amounts.push(named.order.amount.cents());
+        }
+    }
+}
+
+fn empty_log(town: &Town) -> Owner {
+    Owner::open(town.keys[0].clone(), &town.fixture.network, Vec::new(), true, Default::default())
+}
+
+fn body(NamedOrder { name, order }: &NamedOrder) -> Body {
+    Body::Send { to: order.to, amount: order.amount, minute: 0, purpose: Some(Box::new(Purpose::Name((*name).into()))) }
+}
+
+fn run(due: &[u64], paid: &[u64], faults: &[(u64, Fault)]) -> Run {
+    Run { due: due.into(), paid: paid.into(), faults: faults.into() }
+}
+
+#[test]
+fn a_paid_account_is_held_back_whatever_its_reference() {
+    let (mut agency, held) = (Agency::new(), Fault::PaidBefore(50));
+    assert_eq!(agency.pay("{1},50,00101 {2},50,h2", ""), run(&[2, 3], &[], &[]));
+    assert_eq!(agency.pay("{2},50,h2 {1},55,00101", ""), run(&[], &[2], &[(3, Fault::Changed)]));
+    assert_eq!(agency.pay("{1},50,101 {2},60,H2 {3},50,", ""), run(&[4], &[], &[(2, held), (3, held)]));
+    assert_eq!(agency.pay("{1},50,00101 {1},50,101", ""), run(&[], &[2], &[(3, held)]));
+    assert_eq!(agency.check("June", "{1},50,00101", "").0, run(&[2], &[], &[]));
+}
+
+#[test]
+fn a_second_household_on_one_phone_is_paid_once_when_confirmed() {
+    let (mut agency, held) = (Agency::new(), Fault::PaidBefore(50));
+    assert_eq!(agency.pay("{1},50, {2},50, {2},50,", ""), run(&[2, 3], &[], &[(4, Fault::Duplicate(3))]));
+    let corrected = "{1},50,H1 {2},50,H2 {2},50,H3";
+    assert_eq!(agency.pay(corrected, ""), run(&[], &[], &[(2, held), (3, held), (4, held)]));
+    assert_eq!(agency.pay(corrected, "4"), run(&[4], &[], &[(2, held), (3, held)]));
+    assert_eq!(agency.pay(corrected, "4"), run(&[], &[4], &[(2, held), (3, Fault::PaidBefore(100))]));
+    agency.lose_disk();
+    assert_eq!(agency.pay(corrected, "4"), run(&[], &[2, 3, 4], &[]));
+    assert_eq!(agency.pay("{2},50,H0 {2},50,H2 {2},50,H3", "4").due, []);
+}
+
+#[test]
+fn an_interrupted_run_goes_on_unasked_only_up_to_the_approved_rows() {
+    for loses_disk in [false, true] {
+        let (mut agency, file) = (Agency::new(), "{1},10,a {1},20,b {1},30,c");
+        let (_, orders) = agency.check("May", file, "");
+        agency.sign_named(&orders[0]);
+        if loses_disk {
+            agency.lose_disk();
+        }
+        assert_eq!(agency.pay(&format!("{file} {{1}},40,d"), "").due, []);
+        assert_eq!(agency.pay("{1},20,b {1},30,c", "").due, []);
+        assert_eq!(agency.pay("{1},30,c {1},10,a {1},20,b", ""), run(&[2, 4], &[3], &[]));
+        assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
+    }
+}
+
+#[test]
+fn the_chain_says_what_a_programme_has_paid_after_a_lost_disk() {
+    let mut agency = Agency::new();
+    agency.pay("{1},50,a {2},50,b", "");
+    agency.lose_disk();
+    assert_eq!(agency.pay("{1},50,a {2},55,b {3},50,c", ""), run(&[4], &[2], &[(3, Fault::PaidBefore(50))]));
+    assert_eq!(agency.check("June", "{1},50,a", "").0, run(&[2], &[], &[]));
+
+    let (catalogue, chain) = (Catalogue::default(), agency.record().totals());
+    let is_new = |name| catalogue.is_new(&Name::new(Kind::Programme, name), &chain);
+    assert_eq!(["MAY", "Máy.", "June"].map(is_new), [Ok(false), Err(LookAlike(None)), Ok(true)]);
+    let listed = catalogue.list(Kind::Programme, chain);
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| (it.name, it.total.cents))), [(None, 150)]);
+}
+
+#[test]
+fn nothing_that_an_earlier_version_paid_is_due_again() {
+    let (mut agency, held) = (Agency::new(), Fault::PaidBeforeUpgrade);
+    agency.pay_unnamed("May", 1, 50, "00101");
+    agency.pay_unnamed("May", 2, 50, "");
+    assert_eq!(agency.pay("{1},50,00101 {2},50, {3},50,", ""), run(&[4], &[2, 3], &[]));
+    assert_eq!(agency.pay("{1},50,101 {2},50,102", ""), run(&[], &[], &[(2, held), (3, Fault::PaidBefore(50))]));
+    assert_eq!(agency.check("Máy", "{2},50,", "").0, run(&[], &[], &[(2, held)]));
+    agency.lose_disk();
+    assert_eq!(agency.pay("{1},50,00101 {3},50,", ""), run(&[], &[3], &[(2, held)]));
+}
+
+#[test]
+fn an_ordinary_payment_after_the_first_name_holds_no_grant_back() {
+    let mut agency = Agency::new();
+    agency.pay("{1},50,", "");
+    agency.town.send(0, 2, 50);
+    assert_eq!(agency.pay("{2},50,", "").due, [2]);
+}
+
+#[test]
+fn only_the_losers_whose_names_the_winning_branch_lacks_are_signed_again() {
+    let (mut agency, file) = (Agency::new(), "{2},20,102 {1},10,101 {3},30,a {3},31,b");
+    let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", file, ""));
+    agency.pay("{1},10,00101", "");
+    agency.sign_losers(fork, &losers);
+    agency.sign_losers(fork, &losers[2..]);
+    let mut repeated = agency.repeat_lost();
+    repeated.sort();
+    assert_eq!(repeated, [20, 30, 31]);
+    assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4, 5], &[]));
+    agency.lose_disk();
+    assert_eq!(agency.repeat_lost(), []);
+}
+
+#[test]
+fn a_loser_from_a_lost_disk_counts_as_paid_once_it_is_signed_again() {
+    let mut agency = Agency::new();
+    let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", "{2},20,a", ""));
+    agency.pay("{1},10,", "");
+    agency.sign_losers(fork, &losers);
+    agency.lose_disk();
+    assert_eq!(agency.repeat_lost(), [20]);
+    assert_eq!(agency.pay("{2},20,a", ""), run(&[], &[2], &[]));
+}
+
+#[test]
+fn a_loser_that_an_earlier_version_may_have_paid_is_not_signed_again() {
+    let mut agency = Agency::new();
+    agency.pay_unnamed("April", 2, 20, "");
+    let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", "{1},10, {2},20,", "3"));
+    agency.pay_unnamed("May", 1, 10, "");
+    agency.sign_losers(fork, &losers);
+    assert_eq!(agency.repeat_lost(), [20]);
+}
+
+#[test]
+fn a_loser_without_the_agencys_signature_is_not_signed_again() {
+    let mut agency = Agency::new();
+    let forged = Block::after(&agency.town.heads[0].clone(), body(&agency.check("May", "{2},20,", "").1[0]));
+    agency.pay("{1},10,", "");
+    agency.town.anchor();
+    agency.town.lattice.insert(&agency.town.fixture.network.id(&forged), &forged, None);
+    agency.town.lattice.update();
+    assert_eq!(agency.repeat_lost(), []);
+}

@@ -1,0 +1,280 @@
+//! The agency's chain as the record of what it has paid.
+//!
+//! Each grant and mint carries a [`PaymentName`], and is signed only if the winning chain lacks that name for that payee.
+//! Peers give the chain back after a lost disk, so nothing else is needed to pay everything once. If the agency forks,
+//! as it may after a restore, it signs the payments of the losing branch again under the same rule.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Purpose, Ref, Verdict};
+
+use crate::{Order, Owner};
+
+/// The payments that belong together, such as the grants of one programme.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Series(pub [u8; 24]);
+
+/// The 32 bytes of a [`Purpose::Name`]. They leave out the payee, so that a whole round shares them, and a bundle codes them once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PaymentName {
+    /// What it is a part of.
+    pub series: Series,
+    /// Which of its payee's payments in that series it is, from 0. With the series and the payee, this identifies it.
+    pub ordinal: u32,
+    /// How many payments in all a person had approved for that payee. An interrupted run may go on up to that number.
+    pub approved: u32,
+}
+
+impl From<PaymentName> for Hash {
+    fn from(name: PaymentName) -> Self {
+        let bytes = [&name.series.0[..], &name.ordinal.to_le_bytes(), &name.approved.to_le_bytes()].concat();
+        Self(bytes.try_into().expect("the parts add up to 32 bytes"))
+    }
+}
+
+impl From<Hash> for PaymentName {
+    fn from(Hash(bytes): Hash) -> Self {
+        let number = |start: usize| u32::from_le_bytes(std::array::from_fn(|at| bytes[start + at]));
+        Self { series: Series(std::array::from_fn(|at| bytes[at])), ordinal: number(24), approved: number(28) }
+    }
+}
+
+/// A named payment to sign. One to the agency itself is a mint.
+#[derive(Debug, Clone, Copy)]
+pub struct NamedOrder {
+    /// Its name.
+    pub name: PaymentName,
+    /// The rest of it.
+    pub order: Order,
+}
+
+/// What the winning chain has of one series.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SeriesTotal {
+    /// How many payments.
+    pub payments: usize,
+    /// Their sum.
+    pub cents: u64,
+    /// The sequence number of the last.
+    pub last_seq: u32,
+    /// Its minute. A mint has none.
+    pub last_minute: Option<u32>,
+}
+
+/// An index of the agency's chain. It is built when it is first needed, and again if the winning branch changes.
+#[derive(Default)]
+pub struct NameIndex {
+    /// The last winner that has been read.
+    head: Option<BlockId>,
+    series: BTreeMap<Series, SeriesIndex>,
+    /// The payments before the first named one, by payee. Earlier versions paid grants and mints without names.
+    unnamed: BTreeSet<(Acct, Ref)>,
+    /// How many losers the agency had when `lost` was worked out.
+    losers: u32,
+    /// The named losers that may have to be signed again, mints first.
+    lost: VecDeque<Ref>,
+}
+
+#[derive(Default)]
+struct SeriesIndex {
+    /// By payee and ordinal.
+    payments: BTreeMap<(Acct, u32), Ref>,
+    total: SeriesTotal,
+}
+
+/// One of the agency's sends or mints.
+#[derive(Debug, Clone, Copy)]
+pub struct AgencyPayment {
+    /// Where it is held.
+    pub at: Ref,
+    /// Its place in the agency's chain.
+    pub seq: u32,
+    /// For a mint, the agency.
+    pub to: Acct,
+    /// How much.
+    pub amount: Amount,
+    /// A mint has none.
+    pub minute: Option<u32>,
+    /// An ordinary payment has none.
+    pub name: Option<PaymentName>,
+}
+
+impl AgencyPayment {
+    /// The payment that a block makes, if it makes one.
+    pub fn at(lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Self> {
+        let fields = lattice.fields(at);
+        let (to, amount, minute) = match fields.body {
+            LocalBody::Send { to, amount, minute, .. } => (to, amount, Some(minute)),
+            LocalBody::Mint { amount, .. } => (fields.account, amount, None),
+            _ => return None,
+        };
+        let name = match lattice.purpose(at) {
+            Some(Purpose::Name(name)) => Some(name.into()),
+            _ => None,
+        };
+        Some(Self { at, seq: fields.seq, to, amount, minute, name })
+    }
+}
+
+impl NameIndex {
+    /// Reads what is new in the agency's chain.
+    pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, agency: Acct) {
+        if self.head.is_some_and(|head| !lattice.find(&head).is_some_and(|at| lattice.is_winner(at))) {
+            *self = Self::default();
+        }
+        let winners = lattice.winners(agency);
+        for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)) {
+            if let Some(payment) = AgencyPayment::at(lattice, at) {
+                self.add(payment);
+            }
+        }
+        self.head = winners.last().map(|at| lattice.id(at));
+        if self.losers != lattice.losers_of(agency) {
+            self.losers = lattice.losers_of(agency);
+            self.lost = self.find_lost(lattice, agency);
+        }
+    }
+
+    /// The order that signs the next lost payment again.
+    pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>) -> Option<NamedOrder> {
+        while let Some(&at) = self.lost.front() {
+            if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = AgencyPayment::at(lattice, at)
+                && self.find(to, &name).is_none()
+            {
+                let (to, minute) = (lattice.address(to), minute.unwrap_or(0));
+                return Some(NamedOrder { name, order: Order { request: repeat_key(&name, &to), to, amount, minute } });
+            }
+            self.lost.pop_front();
+        }
+        None
+    }
+
+    fn add(&mut self, payment: AgencyPayment) {
+        let Some(name) = payment.name else {
+            if self.series.is_empty() {
+                self.unnamed.insert((payment.to, payment.at));
+            }
+            return;
+        };
+        let series = self.series.entry(name.series).or_default();
+        series.payments.insert((payment.to, name.ordinal), payment.at);
+        series.total = SeriesTotal {
+            payments: series.total.payments + 1,
+            cents: series.total.cents.saturating_add(payment.amount.cents()),
+            last_seq: payment.seq,
+            last_minute: series.total.last_minute.max(payment.minute),
+        };
+    }
+
+    fn find(&self, to: Acct, name: &PaymentName) -> Option<Ref> {
+        self.series.get(&name.series)?.payments.get(&(to, name.ordinal)).copied()
+    }
+
+    fn unnamed_to(&self, to: Acct) -> impl Iterator<Item = Ref> {
+        self.unnamed.range((to, Ref(0))..=(to, Ref(u32::MAX))).map(|(_, at)| *at)
+    }
+
+    fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> VecDeque<Ref> {
+        let parent = |at: Ref| lattice.prev(at, &lattice.record(at));
+        // A loser that only a checkpoint vouches for may be the work of a stolen ledger key.
+        let mut signed = BTreeSet::new();
+        for at in lattice.others(agency).rev() {
+            if signed.contains(&at) || lattice.stored_proof(at).is_some() {
+                signed.insert(at);
+                signed.extend(parent(at));
+            }
+        }
+
+        let (mut fork_seqs, mut lost) = (BTreeMap::new(), Vec::new());
+        for at in lattice.others(agency) {
+            let inherited = parent(at).and_then(|parent| fork_seqs.get(&parent).copied());
+            let fork_seq = inherited.unwrap_or(lattice.fields(at).seq);
+            fork_seqs.insert(at, fork_seq);
+            let Some(payment) = AgencyPayment::at(lattice, at) else { continue };
+            // An earlier version may have made the same payment on the winning branch, without a name.
+            let may_be_paid = self.unnamed_to(payment.to).any(|winner| lattice.fields(winner).seq >= fork_seq);
+            let is_lost = lattice.status(at).verdict == Verdict::Lost;
+            if payment.name.is_some() && is_lost && signed.contains(&at) && !may_be_paid {
+                lost.push(payment);
+            }
+        }
+        lost.sort_by_key(|payment| payment.to != agency);
+        lost.into_iter().map(|payment| payment.at).collect()
+    }
+}
+
+/// What the agency knows of its own payments: its chain, and whatever its wallet log adds to that.
+pub struct AgencyRecord<'a, S> {
+    /// Its blocks, and everybody else's.
+    pub lattice: &'a Lattice<S>,
+    /// It must be up to date with the lattice.
+    pub index: &'a NameIndex,
+    /// The agency's owner, who has the wallet log.
+    pub owner: &'a Owner,
+}
+
+impl<S: BlockStore> AgencyRecord<'_, S> {
+    /// The winning payment with this name and payee.
+    pub fn find(&self, name: &PaymentName, to: &Address) -> Option<AgencyPayment> {
+        AgencyPayment::at(self.lattice, self.index.find(self.lattice.account(to)?, name)?)
+    }
+
+    /// The winning payments of a series to one payee, by ordinal.
+    pub fn payments(&self, series: &Series, to: &Address) -> BTreeMap<u32, AgencyPayment> {
+        let (Some(series), Some(to)) = (self.index.series.get(series), self.lattice.account(to)) else {
+            return BTreeMap::new();
+        };
+        let payments = series.payments.range((to, 0)..=(to, u32::MAX));
+        payments.filter_map(|((_, ordinal), at)| Some((*ordinal, AgencyPayment::at(self.lattice, *at)?))).collect()
+    }
+
+    /// Every series on the winning chain.
+    pub fn totals(&self) -> BTreeMap<Series, SeriesTotal> {
+        self.index.series.iter().map(|(series, index)| (*series, index.total)).collect()
+    }
+
+    /// The payments to a payee from before the agency first named one.
+    pub fn unnamed_payments(&self, to: &Address) -> impl Iterator<Item = AgencyPayment> {
+        let blocks = self.lattice.account(to).into_iter().flat_map(|to| self.index.unnamed_to(to));
+        blocks.filter_map(|at| AgencyPayment::at(self.lattice, at))
+    }
+
+    /// How many such payments there are to all payees.
+    pub fn unnamed_count(&self) -> usize {
+        self.index.unnamed.len()
+    }
+
+    /// The payment that the wallet log has for an idempotency key. It may have lost.
+    pub fn signed_for(&self, request: &Hash) -> Option<AgencyPayment> {
+        AgencyPayment::at(self.lattice, self.lattice.find(&self.owner.signed_for(request)?)?)
+    }
+
+    /// Whether the wallet log says which request a named payment was first signed for.
+    pub fn knows_request(&self, payment: &AgencyPayment) -> bool {
+        let (id, to) = (self.lattice.id(payment.at), self.lattice.address(payment.to));
+        let is_repeat = payment.name.is_some_and(|name| self.owner.signed_for(&repeat_key(&name, &to)) == Some(id));
+        self.owner.is_saved(&id).is_some() && !is_repeat
+    }
+}
+
+/// The idempotency key under which a lost payment is signed again.
+fn repeat_key(name: &PaymentName, to: &Address) -> Hash {
+    Hash(blake3::derive_key("kestrel 2027 named payment signed again", &[Hash::from(*name).0, to.0].concat()))
+}
+
+/// An account's balance, less what it has received from sends that are not final. A send that this covers cannot end unfunded.
+pub fn sure_balance(lattice: &Lattice<impl BlockStore>, account: Acct) -> u64 {
+    let mut balance = lattice.balance(account);
+    for at in lattice.unanchored(account).iter().copied().chain(lattice.unsettled_receives(account)) {
+        if balance == 0 {
+            break;
+        }
+        if !matches!(lattice.fields(at).body, LocalBody::Receive { .. }) {
+            continue;
+        }
+        if lattice.source(at, &lattice.record(at)).is_some_and(|send| !lattice.status(send).is_final) {
+            balance = balance.saturating_sub(lattice.moved(at));
+        }
+    }
+    balance
+}

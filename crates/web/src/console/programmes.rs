@@ -1,0 +1,207 @@
+//! Creating programmes, and listing them and the mints.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use kestrel_agency::catalogue::{Catalogue, LookAlike, Summary};
+use kestrel_agency::grants::{Kind, Name};
+use kestrel_lattice::BlockStore;
+use kestrel_node::api::Problem;
+use kestrel_node::{Device, files};
+use kestrel_store::Folder;
+use kestrel_wallet::names::{AgencyRecord, Series, SeriesTotal};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Console, StatusCode, refuse};
+
+/// In characters.
+const LONGEST_NAME: usize = 1000;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Programmes {
+    /// Those that have paid nothing, and then the latest first.
+    programmes: Vec<Listed>,
+    /// Whether an earlier version has made payments. Their programmes are not listed.
+    upgraded: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Mints {
+    /// The latest first. Those of an earlier version come last, and have no names.
+    mints: Vec<Listed>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = ProgrammeOrMint)]
+struct Listed {
+    /// Missing if it went with a lost disk. It comes back when it is next used.
+    name: Option<String>,
+    /// How many grants it has paid. A mint counts as one.
+    payments: usize,
+    /// Their sum.
+    cents: u64,
+    /// When it last paid, or else when this data folder learnt its name, in seconds since 1970.
+    time: Option<u64>,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct NewProgramme {
+    /// Any text of up to 1,000 characters. Capitals and spaces do not count.
+    name: String,
+    /// Create it even if its name looks like an earlier one.
+    #[serde(default)]
+    even_if_similar: bool,
+    /// An earlier version has paid some of it, so hold back the accounts that such a version paid.
+    #[serde(default)]
+    began_before_upgrade: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CreatedProgramme {
+    /// Its name in the list.
+    name: String,
+    /// False if it existed already.
+    new: bool,
+}
+
+/// List the programmes
+#[utoipa::path(get, path = "/v1/programmes", responses(
+    (status = 200, description = "As of now", body = Programmes),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn list_programmes(State(console): State<Arc<Console>>) -> Result<Json<Programmes>, Problem> {
+    let programmes = console.list(Kind::Programme).await?;
+    Ok(Json(Programmes { programmes, upgraded: !console.unnamed_mints().await?.is_empty() }))
+}
+
+/// List the mints
+#[utoipa::path(get, path = "/v1/mints", responses(
+    (status = 200, description = "As of now", body = Mints),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn list_mints(State(console): State<Arc<Console>>) -> Result<Json<Mints>, Problem> {
+    let mut mints = console.list(Kind::Mint).await?;
+    mints.retain(|mint| mint.payments > 0);
+    mints.extend(console.unnamed_mints().await?.into_iter().rev());
+    Ok(Json(Mints { mints }))
+}
+
+/// Create a programme
+#[utoipa::path(post, path = "/v1/programmes", operation_id = "create_programme", responses(
+    (status = 200, description = "It exists, now or from before", body = CreatedProgramme),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "Nothing was created: see `code`"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn create(
+    State(console): State<Arc<Console>>,
+    Json(programme): Json<NewProgramme>,
+) -> Result<Json<CreatedProgramme>, Problem> {
+    console.require_agency()?;
+    let name = parse_name(Kind::Programme, &programme.name)?;
+    let mut file = console.catalogue.lock().await;
+    let new = match file.is_new(&name, &console.chain_totals().await?) {
+        Err(_) if programme.even_if_similar => true,
+        is_new => is_new?,
+    };
+    let mut catalogue = file.catalogue.clone();
+    let name = catalogue.create(&name, !programme.began_before_upgrade, super::now()).to_owned();
+    file.save(catalogue).await?;
+    Ok(Json(CreatedProgramme { name, new }))
+}
+
+/// The catalogue, and where it is kept.
+pub(super) struct CatalogueFile {
+    path: PathBuf,
+    catalogue: Catalogue,
+}
+
+impl CatalogueFile {
+    /// A damaged file costs only the names, since the chain says what has been paid. It is set aside for a person to read.
+    pub fn open(path: PathBuf) -> Self {
+        let catalogue = std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        if catalogue.is_none() {
+            _ = std::fs::rename(&path, path.with_extension("damaged"));
+        }
+        Self { path, catalogue: catalogue.unwrap_or_default() }
+    }
+
+    /// See [`Catalogue::is_new`].
+    pub fn is_new(&self, name: &Name, chain: &BTreeMap<Series, SeriesTotal>) -> Result<bool, Problem> {
+        self.catalogue.is_new(name, chain).map_err(|LookAlike(earlier)| {
+            let earlier = earlier.map_or("an earlier one that differs in its accents or punctuation".into(), |name| {
+                format!("the earlier {name:?}")
+            });
+            refuse(format!("that name is new, but looks like {earlier}"), "similar-name")
+        })
+    }
+
+    pub fn began_after_upgrade(&self, name: &Name) -> bool {
+        self.catalogue.began_after_upgrade(name)
+    }
+
+    pub async fn add(&mut self, name: &Name) -> Result<(), Problem> {
+        let mut catalogue = self.catalogue.clone();
+        if catalogue.add(name, super::now()) { self.save(catalogue).await } else { Ok(()) }
+    }
+
+    async fn save(&mut self, catalogue: Catalogue) -> Result<(), Problem> {
+        let (path, bytes) =
+            (self.path.clone(), serde_json::to_vec_pretty(&catalogue).expect("plain data always serialises"));
+        let written = super::aside(move || files::replace(&path, 0o600, &bytes)).await?;
+        written.map_err(|error| {
+            let why = format!("the name could not be saved: {error}. It is safe to try again");
+            Problem::new(StatusCode::INSUFFICIENT_STORAGE, why)
+        })?;
+        self.catalogue = catalogue;
+        Ok(())
+    }
+}
+
+impl Console {
+    /// What the agency's chain has of each programme and mint.
+    pub(super) async fn chain_totals(&self) -> Result<BTreeMap<Series, SeriesTotal>, Problem> {
+        self.handle.with(|device| Ok(record(device)?.totals())).await?
+    }
+
+    async fn list(&self, kind: Kind) -> Result<Vec<Listed>, Problem> {
+        self.require_agency()?;
+        let chain = self.chain_totals().await?;
+        let listed =
+            |Summary { name, total, time }| Listed { name, payments: total.payments, cents: total.cents, time };
+        Ok(self.catalogue.lock().await.catalogue.list(kind, chain).into_iter().map(listed).collect())
+    }
+
+    async fn unnamed_mints(&self) -> Result<Vec<Listed>, Problem> {
+        let (agency, forged_blocks) = (self.agency, self.forged_blocks);
+        let turn = self.handle.with(move |device| {
+            let record = record(device)?;
+            let mints = record.unnamed_payments(&agency).filter(|mint| mint.seq >= forged_blocks);
+            Ok(mints.map(|mint| Listed { name: None, payments: 1, cents: mint.amount.cents(), time: None }).collect())
+        });
+        turn.await?
+    }
+}
+
+/// The agency's node must have its whole chain before it can say what has been paid.
+pub(super) fn record(device: &mut Device<Folder>) -> Result<AgencyRecord<'_, impl BlockStore + use<>>, Problem> {
+    super::has_history(device)?;
+    Ok(device.agency_record()?)
+}
+
+pub(super) fn parse_name(kind: Kind, typed: &str) -> Result<Name, Problem> {
+    if typed.chars().count() > LONGEST_NAME {
+        return Err(refuse(format!("a name may have at most {LONGEST_NAME} characters"), "long-name"));
+    }
+    let name = Name::new(kind, typed);
+    if name.is_blank() {
+        return Err(refuse("give it a name, so that it is never paid twice", "no-name"));
+    }
+    Ok(name)
+}
