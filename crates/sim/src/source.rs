@@ -9,7 +9,7 @@ use crate::plan::{Plan, Role};
 use crate::scenario::{Action, Aimed, Backlog, Fault, Scenario, Topology};
 
 macro_rules! built_in {
-    ($($name:literal)*) => { &[$(($name, include_str!(concat!("../../../scenarios/", $name, ".toml")))),*] };
+    ($($name:literal)*) => { &[$(($name, include_str!(concat!("../scenarios/", $name, ".toml")))),*] };
 }
 
 /// The scenarios that ship inside the binary, by name.
@@ -24,8 +24,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
 );
 
 /// Their contact traces, by the path that they give.
-const BUILT_IN_CONTACTS: &[(&str, &str)] =
-    &[("contacts/walker.csv", include_str!("../../../scenarios/contacts/walker.csv"))];
+const BUILT_IN_CONTACTS: &[(&str, &str)] = &[("contacts/walker.csv", include_str!("../scenarios/contacts/walker.csv"))];
 
 const MOST_FAULTS: f64 = 100_000.0;
 
@@ -161,7 +160,7 @@ mod tests {
         for (name, _) in BUILT_IN {
             Source::find(name).unwrap().plan(1, |_| {}).unwrap();
         }
-        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios");
         let files = std::fs::read_dir(folder).unwrap().filter(|entry| entry.as_ref().unwrap().path().is_file());
         assert_eq!(files.count(), BUILT_IN.len());
     }
