@@ -419,14 +419,18 @@ def a_dump_loaded_in_one_transaction_passes_for_a_crash(world, trigger):
 @case
 def a_refused_restore_stops_a_sound_ledger(world, trigger):
     three_valleys(world)
-    ledger = world.ledger("--wait-for-gateways", 5)
+    ledger = world.ledger()
     world.upload(ledger, 1, "s1")
     world.run("backup", "saved", "--data", "net/ledger")
     world.upload(ledger, 2, "s2")
     ledger.stop()
     if trigger:
         assert "already has" in world.run("restore", "saved", "--data", "net/ledger", must=False).stderr
-    ledger, _ = world.ledger("--wait-for-gateways", 5), world.gateway(2, "net/s2")
+    # A ledger that is marked as restored tells no balance while it waits for a gateway.
+    ledger, _ = world.ledger(), world.gateway(2, "net/s2")
+    if not holds_within(30, lambda: ledger.call(f"accounts/{world.address[1]}")) or ledger.call("settlement")["restored"]:
+        return "the refused restore has marked the database as restored"
+    world.gateway(1, "net/s1")
     is_signing = holds_within(30, lambda: ledger.status()["settlement"] == "signing")
     return not is_signing and world.run("settlement", "show", "--data", "net/ledger").stdout.splitlines()[0]
 
@@ -441,7 +445,7 @@ def a_backup_brings_back_a_gateway_that_was_given_up(world, trigger):
     survivor = world.gateway(2, "net/s2")
     world.settled(ledger, survivor)
     ledger.stop()
-    ledger = world.ledger("--wait-for-gateways", 1000)
+    ledger = world.ledger()
     rig.wait_for(lambda: ledger.status()["awaited_gateways"] == [world.address[1]], PATIENCE, "wait for gateway 1")
     world.run("settlement", "overrule", "--data", "net/ledger")
     time.sleep(3)
@@ -610,7 +614,7 @@ def overrule_does_not_reach_the_second_process(world, trigger):
     three_valleys(world)
     url = world.postgres()
     world.run("create-ledger", "--network", "net/network.json", "--database", url)
-    flags = ["--unreplicated", "--wait-for-gateways", 5, "--database", url]
+    flags = ["--unreplicated", "--database", url]
     world.run("restore", "--database", url, "--gateway", world.address[3])
     first, second = world.ledger(*flags, data="first"), world.start("second", "ledger", "ledger", flags)
     gateway = world.gateway(1, "net/s1", "--ledger", f"{rig.HOST}:{second.port}")
@@ -882,7 +886,8 @@ def a_backup_with_a_rotten_last_entry_is_replaced_by_less(world, trigger):
     world.upload(ledger, 1, "s1")
     ledger.stop()
     world.copy("net/ledger", "old")
-    ledger = world.ledger("--wait-for-gateways", "1")
+    ledger = world.ledger()
+    world.gateway(1, "net/s1")
     world.upload(ledger, 2, "s2"), world.upload(ledger, 3, "s3")
     ledger.stop()
     world.run("backup", "saved", "--data", "net/ledger")

@@ -14,8 +14,8 @@ use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer};
 use serde::{Deserialize, Serialize};
 
-use crate::Device;
 use crate::role::AnyRole;
+use crate::{Device, Halt};
 
 /// The file in which a gateway keeps its copy of the ledger's list.
 pub const GATEWAYS_FILE: &str = "gateways.log";
@@ -50,6 +50,8 @@ pub enum GatewayMessage {
     Record(u64),
     /// That is durable.
     Recorded(u64),
+    /// From the ledger: nothing can become final, for this reason. With none, it signs again.
+    Halt(Option<Halt>),
 }
 
 /// What a gateway has told a listening ledger.
@@ -74,6 +76,8 @@ pub(crate) struct GatewayLink {
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
+    /// At both ends: the last [`GatewayMessage::Halt`].
+    pub halt: Option<Halt>,
 }
 
 impl<D: Disk> Device<D> {
@@ -100,6 +104,7 @@ impl<D: Disk> Device<D> {
             GatewayMessage::List(entries) if is_from_ledger => _ = self.update_list(entries.into_iter().collect()),
             GatewayMessage::Ask { with_list } if is_from_ledger => link.question = link.question.max(Some(with_list)),
             GatewayMessage::Record(number) if is_from_ledger => self.record_relayed(peer, number),
+            GatewayMessage::Halt(halt) if is_from_ledger => link.halt = halt,
             GatewayMessage::Recorded(number) if number > link.recorded => {
                 (link.recorded, link.record_asked_at) = (number, None);
             }
@@ -134,13 +139,17 @@ impl<D: Disk> Device<D> {
     fn poll_as_ledger(&mut self) {
         let AnyRole::Full(full) = &self.role else { return };
         let Some(report) = full.settlement() else { return };
-        let mut due = Vec::new();
+        let (halt, mut due) = (self.halt(), Vec::new());
         for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, _)| !peer.is_circuit()) {
             let link = &mut neighbour.gateway;
             if link.told != report.gateways {
                 let news = news(&link.told, &report.gateways);
                 due.extend(news.chunks(MOST_GATEWAYS).map(|part| (peer, GatewayMessage::List(part.to_vec()))));
                 link.told.clone_from(&report.gateways);
+            }
+            if link.halt != halt {
+                link.halt = halt;
+                due.push((peer, GatewayMessage::Halt(halt)));
             }
             if !report.is_listening {
                 (link.asked_at, link.answer) = (None, None);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
+use serde::{Deserialize, Serialize};
 
-use crate::Device;
+use crate::{Device, SettlementReport, SettlementState};
 
 /// A link between a gateway and the ledger, seen from either end.
 #[derive(Debug, Clone, Copy)]
@@ -18,7 +19,74 @@ pub struct Uplink {
     pub backlog: Option<u32>,
 }
 
+/// Why nothing can become final. The ledger tells its gateways, so that every console can say it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// This node has no link to the ledger.
+    NoUplink,
+    /// The ledger has no notaries, and has yet to hear some gateway since it started.
+    AwaitsGateways,
+    /// Too few of the ledger's notaries answer.
+    AwaitsNotaries,
+    /// The ledger's database lacks checkpoints that were released.
+    Behind,
+    /// The ledger's database does not answer.
+    Unavailable,
+    /// The ledger's disk is full.
+    DiskFull,
+    /// The ledger has signed one number twice.
+    Equivocation,
+    /// The agency has named another ledger key.
+    Replaced,
+}
+
+impl Halt {
+    /// Its name over HTTP.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoUplink => "no-uplink",
+            Self::AwaitsGateways => "awaits-gateways",
+            Self::AwaitsNotaries => "awaits-notaries",
+            Self::Behind => "behind",
+            Self::Unavailable => "unavailable",
+            Self::DiskFull => "disk-full",
+            Self::Equivocation => "equivocation",
+            Self::Replaced => "replaced",
+        }
+    }
+
+    /// The few seconds that every start takes are no halt.
+    fn of_ledger(report: &SettlementReport, is_storage_full: bool) -> Option<Self> {
+        match report.state {
+            SettlementState::Equivocation(_) => Some(Self::Equivocation),
+            SettlementState::Replaced => Some(Self::Replaced),
+            SettlementState::Unavailable => Some(Self::Unavailable),
+            SettlementState::Behind => Some(Self::Behind),
+            _ if is_storage_full => Some(Self::DiskFull),
+            _ if !report.is_caught_up => None,
+            _ if report.awaits_notaries() => Some(Self::AwaitsNotaries),
+            _ if !report.awaited_gateways.is_empty() => Some(Self::AwaitsGateways),
+            _ => None,
+        }
+    }
+}
+
 impl<D: Disk> Device<D> {
+    /// Why nothing can become final, if that is so. A gateway may be linked to two ledger processes, and one is enough.
+    pub fn halt(&self) -> Option<Halt> {
+        if let Some(report) = self.settlement() {
+            return Halt::of_ledger(report, self.cx.storage_full);
+        }
+        if self.equivocation().is_some() {
+            return Some(Halt::Equivocation);
+        }
+        let mut halt = Halt::NoUplink;
+        for neighbour in self.cx.neighbours.values().filter(|neighbour| neighbour.key == *self.network().ledger()) {
+            halt = neighbour.gateway.halt?;
+        }
+        Some(halt)
+    }
+
     /// The uplinks that are up.
     pub fn uplinks(&self) -> impl Iterator<Item = Uplink> {
         let (ledger, me) = (self.network().ledger(), &self.cx.identity);

@@ -136,7 +136,7 @@ fn no_process_outlives_sim() {
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("paused,")));
         std::thread::sleep(Duration::from_millis(200));
-        assert_eq!(nodes_in(&out), 5);
+        assert_eq!(nodes_in(&out), 5 + 4, "five nodes, and four notaries");
 
         let kill = format!("kill -s {signal} {}", child.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());

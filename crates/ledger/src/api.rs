@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_lattice::BlockId;
-use kestrel_node::Handle;
 use kestrel_node::api::{Problem, Site};
+use kestrel_node::{Handle, NotaryReport};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -34,12 +34,44 @@ struct Overview {
     awaited_gateways: Vec<String>,
     /// Those of them that have answered, each with the number of a checkpoint or state root that the ledger lacks.
     later_numbers: BTreeMap<String, u64>,
-    /// Whether its database is known to have gone back in time, so that no waiver applies.
+    /// Its notaries. With none, its gateways are its witnesses.
+    notaries: Vec<NotaryView>,
+    /// Whether its database is known to have gone back in time.
     restored: bool,
     /// How long a send may wait before it is anchored all the same. Null unless the operator has set a deadline.
     deadline_seconds: Option<u64>,
     /// The thousand sends that have waited longest.
     waiting_sends: Vec<WaitingSend>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct NotaryView {
+    address: String,
+    host: String,
+    /// False while the roster that appoints it has yet to take over.
+    in_force: bool,
+    /// Whether it answers.
+    present: bool,
+    /// Whether the ledger signs nothing until it, or another that is awaited, has been heard.
+    awaited: bool,
+    /// The last checkpoint that it knows to be released.
+    checkpoint: Option<u64>,
+    /// How many earlier entries it has yet to be sent.
+    missing_entries: Option<u64>,
+}
+
+impl From<NotaryReport> for NotaryView {
+    fn from(notary: NotaryReport) -> Self {
+        Self {
+            address: notary.address.to_string(),
+            host: notary.host,
+            in_force: notary.is_in_force,
+            present: notary.is_present,
+            awaited: notary.is_awaited,
+            checkpoint: notary.checkpoint,
+            missing_entries: notary.missing_entries,
+        }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -71,6 +103,7 @@ async fn overview(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
             state: settlement.state().name(),
             awaited_gateways: awaited.iter().map(ToString::to_string).collect(),
             later_numbers: awaited.iter().filter_map(|it| Some((it.to_string(), settlement.claim_of(it)?))).collect(),
+            notaries: settlement.report().notaries.into_iter().map(NotaryView::from).collect(),
             restored: settlement.is_restored(),
             deadline_seconds: settlement.settings().deadline.map(|deadline| deadline.as_secs()),
             waiting_sends: waiting
@@ -95,6 +128,11 @@ async fn overrule(State((handle, shared)): State<(Handle, Shared)>) -> Result<Js
                 "the ledger has been shown a checkpoint that its database lacks, and must not sign that \
                 number again; if no gateway can bring its blocks, go on under a new key with \
                 `kestrel replace-ledger --even-if-incomplete`"
+                    .into()
+            }
+            crate::State::Listening => {
+                "the ledger waits for its notaries, and that cannot be overruled; start them again, on empty \
+                folders if their disks are lost"
                     .into()
             }
             _ => format!("the ledger is not listening for gateways: it is {}", state.name()),

@@ -3,13 +3,14 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use kestrel_lattice::Address;
 use kestrel_node::api::Site;
-use kestrel_node::{Handle, Node, Options, Stopped};
+use kestrel_node::{Handle, Node, Options, SettlementReport, Stopped};
+use tokio::sync::Notify;
 
-use crate::{Database, Settings, Settlement, State, check_log};
+use crate::notary::net::client::Client;
+use crate::{Database, RosterFile, Settings, Settlement, State, check_log};
 
-/// A ledger that waits for a gateway says so again after this long.
+/// A ledger that waits for a witness says so again after this long.
 const REMIND_EVERY: Duration = Duration::from_secs(600);
 
 /// Serves until SIGTERM, Ctrl-C or a failure of the disk. The key that `options` names is the ledger's.
@@ -17,6 +18,7 @@ pub fn run(
     options: &Options,
     mut database: Box<dyn Database + Send>,
     settings: Settings,
+    roster_file: Option<RosterFile>,
     site: impl FnOnce(Handle) -> Site,
 ) -> Result<(), kestrel_node::Error> {
     let node = Node::start_if(options, |device| {
@@ -25,13 +27,40 @@ pub fn run(
     let start = |settings| Settlement::new(options.identity.key.clone(), settings, Duration::ZERO);
     let settlement = Shared(Arc::new(Mutex::new(start(Settings { listen: Duration::MAX, ..settings }))));
     let site = site(node.handle()).merge(crate::api::site(node.handle(), settlement.clone()));
-    let mut driver = Driver { handle: node.handle(), database, settlement, started: Instant::now(), complaint: None };
+    let wake_notaries = Arc::new(Notify::new());
+    let mut driver = Driver {
+        handle: node.handle(),
+        database,
+        settlement: settlement.clone(),
+        started: Instant::now(),
+        wake_notaries: wake_notaries.clone(),
+        complaint: None,
+    };
 
-    // The device gets all that the database has before it answers any client. Only then can gateways be heard.
+    // The device gets all that the database has before it answers any client. Only then can witnesses be heard.
     while driver.step().unwrap_or(false) {}
-    (*driver.settlement.lock(), driver.started) = (start(settings), Instant::now());
+    *settlement.lock() = match &roster_file {
+        Some(file) => start(settings).with_notaries(&options.network, file.roster.clone()),
+        None => start(settings),
+    };
+    let started = Instant::now();
+    driver.started = started;
     // Nobody waits for this thread: it may be waiting for a database, and a crash at any step is harmless.
-    std::thread::Builder::new().name("database".into()).spawn(move || driver.settle())?;
+    let database_thread = std::thread::Builder::new().name("database".into()).spawn(move || driver.settle())?;
+    if let Some(roster_file) = roster_file {
+        let client = Client {
+            settlement,
+            started,
+            network: options.network.clone(),
+            identity: options.identity.clone(),
+            local_ip: options.listen.ip(),
+            roster_file,
+            wake: wake_notaries,
+            database_thread: database_thread.thread().clone(),
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::Builder::new().name("notaries".into()).spawn(move || runtime.block_on(client.run()))?;
+    }
     node.run(site)
 }
 
@@ -50,25 +79,31 @@ struct Driver {
     database: Box<dyn Database + Send>,
     settlement: Shared,
     started: Instant,
+    wake_notaries: Arc<Notify>,
     /// The last error logged, so that a long outage takes one line.
     complaint: Option<String>,
 }
 
 impl Driver {
     fn settle(mut self) -> Result<(), Stopped> {
-        let (mut logged, mut logged_at) = ((State::Restoring, Vec::new()), Instant::now());
+        let (mut logged, mut logged_at) = ((State::Restoring, None), Instant::now());
         loop {
             self.step()?;
             let settlement = self.settlement.lock();
-            let (news, due) = ((settlement.state(), settlement.awaited_gateways()), settlement.due());
+            if settlement.lacks_roster() {
+                tracing::error!("another process has given this ledger notaries: start this one with --notaries too");
+                self.handle.stop();
+                return Ok(());
+            }
+            let (news, due) = ((settlement.state(), witness_warning(&settlement.report())), settlement.due());
             drop(settlement);
             // With a second process at work, there is a little to restore every second.
-            let is_reminder_due = news.0 == State::Listening && logged_at.elapsed() >= REMIND_EVERY;
+            let is_reminder_due = news.1.is_some() && logged_at.elapsed() >= REMIND_EVERY;
             if news.0 != State::Restoring && (news != logged || is_reminder_due) {
-                log(news.0, &news.1);
+                log(news.0, news.1.as_deref());
                 (logged, logged_at) = (news, Instant::now());
             }
-            std::thread::sleep(due.saturating_sub(self.started.elapsed()));
+            std::thread::park_timeout(due.saturating_sub(self.started.elapsed()));
         }
     }
 
@@ -84,6 +119,7 @@ impl Driver {
             device.set_settlement(settlement.report());
             request
         })?;
+        self.wake_notaries.notify_one();
         let Some(request) = request else { return Ok(false) };
         let (response, shared) = (request.run(&mut *self.database), self.settlement.clone());
         let (released, advanced) = self.handle.blocking_with(move |device| {
@@ -92,6 +128,11 @@ impl Driver {
             device.set_settlement(shared.lock().report());
             (released, device.lattice().last_checkpoint().0 > before)
         })?;
+        self.wake_notaries.notify_one();
+        // The notaries may have finished while this request was away.
+        if self.settlement.lock().notaries().is_some_and(|notaries| notaries.has_work_for_database()) {
+            std::thread::current().unpark();
+        }
         let complaint = released.err().map(|error| error.to_string());
         if let Some(news) = complaint.as_ref().filter(|_| complaint != self.complaint) {
             tracing::error!("{news}");
@@ -101,13 +142,32 @@ impl Driver {
     }
 }
 
-fn log(state: State, awaited: &[Address]) {
+fn witness_warning(report: &SettlementReport) -> Option<String> {
+    let absent = Vec::from_iter(report.absent_notaries().map(|notary| notary.host.as_str())).join(", ");
+    if !report.awaited_gateways.is_empty() {
+        let awaited = Vec::from_iter(report.awaited_gateways.iter().map(ToString::to_string)).join(", ");
+        Some(format!(
+            "signing nothing until these gateways have been heard: {awaited}. If one is gone for good, \
+             `kestrel settlement overrule` gives it up"
+        ))
+    } else if !report.is_caught_up {
+        None
+    } else if report.awaits_notaries() && absent.is_empty() {
+        Some("signing nothing until the notaries say how far the ledger had got: see `kestrel settlement show`".into())
+    } else if report.awaits_notaries() {
+        Some(format!("signing nothing until more notaries answer; these do not: {absent}"))
+    } else if !absent.is_empty() {
+        Some(format!("these notaries do not answer: {absent}"))
+    } else {
+        None
+    }
+}
+
+fn log(state: State, witness_warning: Option<&str>) {
+    if let (State::Listening | State::Signing, Some(warning)) = (state, witness_warning) {
+        tracing::warn!("{warning}");
+    }
     match state {
-        State::Listening if !awaited.is_empty() => tracing::warn!(
-            "signing nothing until these gateways have been heard: {}. If one is gone for good, \
-             `kestrel settlement overrule` gives it up",
-            awaited.iter().map(Address::to_string).collect::<Vec<_>>().join(", ")
-        ),
         State::Equivocation(number) => {
             tracing::error!(number, "ALARM: two checkpoints have one number; signing no more")
         }

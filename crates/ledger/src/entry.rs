@@ -19,6 +19,11 @@ pub struct Entry {
     signature: Signature,
 }
 
+/// An entry without its checkpoint's signature, which is what notaries vote on. One that loses the vote proves nothing
+/// to any node, so a notary cannot show it as an equivocation.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Proposal(Entry);
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Content {
     pub checkpoint: Checkpoint,
@@ -57,6 +62,15 @@ impl Content {
 
     fn subject(&self, network: &Network) -> Hash {
         network.subject(&postcard::to_stdvec(self).expect("an entry can be written"))
+    }
+}
+
+impl Proposal {
+    /// The entry, if this is the signature that it lacks.
+    pub fn complete(self, network: &Network, checkpoint_signature: Signature) -> Option<Entry> {
+        let Self(mut entry) = self;
+        entry.content.checkpoint.signature = checkpoint_signature;
+        if entry.is_authentic(network) { Some(entry) } else { None }
     }
 }
 
@@ -120,16 +134,28 @@ impl Entry {
         }
     }
 
+    /// Identifies it. Two entries for one checkpoint may differ in their evidence.
+    pub(crate) fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    pub(crate) fn proposal(&self) -> Proposal {
+        let mut unsigned = self.clone();
+        unsigned.content.checkpoint.signature = Signature::default();
+        Proposal(unsigned)
+    }
+
+    pub(crate) fn is_authentic(&self, network: &Network) -> bool {
+        network.ledger().signed(Domain::Entry, &self.content.subject(network), &self.signature)
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("an entry can be written")
     }
 
     /// Reads what the database holds under `number`, and believes it only if the ledger wrote it there.
     pub(crate) fn decode(bytes: &[u8], number: u64, network: &Network) -> Result<Self, DatabaseError> {
-        let genuine = |entry: &Self| {
-            entry.checkpoint().number == number
-                && network.ledger().signed(Domain::Entry, &entry.content.subject(network), &entry.signature)
-        };
+        let genuine = |entry: &Self| entry.checkpoint().number == number && entry.is_authentic(network);
         let entry = postcard::from_bytes(bytes).ok().filter(genuine);
         entry.ok_or_else(|| DatabaseError::Corrupt(format!("entry {number} is not what the ledger wrote")))
     }

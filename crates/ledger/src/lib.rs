@@ -3,7 +3,8 @@
 //! Two different checkpoints with one number must never exist. So each takes three steps, and a crash between any
 //! two is harmless:
 //!
-//! 1. [`Settlement::prepare`] signs it, and gathers its postings and blocks into an [`Entry`].
+//! 1. [`Settlement::prepare`] signs it, and gathers its postings and blocks into an [`Entry`]. A ledger with
+//!    notaries goes on only once a quorum of them has stored that: see [`Proposer`].
 //! 2. [`Request::run`] commits that to the [`Database`], which takes one entry for each number.
 //! 3. [`Settlement::release`] puts it in the lattice, from where it is gossiped.
 //!
@@ -17,10 +18,11 @@ mod entry;
 mod evidence;
 mod gather;
 mod handover;
-mod listening;
+mod notary;
 mod request;
 mod settings;
 mod settlement;
+mod witnesses;
 
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up, create,
@@ -30,6 +32,11 @@ pub use driver::run;
 pub use entry::Entry;
 pub use handover::{Change, HandoverPlan, record_checkpoints};
 pub use kestrel_node::SettlementState as State;
+pub use notary::net::client::RosterFile;
+pub use notary::net::server::{ServeError, serve_notary};
+pub use notary::{
+    Member, Notary, NotaryAnswer, NotaryError, NotaryRequest, NotaryStore, Proposer, Roster, RosterError, SqliteStore,
+};
 pub use request::{Request, Response, catch_up, check_log};
 pub use settings::Settings;
 pub use settlement::Settlement;

@@ -1,8 +1,11 @@
 //! The one step of settlement that touches the database.
 
+use std::ops::Range;
+
 use kestrel_lattice::{BlockStore, Lattice};
 
-use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
+use crate::notary::BATCH_BLOCKS;
+use crate::{Database, DatabaseError, Entry, Member, NoteChanges, Notes, Tip};
 
 /// Work for the database's thread. It may hold a checkpoint that is not committed, so nothing can be read out of it.
 pub struct Request {
@@ -15,6 +18,10 @@ pub struct Request {
 
 pub(crate) enum Task {
     Commit(Box<Entry>),
+    /// Add entries that came from the notaries.
+    Append(Vec<Entry>),
+    /// Fetch the last batch of these entries, which that notary lacks.
+    Backfill(Member, Range<u64>),
     /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
     /// `read_through` and have evidence that still matters. The ledger has been `shown` checkpoints up to that number.
     Read {
@@ -45,6 +52,8 @@ pub(crate) enum StoredNotes {
 
 pub(crate) enum Done {
     Committed(Box<Entry>),
+    Appended,
+    Backfill(Member, Vec<Entry>),
     Read(Tip, Vec<Entry>),
 }
 
@@ -72,6 +81,8 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
+            Self::Append(entries) => database.append_all(&mut entries.into_iter().map(Ok)).map(|()| Done::Appended),
+            Self::Backfill(notary, numbers) => Ok(Done::Backfill(notary, read_backfill(database, numbers)?)),
             Self::Read { is_confirmed, counted, shown, read_through, most } => {
                 let mut tip = database.tip()?;
                 // From a lower tip the ledger would conclude that the database has gone back in time.
@@ -104,6 +115,26 @@ fn read(
         weight += entry.weight();
         entries.push(entry);
         if weight >= most {
+            break;
+        }
+    }
+    Ok(entries)
+}
+
+/// It stops at a corrupt entry. An old one does not stop settlement, so it is no error.
+fn read_backfill(database: &mut dyn Database, numbers: Range<u64>) -> Result<Vec<Entry>, DatabaseError> {
+    let (mut entries, mut weight) = (Vec::new(), 0);
+    for number in numbers.rev() {
+        let entry = match database.entry(number) {
+            Err(error @ DatabaseError::Corrupt(_)) => {
+                tracing::error!("a notary cannot be sent an entry that it lacks: {error}");
+                break;
+            }
+            entry => entry?,
+        };
+        weight += entry.weight();
+        entries.push(entry);
+        if weight >= BATCH_BLOCKS {
             break;
         }
     }

@@ -11,9 +11,6 @@ pub struct Settings {
     pub most: usize,
     /// How long after its start the ledger signs nothing, so that even a gateway that it does not know can speak.
     pub listen: Duration,
-    /// The operator's waiver: how long after a start it waits for the gateways that it knows. With none there is no
-    /// limit, and nor is there for a database that is known to have gone back in time.
-    pub wait_for_gateways: Option<Duration>,
     /// How long a send may wait for its money before it is anchored all the same. With none, only the agency's word
     /// ends the wait of an account that has not cheated.
     pub deadline: Option<Duration>,
@@ -28,9 +25,8 @@ impl Settings {
         most: 20_000,
         // A gateway finds a restored link within five seconds.
         listen: Duration::from_secs(6),
-        // The flags of these two names, in kestrel/src/ledger/mod.rs, say what each gains, why it is off and when to
-        // set it. See journal/b05-ledger-signs-twice.md and journal/b12-deadline.md.
-        wait_for_gateways: None,
+        // The flag of this name, in kestrel/src/ledger/mod.rs, says what it gains, why it is off and when to set it.
+        // See journal/b12-deadline.md.
         deadline: None,
         cheat_deadline: Duration::from_secs(3600),
     };

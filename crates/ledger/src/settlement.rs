@@ -4,20 +4,18 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_node::{GatewayAnswer, SettlementReport};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, SecretKey};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Network, PostingHistory, SecretKey, Signature};
 use kestrel_node::SettlementState as State;
 
-use crate::database::{Note, NoteCache, awaited_version, gateway_list, is_given_up};
+use crate::database::{Note, NoteCache, awaited_version, gateway_list};
 use crate::deadline::Deadline;
-use crate::entry::Content;
+use crate::entry::{Content, Entry};
 use crate::evidence::Evidence;
 use crate::gather::{Kept, gather, is_proved};
-use crate::listening::Listening;
+use crate::notary::LedgerView;
 use crate::request::{Done, Outcome, StoredNotes, Task, insert_entries};
-use crate::{DatabaseError, Request, Response, Settings, Tip};
-
-/// Another gateway's word raises the version of a gateway's note by at most this, so that a liar cannot use them up.
-const MOST_HEARD_VERSIONS: u64 = 1 << 10;
+use crate::witnesses::Witnesses;
+use crate::{DatabaseError, Proposer, Request, Response, Roster, Settings, Tip};
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
@@ -32,14 +30,16 @@ pub struct Settlement {
     contradicted: Option<u64>,
     /// The last checkpoint that counted here when the database was last read.
     counted_at_read: u64,
-    /// The last that was held here then, whether or not it counted.
+    /// The last that was held here then, whether or not it counted, or that the notaries knew to be released.
     shown_at_read: u64,
     away: Option<Away>,
     notes: NoteCache,
     has_read_notes: bool,
     /// The gateways that are linked, and what each has answered.
     linked: Vec<(Address, Option<GatewayAnswer>)>,
-    listening: Option<Listening>,
+    witnesses: Witnesses,
+    /// The signature of the entry that this process has put to the notaries, and what its commit will mean.
+    proposed: Option<(Signature, Away)>,
     /// See [`SettlementReport::is_caught_up`].
     is_caught_up: bool,
     is_shared: bool,
@@ -88,12 +88,30 @@ impl Settlement {
             are_owners_waiting: false,
             is_storage_full: false,
             has_commit_failed: false,
-            listening: Some(Listening::new(now)),
+            witnesses: Witnesses::new(now),
+            proposed: None,
             deadline: Deadline::new(&settings),
             kept: Kept::new(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
         }
+    }
+
+    /// Makes these notaries its witnesses, or those that they say have replaced them. Call it before anything else.
+    pub fn with_notaries(mut self, network: &Network, roster: Roster) -> Self {
+        let proposer = Proposer::new(network.clone(), self.key.clone(), roster, self.settings.interval, self.due);
+        self.witnesses.notaries = Some(proposer);
+        self
+    }
+
+    /// Its dealings with its notaries. Poll that after each [`Settlement::prepare`] and [`Settlement::release`].
+    pub fn notaries(&mut self) -> Option<&mut Proposer> {
+        self.witnesses.notaries.as_mut()
+    }
+
+    /// Whether the database says that there are notaries, and this process has been given none. It then never signs.
+    pub fn lacks_roster(&self) -> bool {
+        self.notes.has(Note::Notaries) && self.witnesses.notaries.is_none()
     }
 
     /// Whether it is signing, and if not, why.
@@ -117,11 +135,13 @@ impl Settlement {
     /// What the node's status and metrics say of it.
     pub fn report(&self) -> SettlementReport {
         // After an equivocation no process signs, and this one reads no more.
-        let others_may_sign = self.is_shared && !matches!(self.state, State::Equivocation(_));
+        let has_notaries = self.witnesses.notaries.is_some();
+        let others_may_sign = (self.is_shared || has_notaries) && !matches!(self.state, State::Equivocation(_));
         SettlementReport {
             state: self.state(),
             awaited_gateways: self.awaited_gateways(),
-            is_listening: self.listening.is_some(),
+            is_listening: self.witnesses.is_listening() && self.witnesses.include_gateways(),
+            notaries: self.witnesses.notary_reports(self.tip.unwrap_or_default().number),
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_read_notes,
@@ -133,13 +153,12 @@ impl Settlement {
 
     /// The gateways that it has yet to hear before it signs.
     pub fn awaited_gateways(&self) -> Vec<Address> {
-        let tip = self.tip.unwrap_or_default().number;
-        self.listening.iter().flat_map(|listening| listening.awaited(&self.notes, tip)).collect()
+        self.witnesses.awaited_gateways(&self.notes, self.tip.unwrap_or_default().number)
     }
 
     /// The highest number that a gateway has said it holds, since the ledger began to listen.
     pub fn claim_of(&self, gateway: &Address) -> Option<u64> {
-        self.listening.as_ref()?.claim(gateway)
+        self.witnesses.claim_of(gateway)
     }
 
     /// Whether the database has the last change to this note. Until then a crash would undo an order.
@@ -147,7 +166,7 @@ impl Settlement {
         !self.notes.unsaved.contains_key(&note)
     }
 
-    /// Whether the database is known to have gone back in time, so that no waiver applies.
+    /// Whether the database is known to have gone back in time.
     pub fn is_restored(&self) -> bool {
         self.notes.has(Note::Restored)
     }
@@ -173,10 +192,12 @@ impl Settlement {
     }
 
     /// Stops listening, at the operator's word, and gives up the gateways that it still waited for. Returns those.
+    /// A wait for notaries cannot be overruled.
     pub fn overrule(&mut self) -> Result<Vec<Address>, State> {
         // With a second process at work, a listening ledger has a little to restore every second.
-        let is_listening = self.listening.is_some() && matches!(self.state, State::Listening | State::Restoring);
-        if !is_listening || !self.has_read_notes || self.tip.is_none() {
+        let is_listening = self.witnesses.is_listening() && matches!(self.state, State::Listening | State::Restoring);
+        let awaits_more = self.tip.is_none_or(|tip| self.witnesses.awaits_notaries(&self.notes, tip.number));
+        if !is_listening || !self.has_read_notes || awaits_more {
             return Err(self.state());
         }
         let awaited = self.awaited_gateways();
@@ -206,7 +227,13 @@ impl Settlement {
         now: Duration,
         is_admitting: bool,
     ) -> Option<Request> {
-        if self.away.is_some() || now < self.due {
+        if self.away.is_some() {
+            return None;
+        }
+        if let Some(request) = self.work_for_notaries(now) {
+            return Some(request);
+        }
+        if now < self.due {
             return None;
         }
         self.due = now + self.settings.interval;
@@ -214,27 +241,37 @@ impl Settlement {
             self.state = State::Replaced;
             return None;
         }
+        self.review_notaries(lattice);
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
-        if self.is_restored() && self.listening.is_none() {
-            // A read that was under way when the wait ended has brought that note.
-            self.listening = Some(Listening::new(now));
+        // A read that was under way when the wait ended may have brought the note of a restore.
+        let must_listen = self.is_restored() || self.witnesses.awaits_notaries(&self.notes, tip.number);
+        if must_listen && !self.witnesses.is_listening() {
+            self.witnesses.listen(now);
         }
         self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
-        let has_paused = self.listening.as_ref().is_none_or(|listening| listening.has_paused(&self.settings, now));
+        let has_paused = self.witnesses.has_paused(self.settings.listen, now);
         self.is_caught_up = has_paused && matches!(self.state, State::Listening | State::Signing);
-        if self.state == State::Signing && self.listening.is_some() {
+        if self.state == State::Signing && self.witnesses.is_listening() {
             self.stop_listening();
         } else if self.state == State::Behind && !self.is_restored() {
-            // The gateway that has proved this may itself lag behind another.
+            // The witness that has proved this may itself lag behind another.
             self.notes.set(Note::Restored, 0);
-            self.listening = Some(Listening::new(now));
+            self.witnesses.listen(now);
         }
+        self.inform_notaries();
+        let notaries = self.witnesses.notaries.as_ref();
         match self.state {
             State::Equivocation(_) => None,
-            State::Signing => self.sign(lattice, tip, is_admitting).or_else(|| Some(self.read(lattice))),
+            State::Signing if notaries.is_none_or(Proposer::may_propose) => match self.sign(lattice, tip, is_admitting)
+            {
+                Some(signed) => self.offer(signed),
+                None => Some(self.read(lattice)),
+            },
+            // A notary's entry is the original, with all its evidence. One that is adopted from a gateway has less.
+            State::Behind if notaries.is_some_and(|notaries| notaries.may_supply(tip.number + 1)) => None,
             State::Behind if tip.number < self.counted_at_read && self.has_read_all(tip) => {
-                self.adopt(lattice, tip, is_admitting)
+                self.adopt(lattice, tip, is_admitting).map(|adopted| self.commit(adopted))
             }
             _ => Some(self.read(lattice)),
         }
@@ -267,6 +304,13 @@ impl Settlement {
                 self.kept.extend(away.keeps);
                 away.has_backlog
             }
+            // The next read brings them into the lattice.
+            Ok(Done::Appended) => true,
+            Ok(Done::Backfill(notary, entries)) => {
+                self.tip = known;
+                self.notaries().expect("only notaries ask for that").backfill(&notary, entries);
+                false
+            }
             Ok(Done::Read(tip, entries)) => {
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
@@ -287,7 +331,9 @@ impl Settlement {
                 return Err(error);
             }
         };
+        self.inform_notaries();
         if (away.is_commit || away.is_confirmed)
+            && self.witnesses.notaries.is_none()
             && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0)
         {
             self.level_reads += 1;
@@ -313,26 +359,12 @@ impl Settlement {
 
     fn observe<S: BlockStore>(&mut self, lattice: &Lattice<S>, now: Duration, is_admitting: bool) {
         for (gateway, answer) in &self.linked {
-            self.notes.set(Note::Gateway(*gateway), awaited_version(&self.notes.notes, *gateway));
-            let (Some(listening), Some(answer)) = (&mut self.listening, answer) else { continue };
-            let has_answered_before = listening.claim(gateway).is_some();
-            listening.hear(*gateway, answer.highest);
-            // A liar could bring a new list on every link.
-            if has_answered_before {
-                continue;
-            }
-            // A gateway's word can add to those that are waited for, and only the operator's can take one away.
-            for (other, version) in &answer.list {
-                if !is_given_up(*version) {
-                    let most = awaited_version(&self.notes.notes, *other) + MOST_HEARD_VERSIONS;
-                    self.notes.raise(Note::Gateway(*other), most.min((*version).into()));
-                }
-            }
+            self.witnesses.hear_gateway(&mut self.notes, *gateway, answer.as_ref());
         }
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {
             // While it listens, the gateway that it waits for may be the one that has the money.
-            let time_counts = self.listening.is_none() && !self.is_storage_full;
+            let time_counts = !self.witnesses.is_listening() && !self.is_storage_full;
             self.deadline.look(lattice, &mut self.notes, now, self.settings.interval, time_counts);
         }
     }
@@ -346,30 +378,40 @@ impl Settlement {
     }
 
     fn stop_listening(&mut self) {
-        self.listening = None;
+        self.witnesses.stop_listening();
         self.notes.remove(Note::Restored);
     }
 
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
         let contradicted = if tip.is_contradicted_by(lattice) { Some(tip.number) } else { self.contradicted };
-        if let Some(number) = lattice.equivocation().or(contradicted) {
+        let by_notaries = self.witnesses.notaries.as_ref().and_then(Proposer::contradicted);
+        let has_listened = self.witnesses.has_paused(self.settings.listen, now)
+            && self.witnesses.have_answered(&self.notes, tip.number);
+        if let Some(number) = lattice.equivocation().or(contradicted).or(by_notaries) {
             State::Equivocation(number)
         } else if tip.number < self.shown_at_read {
             State::Behind
-        } else if tip.number != counted || !self.has_read_all(tip) || lattice.pending_checkpoints().next().is_some() {
+        } else if tip.number != counted || !self.has_read_all(tip) || self.highest_shown(lattice) > counted {
             State::Restoring
-        } else if self.listening.as_ref().is_some_and(|it| !it.is_over(&self.notes, &self.settings, tip.number, now)) {
+        } else if !has_listened {
             State::Listening
         } else {
             State::Signing
         }
     }
 
+    /// The highest number that is known to have been released.
+    fn highest_shown<S: BlockStore>(&self, lattice: &Lattice<S>) -> u64 {
+        let pending = lattice.pending_checkpoints().next_back().map_or(0, |(number, _)| number);
+        let notarised = self.witnesses.notaries.as_ref().map_or(0, Proposer::released);
+        lattice.last_checkpoint().0.max(pending).max(notarised)
+    }
+
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {
         self.counted_at_read = lattice.last_checkpoint().0;
-        self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
-        let is_confirmed = self.is_shared && self.are_owners_waiting;
+        self.shown_at_read = self.highest_shown(lattice);
+        let is_confirmed = self.is_shared && self.are_owners_waiting && self.witnesses.notaries.is_none();
         self.away = Some(Away { is_confirmed, ..Away::default() });
         self.request(Task::Read {
             is_confirmed,
@@ -382,10 +424,10 @@ impl Settlement {
 
     fn request(&self, task: Task) -> Request {
         // While it listens, the operator may overrule at another process.
-        Request { notes: self.notes.unsaved.clone(), task, reads_all_notes: self.listening.is_some() }
+        Request { notes: self.notes.unsaved.clone(), task, reads_all_notes: self.witnesses.is_listening() }
     }
 
-    fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
+    fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<(Entry, Away)> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
         let proposal = if is_admitting {
             lattice.propose(self.settings.most)
@@ -399,11 +441,11 @@ impl Settlement {
         }
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
         let gathered = gather(lattice, checkpoint, &proposal.postings, |account| lattice.anchored(account), &self.kept);
-        self.commit(lattice, gathered, proposal.is_partial, is_admitting)
+        self.finish_entry(lattice, gathered, proposal.is_partial, is_admitting)
     }
 
     /// Writes down a checkpoint that counts here and that the database has lost.
-    fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
+    fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<(Entry, Away)> {
         if self.history.passed() > tip.number {
             self.history = PostingHistory::default();
         }
@@ -421,16 +463,16 @@ impl Settlement {
         };
         let postings = self.history.postings(lattice, &checkpoint);
         let gathered = gather(lattice, checkpoint, &postings, |account| self.history.height(account), &self.kept);
-        self.commit(lattice, gathered, true, is_admitting)
+        self.finish_entry(lattice, gathered, true, is_admitting)
     }
 
-    fn commit<S: BlockStore>(
+    fn finish_entry<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
         (mut content, keeps): (Content, Kept),
         has_backlog: bool,
         is_admitting: bool,
-    ) -> Option<Request> {
+    ) -> Option<(Entry, Away)> {
         if is_admitting && !is_proved(lattice, &keeps) {
             return None;
         }
@@ -438,7 +480,69 @@ impl Settlement {
         if content.checkpoint.number >= lattice.last_checkpoint().0 {
             content.evidence_from = self.evidence.first_needed(lattice);
         }
-        self.away = Some(Away { keeps, has_backlog, is_commit: true, is_confirmed: false });
-        Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
+        let away = Away { keeps, has_backlog, is_commit: true, is_confirmed: false };
+        Some((content.sign(lattice.network(), &self.key), away))
+    }
+
+    fn commit(&mut self, (entry, away): (Entry, Away)) -> Request {
+        self.away = Some(away);
+        self.request(Task::Commit(Box::new(entry)))
+    }
+}
+
+/// The notaries store an entry before the database does. The database only appends, so it could not undo one that lost.
+impl Settlement {
+    fn offer(&mut self, (entry, away): (Entry, Away)) -> Option<Request> {
+        let Some(notaries) = &mut self.witnesses.notaries else { return Some(self.commit((entry, away))) };
+        self.proposed = Some((entry.signature(), away));
+        notaries.propose(entry);
+        None
+    }
+
+    /// What cannot wait for the next interval: committing what the notaries have chosen, and reading what one lacks.
+    fn work_for_notaries(&mut self, now: Duration) -> Option<Request> {
+        let notaries = self.witnesses.notaries.as_mut()?;
+        notaries.set_time(now);
+        if notaries.take_news() {
+            self.due = Duration::ZERO;
+        }
+        if self.tip.is_none() || matches!(self.state, State::Equivocation(_) | State::Replaced) {
+            return None;
+        }
+        let mut chosen = notaries.take_chosen();
+        if chosen.is_empty() {
+            if now >= self.due {
+                return None;
+            }
+            let (notary, numbers) = notaries.wanted_backfill()?;
+            self.away = Some(Away::default());
+            return Some(self.request(Task::Backfill(notary, numbers)));
+        }
+        if let Some((proposed, away)) = self.proposed.take()
+            && let [entry] = &chosen[..]
+            && entry.signature() == proposed
+        {
+            return Some(self.commit((chosen.remove(0), away)));
+        }
+        self.away = Some(Away { is_commit: true, ..Away::default() });
+        Some(self.request(Task::Append(chosen)))
+    }
+
+    fn review_notaries<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
+        let Some(notaries) = &mut self.witnesses.notaries else { return };
+        notaries.recover();
+        if notaries.has_confirmed(lattice.last_checkpoint().0) {
+            self.level_reads += 1;
+        }
+        if let Some(serial) = notaries.established_roster() {
+            self.notes.raise(Note::Notaries, serial);
+        }
+    }
+
+    fn inform_notaries(&mut self) {
+        let has_listened = !self.witnesses.is_listening();
+        let (Some(notaries), Some(tip)) = (&mut self.witnesses.notaries, self.tip) else { return };
+        let recorded_roster = self.notes.notes.get(&Note::Notaries).copied();
+        notaries.follow(LedgerView { tip, is_behind: tip.number < self.shown_at_read, recorded_roster, has_listened });
     }
 }

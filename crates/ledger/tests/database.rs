@@ -171,7 +171,7 @@ fn a_mirror_that_has_given_up_a_gateway_does_not_end_a_restores_wait_for_it() {
 #[test]
 fn a_database_in_another_format_is_refused_and_left_as_it_was() {
     let network = Fixture::new(1).network;
-    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 4)] {
+    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 5)] {
         let root = tempfile::tempdir().unwrap();
         let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
         create(&mirror, &network).unwrap();
@@ -192,6 +192,33 @@ fn a_database_in_another_format_is_refused_and_left_as_it_was() {
     let Some(schema) = Schema::new() else { return };
     sql_on(&schema.url, "CREATE TABLE network AS SELECT ''::bytea AS agency, ''::bytea AS ledger").unwrap();
     assert!(matches!(Postgres::open(&schema.url, Replication::Waived), Err(DatabaseError::Format(_, 1))));
+}
+
+#[test]
+fn a_database_of_format_3_is_read_as_it_is_and_relabelled_by_its_first_write() {
+    for place in Place::all(&Fixture::new(1).network) {
+        let mut economy = Economy::new(1);
+        let mut process = settle(&mut economy, &mut *place.connect());
+        let has_format = |format: u32| match &place {
+            Place::Postgres(schema) => {
+                sql_on(&schema.url, &format!("SELECT FROM network WHERE format = {format}")) == Ok(1)
+            }
+            Place::Sqlite(dir) => {
+                let connection = rusqlite::Connection::open(dir.path().join("ledger.sqlite")).unwrap();
+                connection.pragma_query_value(None, "user_version", |row| row.get(0)) == Ok(format)
+            }
+        };
+        let is_sqlite = matches!(place, Place::Sqlite(_));
+        place.execute(if is_sqlite { "PRAGMA user_version = 3" } else { "UPDATE network SET format = 3" }).unwrap();
+        audit(&mut *place.connect(), &process.lattice);
+        assert!(has_format(3));
+
+        economy.grow(10);
+        economy.show(&mut process.lattice);
+        process.finish(&mut *place.connect());
+        audit(&mut *place.connect(), &process.lattice);
+        assert!(has_format(4));
+    }
 }
 
 #[test]

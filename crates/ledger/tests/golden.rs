@@ -1,6 +1,6 @@
 //! The bytes of an entry. If their encoding changes, `FORMAT` in `src/database/mod.rs` must too.
 //!
-//! `entries.txt` has those that the first release of this format wrote, and never changes. `written.txt` has this build's.
+//! `entries.txt` has those that the oldest format that can be read had, and never changes. `written.txt` has this build's.
 
 use crate::rig::*;
 use kestrel_lattice::fixture::{Fixture, mint, send};
@@ -38,9 +38,9 @@ fn golden_entries() {
     expect_test::expect_file!["golden/written.txt"].assert_eq(&text);
 
     let mut released = include_str!("golden/entries.txt").lines();
-    assert_eq!(released.next(), text.lines().next());
+    assert_eq!(released.next(), Some("format 3"));
     assert_eq!(released.clone().count(), entries.len());
-    connection.execute_batch("DROP TRIGGER checkpoints_never_change").unwrap();
+    connection.execute_batch("DROP TRIGGER checkpoints_never_change; PRAGMA user_version = 3").unwrap();
     for (number, hex) in (1..).zip(released) {
         connection.execute_batch(&format!("UPDATE checkpoints SET entry = x'{hex}' WHERE number = {number}")).unwrap();
         // An entry is read only if it encodes again to the bytes that were signed.

@@ -113,6 +113,8 @@ pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
         Action::Corrupt => "killed, and a bit flipped on its disk",
         Action::RestoreBackup => "to be restored from a backup of this moment",
         Action::RollBackBoth => "to have both disks rolled back to this moment",
+        Action::LoseDatabase => "loses both disks, and starts on an empty database",
+        Action::MustSettle => "must settle a new payment",
         Action::KillPrimary => "its primary database server is killed",
         Action::FreezePrimary => "its primary database server is frozen",
         Action::PayGrants => "pays grants, and is interrupted five times",
@@ -128,13 +130,20 @@ pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
         Action::DoubleSpend => "spends the same money twice",
         Action::AnchorHigher => "spends twice, and the higher hash is anchored",
     };
-    let disk = if fault.mirror { "'s mirror" } else { "" };
+    let part = match fault.notary {
+        Some(number) => format!("'s notary {number}"),
+        None if fault.mirror => "'s mirror".into(),
+        None => String::new(),
+    };
     let from = fault.from.as_ref().map_or(String::new(), |from| format!(" (towards {from})"));
     let lasts = if fault.lasts > 0.0 { format!(", {:.1} s", fault.lasts) } else { String::new() };
-    format!("{who}{disk}: {what}{from}{lasts}")
+    format!("{who}{part}: {what}{from}{lasts}")
 }
 
 pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Result<()> {
+    if let Some(number) = fault.notary {
+        return mesh.strike_notary(number - 1, fault).await;
+    }
     let (node, disk) = (nodes[0], if fault.mirror { Disk::Mirror } else { Disk::Main });
     match fault.action {
         Action::Kill => block_in_place(|| mesh.kill(node))?,
@@ -146,6 +155,8 @@ pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Resul
         Action::Corrupt => block_in_place(|| mesh.flip_a_bit(node))?,
         Action::KillPrimary | Action::FreezePrimary => return mesh.fail_primary(fault).await,
         Action::RestoreBackup | Action::RollBackBoth => return mesh.take_ledger_back(fault).await,
+        Action::LoseDatabase => block_in_place(|| mesh.lose_database())?,
+        Action::MustSettle => return mesh.require_settlement(fault.within, mesh.history.now()).await,
         Action::PayGrants => return mesh.pay_grants(node).await,
         Action::RollBack => {
             let old = block_in_place(|| mesh.back_up(node, disk))?;

@@ -73,6 +73,12 @@ pub struct Plan {
     pub mirror: bool,
     /// The script that runs the ledgers' database, if that is PostgreSQL.
     pub postgres: Option<PathBuf>,
+    /// Whether the ledger has notaries.
+    pub has_notaries: bool,
+    /// The links to them, if those are shaped.
+    pub notary_link: Option<Profile>,
+    /// Whether a second ledger runs, on a database of its own.
+    pub has_rival_ledger: bool,
     /// More flags for every process.
     pub flags: Vec<String>,
     /// What the valleys signed apart.
@@ -117,6 +123,10 @@ impl Plan {
         ensure!(full_nodes <= phones, "there are more full nodes than phones");
         ensure!(topology.uncertified <= full_nodes, "there are more uncertified phones than full nodes");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
+        let may_have_rival = topology.notaries && topology.postgres.is_none();
+        ensure!(!topology.rival_ledger || may_have_rival, "a `rival_ledger` needs `notaries`, and no `postgres`");
+        let has_one_ledger = !topology.rival_ledger && topology.postgres.is_none();
+        ensure!(links.notary.is_none() || has_one_ledger, "only one ledger's links to its notaries can be shaped");
         let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
         ensure!(each >= 1 && phones >= valleys * each, "there are too few phones for every village to have one");
         ensure!(
@@ -140,6 +150,9 @@ impl Plan {
             accounts: 0,
             mirror: topology.mirror && topology.postgres.is_none(),
             postgres: topology.postgres.clone(),
+            has_notaries: topology.notaries,
+            notary_link: links.notary,
+            has_rival_ledger: topology.rival_ledger,
             backlog: None,
             flags: topology.flags.clone(),
             joined: BTreeSet::new(),
@@ -241,13 +254,17 @@ impl Plan {
             });
             plan.join(plan.nodes.len() - 1, gateways[0], links.village);
         }
-        if plan.postgres.is_some() {
+        if plan.has_two_ledgers() {
             plan.nodes.push(Node { name: "ledger-2".into(), ..ledger });
             gateways.into_iter().for_each(|gateway| plan.join(gateway, plan.nodes.len() - 1, links.uplink));
         }
         plan.accounts += topology.idle_accounts;
         plan.certify(topology);
         Ok(plan)
+    }
+
+    pub(crate) fn has_two_ledgers(&self) -> bool {
+        self.postgres.is_some() || self.has_rival_ledger
     }
 
     /// Certifies every full node but the ledger, the cheats and the phones that the topology leaves out.

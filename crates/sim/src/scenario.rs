@@ -88,6 +88,10 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// Whether the ledger has four notaries. A run on many machines has none.
+    pub notaries: bool,
+    /// Whether a second ledger runs too, with the same key and notaries, on a database of its own.
+    pub rival_ledger: bool,
     /// More flags for every node and ledger.
     pub flags: Vec<String>,
     /// A script that runs replicated PostgreSQL. Two ledger processes then share that database.
@@ -122,6 +126,8 @@ pub struct Links {
     pub uplink: Profile,
     /// Between two nodes that the contact trace brings together.
     pub contact: Profile,
+    /// From the ledger to each notary. Unless given, those links are not shaped.
+    pub notary: Option<Profile>,
 }
 
 /// Payments arrive at random, whether or not earlier ones were answered.
@@ -215,7 +221,9 @@ pub struct Fault {
     /// Wipe or roll back the ledger's mirror, not its main copy.
     #[serde(default)]
     pub mirror: bool,
-    /// After a fault of the database, the seconds in which a new payment must be final.
+    /// Do it to the ledger's notary with this number, from 1 to 4, and not to the ledger.
+    pub notary: Option<usize>,
+    /// For `must-settle`, or after a fault of the database, the seconds in which a new payment must be final.
     pub within: Option<u32>,
 }
 
@@ -295,6 +303,10 @@ pub enum Action {
     RestoreBackup,
     /// The same, but both folders are copied and put back by hand, so that nothing tells the ledger.
     RollBackBoth,
+    /// SIGKILL, lose both of the ledger's disks with no backup, and `kestrel create-ledger`.
+    LoseDatabase,
+    /// No fault: a payment that is made now must be final in time.
+    MustSettle,
     /// End the database's primary server, then start it again.
     KillPrimary,
     /// Stop it without closing its connections, then wake it.
@@ -372,6 +384,8 @@ impl Default for Topology {
             neighbours: 4,
             bridges: 2,
             mirror: true,
+            notaries: true,
+            rival_ledger: false,
             apart: Vec::new(),
         }
     }
@@ -430,6 +444,7 @@ impl Fault {
             from: None,
             one_way: false,
             mirror: false,
+            notary: None,
             within: None,
         }
     }

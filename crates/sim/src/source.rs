@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::contacts;
+use crate::mesh::NOTARIES;
 use crate::plan::{Plan, Role};
 use crate::scenario::{Action, Aimed, Backlog, Fault, Scenario, Topology};
 
@@ -124,10 +125,22 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
     ensure!(fault.action == Action::Cut || (fault.from.is_none() && !fault.one_way), "only a cut has two sides");
     let loses_disk = fault.action.loses_a_disk();
     ensure!(!fault.mirror || (loses_disk && nodes == [Plan::LEDGER]), "only the ledger has a mirror to lose");
-    let loses_ledger = loses_disk && nodes.contains(&Plan::LEDGER);
+    if let Some(number) = fault.notary {
+        ensure!(nodes == [Plan::LEDGER] && plan.has_notaries, "the target must be a ledger with notaries");
+        ensure!((1..=NOTARIES).contains(&number), "`notary` must be from 1 to {NOTARIES}");
+        let is_possible = matches!(fault.action, Action::Kill | Action::Pause | Action::Wipe | Action::RollBack);
+        ensure!(is_possible, "a notary can only be killed, paused, wiped or rolled back");
+    }
+    let loses_ledger = loses_disk && fault.notary.is_none() && nodes.contains(&Plan::LEDGER);
     ensure!(!loses_ledger || plan.mirror, "a ledger without a mirror cannot outlive its disk");
-    ensure!(fault.within.is_none() || fault.action.is_on_the_database(), "only a fault of the database has `within`");
+    let may_have_limit = fault.action.is_on_the_database() || fault.action == Action::MustSettle;
+    ensure!(fault.within.is_none() || may_have_limit, "only `must-settle` and a fault of the database have `within`");
     match fault.action {
+        Action::MustSettle => ensure!(fault.within.is_some(), "`must-settle` needs `within`"),
+        Action::LoseDatabase => {
+            let can_refill = nodes == [Plan::LEDGER] && plan.mirror && plan.has_notaries;
+            ensure!(can_refill, "the target must be a ledger with a mirror and notaries");
+        }
         Action::DoubleSpend | Action::AnchorHigher => {
             ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
         }

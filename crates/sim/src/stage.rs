@@ -163,7 +163,7 @@ impl Mesh {
         until(STEP_SECONDS, "an answer to the retry", answered).await.map(drop)
     }
 
-    /// Takes every copy of the ledger's database back in time, so that only its gateways know what it has signed.
+    /// Takes every copy of the ledger's database back in time, so that only its witnesses know what it has signed.
     pub(crate) async fn take_ledger_back(&self, fault: &Fault) -> Result<()> {
         let (ledger, backup) = (Plan::LEDGER, self.folder.join(format!("backup-{}", fault.at)));
         let run =
@@ -184,6 +184,15 @@ impl Mesh {
         })
     }
 
+    /// Leaves the ledger stopped, with a new and empty database.
+    pub(crate) fn lose_database(&self) -> Result<()> {
+        self.was_taken_back.store(true, SeqCst);
+        self.replace_disk(Plan::LEDGER, Disk::Main, None)?;
+        self.replace_disk(Plan::LEDGER, Disk::Mirror, None)?;
+        let mut create = self.command_on("create-ledger", Plan::LEDGER);
+        machine::output(create.arg("--network").arg(self.network_file())).map(drop)
+    }
+
     /// Kills or freezes the database's primary server, and brings it back as a standby.
     pub(crate) async fn fail_primary(&self, fault: &Fault) -> Result<()> {
         let database = self.database.as_ref().context("the ledger has no database servers")?;
@@ -200,14 +209,18 @@ impl Mesh {
         }
         let (primary, began) = (run("primary", None)?, self.history.now());
         run(if is_freeze { "freeze" } else { "kill" }, Some(&primary))?;
-        let settled = if fault.within.is_some() { self.settle_one().await } else { Ok(()) };
+        let settled = self.require_settlement(fault.within, began).await;
+        sleep(began + fault.lasts - self.history.now()).await;
+        run("revive", Some(&primary)).and_then(|_| run("ready", None)).and(settled)
+    }
+
+    /// If there is a limit, a new payment must be final within so many seconds of the time `began`.
+    pub(crate) async fn require_settlement(&self, limit: Option<u32>, began: f64) -> Result<()> {
+        let Some(limit) = limit else { return Ok(()) };
+        self.settle_one().await?;
         let outage = self.history.now() - began;
-        sleep(fault.lasts - outage).await;
-        run("revive", Some(&primary)).and_then(|_| run("ready", None)).and(settled)?;
-        if let Some(limit) = fault.within {
-            println!("          A payment made after that fault was final in {outage:.1} s.");
-            ensure!(outage <= limit.into(), "settlement took {outage:.1} s to resume");
-        }
+        println!("          A payment made after that fault was final in {outage:.1} s.");
+        ensure!(outage <= limit.into(), "settlement took {outage:.1} s to resume");
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::{Device, GatewayList};
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SettlementState {
-    /// It has not yet heard from its gateways whether it has forgotten any checkpoint.
+    /// It has not yet heard from enough of its witnesses whether it has forgotten any checkpoint.
     Listening,
     /// It anchors whatever wins.
     Signing,
@@ -43,6 +43,25 @@ impl SettlementState {
     }
 }
 
+/// One of the ledger's notaries, as the ledger sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NotaryReport {
+    /// The address of its key.
+    pub address: Address,
+    /// Where the ledger dials it.
+    pub host: String,
+    /// False while the roster that appoints it has yet to take over.
+    pub is_in_force: bool,
+    /// Whether it answers.
+    pub is_present: bool,
+    /// Whether the ledger signs nothing until it, or another that is awaited, has been heard.
+    pub is_awaited: bool,
+    /// The last checkpoint that it knows to be released.
+    pub checkpoint: Option<u64>,
+    /// How many earlier entries it has yet to be sent.
+    pub missing_entries: Option<u64>,
+}
+
 /// What a ledger is doing, and what it waits for.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SettlementReport {
@@ -54,16 +73,30 @@ pub struct SettlementReport {
     pub is_listening: bool,
     /// Its list of them.
     pub gateways: GatewayList,
+    /// Its notaries, if it has any.
+    pub notaries: Vec<NotaryReport>,
     /// Whether it holds all that its database has, and the gateways in reach have had time to bring what that lacks.
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
     pub may_be_restored: bool,
-    /// If another process may sign with the same database: how often this one has confirmed that it holds all that is there.
+    /// If another process may sign with the same database or notaries: how often this one has confirmed that it lacks nothing.
     pub shared_reads: Option<u64>,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
     pub longest_wait: Duration,
+}
+
+impl SettlementReport {
+    /// The notaries that do not answer.
+    pub fn absent_notaries(&self) -> impl Iterator<Item = &NotaryReport> {
+        self.notaries.iter().filter(|notary| !notary.is_present)
+    }
+
+    /// Whether it signs nothing because too few notaries have been heard.
+    pub fn awaits_notaries(&self) -> bool {
+        self.notaries.iter().any(|notary| notary.is_awaited)
+    }
 }
 
 impl From<SettlementState> for SettlementReport {
@@ -73,6 +106,7 @@ impl From<SettlementState> for SettlementReport {
             awaited_gateways: Vec::new(),
             is_listening: state == SettlementState::Listening,
             gateways: GatewayList::new(),
+            notaries: Vec::new(),
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
             shared_reads: None,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kestrel_lattice::Address;
-use kestrel_ledger::Sqlite;
+use kestrel_ledger::{Note, Sqlite};
 use kestrel_store::Folder;
 
 use super::{Place, read};
@@ -29,7 +29,7 @@ pub struct Restore {
     // Gains a restore that waits only for the gateways in the backup; there is no gain to measure. Off because a newer
     // gateway may hold the only copy of a checkpoint, whose number would be signed twice. Give it once you know that
     // none has linked since the backup. See journal/b05-ledger-signs-twice.md.
-    /// Confirm that no other gateway has linked since then. Either this or --gateway is required
+    /// Confirm that no other gateway has linked since then. With no notaries, either this or --gateway is required
     #[arg(long, env = "KESTREL_NO_NEW_GATEWAYS")]
     no_new_gateways: bool,
 }
@@ -53,10 +53,12 @@ pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> R
         (Some(backup), Some(dir), None) => kestrel_ledger::restore_folder(dir, backup, newer)?,
         _ => kestrel_ledger::restore(&mut *read(place.data.as_deref(), place.database.as_deref())?, None, newer)?,
     };
-    println!(
-        "The database has all checkpoints up to number {}.",
-        read(place.data.as_deref(), place.database.as_deref())?.tip()?.number
-    );
+    let mut database = read(place.data.as_deref(), place.database.as_deref())?;
+    println!("The database has all checkpoints up to number {}.", database.tip()?.number);
+    if database.operator_notes()?.contains_key(&Note::Notaries) {
+        println!("Once started, the ledger fetches all later ones from its notaries.");
+        return Ok(());
+    }
     println!("Once started, the ledger signs nothing until it has heard these gateways:");
     gateways.iter().for_each(|gateway| println!("  {gateway}"));
     Ok(())

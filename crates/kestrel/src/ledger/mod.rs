@@ -1,6 +1,7 @@
 //! `kestrel ledger`, `kestrel create-ledger` and `kestrel postings`. See `docs/ledger.md`.
 
 pub mod backup;
+pub mod notaries;
 pub mod replace;
 pub mod settlement;
 
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Database, DatabaseError, Postgres, Replication, Settings, Sqlite};
+use kestrel_ledger::{Database, DatabaseError, Note, Postgres, Replication, RosterFile, Settings, Sqlite};
 use kestrel_node::files;
 use kestrel_store::Folder;
 
@@ -44,14 +45,13 @@ pub struct Args {
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
-    // Gains settlement that resumes by itself after a restart while a gateway is away; the time saved was not measured.
-    // Off because a disk snapshot looks just like a crash, and signing a number twice can make both halves of a double
-    // spend final. Turn it on only if the disk cannot go back in time and nobody is at hand to overrule. See
-    // journal/b05-ledger-signs-twice.md.
-    /// After a start, sign after this long even if a gateway has not said what it holds. If the disk has gone back in
-    /// time, that may be an equivocation. By default, and after a restore, the ledger waits until it is overruled
-    #[arg(long, value_name = "SECONDS")]
-    wait_for_gateways: Option<u32>,
+    // Gains a ledger that resumes by itself whichever gateways are cut off, and that never releases a number twice, even
+    // from a memory image. Off because it needs four machines, which only the agency can name. Turn it on for every real
+    // ledger. See journal/notaries.md.
+    /// The roster from `kestrel appoint-notaries`, which is read again when it changes. Without notaries, every start
+    /// waits for all gateways
+    #[arg(long, value_name = "FILE")]
+    notaries: Option<PathBuf>,
     // Gains an end to the wait of a send whose money was invented, with no word from the agency; that was not measured.
     // Off because honest money can be weeks on its way, and a forced send is rejected for good. Turn it on only if no
     // part of the mesh can be cut off for that long. See journal/b12-deadline.md.
@@ -113,7 +113,7 @@ impl clap::FromArgMatches for Place {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { device, mirror, database, unreplicated, wait_for_gateways, deadline, cheat_deadline } = args;
+    let Args { device, mirror, database, unreplicated, notaries, deadline, cheat_deadline } = args;
     let mut config = device.config(Vec::new())?;
     let network = &config.network;
     // Opening the database may repair it, which must not happen under a process that is using it.
@@ -125,7 +125,8 @@ pub fn run(args: Args) -> Result<()> {
         dir.map(|dir| Folder::lock(dir).with_context(|| dir.display().to_string())).transpose()
     };
     lock_mirror()?;
-    let database = match database {
+    let roster = notaries.map(|file| RosterFile::read(&file, network)).transpose().map_err(anyhow::Error::msg)?;
+    let mut database = match database {
         None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
             let has_own = !matches!(Sqlite::in_folder(&config.data), Err(DatabaseError::Missing(_)));
@@ -148,18 +149,21 @@ pub fn run(args: Args) -> Result<()> {
         "this ledger key has replaced an earlier one, and has no voucher, so no gateway would link to it. Give what \
          `kestrel key public` prints to `kestrel enrol` at the agency's node or a kiosk, and its answer to `kestrel key accept`"
     );
+    if roster.is_none() {
+        ensure!(
+            !database.operator_notes().is_ok_and(|notes| notes.contains_key(&Note::Notaries)),
+            "this ledger has notaries, and must not sign without them: name their roster with --notaries FILE"
+        );
+        tracing::warn!("the ledger has no notaries (--notaries FILE): after every start it waits for all its gateways");
+    }
     let seconds = |seconds: u32| Duration::from_secs(seconds.into());
-    let settings = Settings {
-        wait_for_gateways: wait_for_gateways.map(seconds),
-        deadline: deadline.map(seconds),
-        cheat_deadline: seconds(cheat_deadline),
-        ..Settings::DEFAULT
-    };
+    let settings =
+        Settings { deadline: deadline.map(seconds), cheat_deadline: seconds(cheat_deadline), ..Settings::DEFAULT };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))
     };
-    Ok(kestrel_ledger::run(&config, database, settings, console)?)
+    Ok(kestrel_ledger::run(&config, database, settings, roster, console)?)
 }
 
 fn open_database(url: &str, replication: Replication, network: &Network) -> Result<Box<dyn Database + Send>> {

@@ -14,7 +14,7 @@ use crate::client::words::{list, text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the gateways and the sends that the ledger waits for
+    /// List the ledger's notaries, and the gateways and the sends that it waits for
     Show(Ledger),
     /// Have it sign without hearing the remaining gateways. If one has a later checkpoint, that is an equivocation
     Overrule(Ledger),
@@ -72,9 +72,32 @@ fn show(overview: &Value) {
     if list(&overview["awaited_gateways"]).next().is_some() {
         println!("If these hold nothing that the ledger lacks, `kestrel settlement overrule` gives them up.");
     }
+    show_notaries(&overview["notaries"]);
     let deadline = &overview["deadline_seconds"];
     let of_deadline = if deadline.is_null() { String::new() } else { format!(" of {}", time(deadline)) };
     for send in list(&overview["waiting_sends"]) {
         println!("Send {} has waited {}{of_deadline}.", text(&send["id"]), time(&send["waited_seconds"]));
+    }
+}
+
+fn show_notaries(notaries: &Value) {
+    for notary in list(notaries) {
+        let health = match (notary["checkpoint"].as_u64(), notary["missing_entries"].as_u64()) {
+            _ if notary["present"] != true => "does not answer".into(),
+            (Some(checkpoint), Some(missing @ 1..)) => {
+                format!("is at checkpoint {checkpoint}, and is being sent {missing} that it lacks")
+            }
+            (checkpoint, _) => format!("is at checkpoint {}", checkpoint.unwrap_or(0)),
+        };
+        let standing = if notary["in_force"] == true { "" } else { ", and its roster has yet to take over" };
+        println!("Notary {}@{} {health}{standing}.", text(&notary["address"]), text(&notary["host"]));
+    }
+    if !list(notaries).any(|notary| notary["awaited"] == true) {
+        return;
+    }
+    if list(notaries).all(|notary| notary["checkpoint"] == 0) {
+        println!("None of them knows this ledger. If the roster has just changed, put the earlier one back first.");
+    } else {
+        println!("Nothing becomes final until more notaries have been heard.");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kestrel_adversary::cheat::Cheat;
 use kestrel_adversary::cluster::{Cluster, eventually};
@@ -12,15 +12,13 @@ use super::{PATIENCE, Valley, settled};
 use crate::rig::{BINARY, Node};
 
 const FLAGS: &str = "--mirror mirror";
-/// After an ordinary crash, this ledger gives up on a gateway within seconds.
-const WAIVED: &str = "--mirror mirror --wait-for-gateways 5";
 
 /// Settles with gateways 1 and 2, makes a backup, and settles more with 1 and 3. Returns the two last checkpoints.
 fn go_on_after(valley: &Valley, back_up: impl FnOnce(Node)) -> [Value; 2] {
     let ledger = valley.ledger(FLAGS);
     let old = settled(&[&ledger, &valley.gateway(1), &valley.gateway(2)]);
     back_up(ledger);
-    let newer = settled(&[&valley.ledger(WAIVED), &valley.gateway(1), &valley.gateway(3)]);
+    let newer = settled(&[&valley.overruled_ledger(FLAGS), &valley.gateway(1), &valley.gateway(3)]);
     assert_ne!(old, newer);
     [old, newer]
 }
@@ -91,18 +89,16 @@ fn a_backup_of_a_running_ledger_is_restored_after_the_loss_of_both_disks() {
 }
 
 #[test]
-fn with_a_waiver_a_drowned_gateway_delays_a_crashed_ledger_and_stops_a_restored_one_until_the_operator_overrules() {
+fn a_drowned_gateway_stops_a_restored_ledger_without_notaries_until_the_operator_overrules() {
     let valley = Valley::forge();
     let survivor = valley.gateway(1);
-    settled(&[&valley.ledger(FLAGS), &survivor, &valley.gateway(2)]);
-    let (started, ledger) = (Instant::now(), valley.ledger(WAIVED));
-    settled(&[&ledger, &survivor, &valley.gateway(3)]);
-    assert!(started.elapsed() >= Duration::from_secs(5), "a disk snapshot looks like a crash, so it must wait");
+    let ledger = valley.ledger(FLAGS);
+    settled(&[&ledger, &survivor, &valley.gateway(2), &valley.gateway(3)]);
     assert!(valley.output("settlement overrule --data net/ledger").unwrap_err().contains("it is signing"));
     drop(ledger);
 
     valley.output("restore --data net/ledger --no-new-gateways").unwrap();
-    let (ledger, others) = (valley.ledger(WAIVED), [3, 4].map(|side| valley.gateway(side)));
+    let (ledger, others) = (valley.ledger(FLAGS), [3, 4].map(|side| valley.gateway(side)));
     PATIENCE.until(|| ledger.status().is_some_and(|it| it["awaited_gateways"] == json!([valley.address(2)])));
     std::thread::sleep(Duration::from_secs(8));
     let shown = valley.output("settlement show --data net/ledger").unwrap();

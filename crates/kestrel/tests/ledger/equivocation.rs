@@ -67,7 +67,7 @@ fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_
 
     // The operator restores a copy, and overrules the wait for the one gateway that knows better.
     valley.copy("net/ledger", "old");
-    settled(&[&valley.ledger("--wait-for-gateways 1"), &valley.gateway(1), &left()]);
+    settled(&[&valley.overruled_ledger(""), &valley.gateway(1), &left()]);
     valley.copy("old", "net/ledger");
     let (ledger, far, far_phone) = (valley.ledger(""), valley.gateway(2), right());
     PATIENCE.until(|| valley.output("settlement overrule --data net/ledger").is_ok());
@@ -207,7 +207,7 @@ fn a_new_key_keeps_the_checkpoints_that_only_a_database_has() {
 fn miss_a_side(valley: &Valley) -> String {
     settled(&[&valley.ledger(""), &valley.gateway(2)]);
     valley.copy("net/all", "missed");
-    let ledger = valley.ledger("--wait-for-gateways 1");
+    let ledger = valley.overruled_ledger("");
     settled(&[&ledger, &valley.gateway(1)]);
     settled(&[&ledger, &missed_gateway(valley)]);
     drop(ledger);

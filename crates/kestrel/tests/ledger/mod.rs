@@ -6,6 +6,7 @@ mod archive;
 mod backup;
 mod deadline;
 mod equivocation;
+mod notaries;
 
 use std::fs;
 use std::path::PathBuf;
@@ -30,7 +31,7 @@ impl Valley {
         trace.extend(
             (1..=SIDES).flat_map(|side| (1..5).map(move |n| format!("{n},s{side},{side},{},{n},1\n", side + SIDES))),
         );
-        let keys: Vec<String> = (1..=SIDES).map(|side| side.to_string()).collect();
+        let keys: Vec<String> = (0..=SIDES).map(|side| side.to_string()).collect();
         Self::of(&trace, &keys.join(","))
     }
 
@@ -69,6 +70,18 @@ impl Valley {
 
     fn ledger(&self, flags: &str) -> Node {
         self.start(&format!("ledger {flags}"), "ledger", "net/ledger", 9000)
+    }
+
+    /// Gives up whichever gateways the ledger waits for.
+    fn overrule(&self, ledger: &Node) {
+        let is_signing = || ledger.status().is_some_and(|status| status["settlement"] == "signing");
+        PATIENCE.until(|| self.output("settlement overrule --data net/ledger").is_ok() || is_signing());
+    }
+
+    fn overruled_ledger(&self, flags: &str) -> Node {
+        let ledger = self.ledger(flags);
+        self.overrule(&ledger);
+        ledger
     }
 
     fn gateway(&self, side: u16) -> Node {
@@ -126,8 +139,9 @@ fn with_a_mirror_the_database_alone_makes_up_for_any_one_bad_disk() {
         let before = valley.output("postings --data net/ledger").unwrap();
         fault(&valley);
         // No gateway that knows any checkpoint is running.
-        let ledger = valley.ledger("--mirror mirror --wait-for-gateways 1");
+        let ledger = valley.ledger("--mirror mirror");
         assert_eq!(PATIENCE.wait_for(|| ledger.status())["checkpoint"], released, "it catches up before it answers");
+        valley.overrule(&ledger);
         released = settled(&[&ledger, &valley.gateway(side)]);
         drop(ledger);
         let after = valley.output("postings --data net/ledger").unwrap();

@@ -172,6 +172,7 @@ fn settings_are_checked_and_the_shipped_ones_are_sound() {
     for (command, settings) in [
         ("node", include_str!("../../../../deploy/kiosk.toml")),
         ("ledger", include_str!("../../../../deploy/ledger.toml")),
+        ("notary", include_str!("../../../../deploy/notary.toml")),
     ] {
         town.write("shipped.toml", settings);
         let complaint = town.complaint(&format!("{command} --config shipped.toml"), "");

@@ -55,11 +55,11 @@ fn salvage(database: &mut dyn Database, dir: &Path) -> Result<Notes, DatabaseErr
     Ok(corrupt.notes().unwrap_or_default())
 }
 
-/// Gives a database what a backup has beyond it, and makes the ledger wait for all its gateways at its next start, even
-/// with a waiver. With no backup, the database has been put back by other means, such as a disk snapshot.
+/// Gives a database what a backup has beyond it, and marks it as having gone back in time.
+/// With no backup, the database has been put back by other means, such as a disk snapshot.
 ///
-/// `newer` is the operator's word on the gateways that neither knows, and without it the restore is refused. Returns
-/// all the gateways.
+/// `newer` is the operator's word on the gateways that neither knows, and without it the restore is refused, unless the
+/// ledger has notaries. Returns all the gateways.
 pub fn restore(
     database: &mut dyn Database,
     backup: Option<&mut Sqlite>,
@@ -144,6 +144,10 @@ fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, 
     for gateway in newer.unwrap_or_default() {
         notes.insert(Note::Gateway(*gateway), awaited_version(&notes, *gateway));
     }
+    notes.insert(Note::Restored, 0);
+    if notes.contains_key(&Note::Notaries) {
+        return Ok(notes);
+    }
     let known: Vec<Address> = gateways(&notes).collect();
     if known.is_empty() {
         return Err(DatabaseError::NoGateways);
@@ -151,7 +155,6 @@ fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, 
     if newer.is_none() {
         return Err(DatabaseError::UnconfirmedGateways(known));
     }
-    notes.insert(Note::Restored, 0);
     Ok(notes)
 }
 

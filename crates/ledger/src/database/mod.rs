@@ -15,12 +15,15 @@ pub use mirrored::Mirrored;
 pub use notes::{Note, NoteChanges, Notes, gateways};
 pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
 pub use postgres::{Postgres, Replication};
+use serde::{Deserialize, Serialize};
 pub use sqlite::Sqlite;
 
 use crate::Entry;
 
 /// The version of the schemas and of the entries' encoding. The first had no number, and followed another rule.
-const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
+/// Format 4 only adds kinds of blocks and of notes. So this one is read as it is, and is relabelled at its first write.
+const OLDEST_FORMAT: u32 = 3;
 
 /// An append-only chain of entries, and a few notes beside it.
 ///
@@ -44,7 +47,7 @@ pub trait Database {
     /// error it may or may not be there.
     fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError>;
 
-    /// Adds many entries in order, to a database that no ledger is running on. They are safe only on success.
+    /// Adds many entries in order, which must be safe elsewhere. In this database they are safe only on success.
     fn append_all(
         &mut self,
         entries: &mut dyn Iterator<Item = Result<Entry, DatabaseError>>,
@@ -61,7 +64,7 @@ pub trait Database {
     /// All the notes.
     fn notes(&mut self) -> Result<Notes, DatabaseError>;
 
-    /// At least the notes of gateways and of forced sends. The others may be too many to read every second.
+    /// At least the notes of witnesses and of forced sends. The others may be too many to read every second.
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
         self.notes()
     }
@@ -90,7 +93,7 @@ fn decode_network(agency: [u8; 128], first_ledger: [u8; 128], handover: &[u8]) -
 }
 
 /// The number and hash of the last checkpoint in a database; zeros if it has none.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tip {
     /// Its number.
     pub number: u64,
@@ -122,8 +125,8 @@ pub enum DatabaseError {
     OtherKey(String),
     /// Another version of Kestrel wrote it.
     #[error(
-        "the ledger's database in {0} has format {1}, and this version of Kestrel reads only format {FORMAT}; \
-         it is left as it was, for the version that wrote it"
+        "the ledger's database in {0} has format {1}, and this version of Kestrel reads only formats {OLDEST_FORMAT} to \
+         {FORMAT}; it is left as it was, for the version that wrote it"
     )]
     Format(String, u32),
     /// A backup or a restore would lose checkpoints.

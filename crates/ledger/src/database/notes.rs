@@ -12,6 +12,8 @@ use super::DatabaseError;
 pub enum Note {
     /// The database has gone back in time, and the ledger has not heard all its gateways since.
     Restored,
+    /// Notaries have taken over from the gateways as witnesses. The value is their roster's serial number.
+    Notaries,
     /// This key has linked to the ledger, so it may hold checkpoints. The value is its version in the [`GatewayList`].
     Gateway(Address),
     /// This send has been waiting for at least so many milliseconds.
@@ -31,6 +33,7 @@ impl Note {
     pub(super) fn encode(&self) -> (&'static str, String) {
         match self {
             Self::Restored => ("restored", String::new()),
+            Self::Notaries => ("notaries", String::new()),
             Self::Gateway(address) => ("gateway", address.to_string()),
             Self::Waiting(id) => ("waiting", id.to_string()),
             Self::Forced(id) => ("forced", id.to_string()),
@@ -40,6 +43,7 @@ impl Note {
     pub(super) fn decode(kind: &str, subject: &str) -> Result<Self, DatabaseError> {
         let note = match kind {
             "restored" => Some(Self::Restored),
+            "notaries" => Some(Self::Notaries),
             "gateway" => subject.parse().ok().map(Self::Gateway),
             "waiting" => subject.parse().ok().map(Self::Waiting),
             "forced" => subject.parse().ok().map(Self::Forced),
@@ -123,8 +127,11 @@ impl NoteCache {
         }
     }
 
-    /// The same for the sends that the agency has forced, perhaps at another process, and for the gateways.
+    /// The same for the sends that the agency has forced, perhaps at another process, and for the witnesses.
     pub fn refresh_operator_notes(&mut self, stored: &Notes) {
+        if let Some(serial) = stored.get(&Note::Notaries) {
+            self.raise(Note::Notaries, *serial);
+        }
         for note in stored.keys() {
             if matches!(note, Note::Forced(_)) && !self.unsaved.contains_key(note) {
                 self.notes.insert(*note, 0);

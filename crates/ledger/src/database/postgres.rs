@@ -8,7 +8,9 @@ use tokio_postgres::Row;
 
 use super::notes::rewrite;
 use super::primary::{Primary, Servers};
-use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
+use super::{
+    Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, OLDEST_FORMAT, Tip, decode_network, encode_handover,
+};
 use crate::Entry;
 
 /// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.
@@ -74,7 +76,7 @@ impl Postgres {
         let network = session.run(ANSWER_WITHIN, async |primary| {
             let select = "SELECT coalesce((to_jsonb(network) -> 'format')::integer, 1) FROM network";
             let format = primary.client.query_one(select, &[]).await?.try_get::<_, i32>(0)? as u32;
-            if format != FORMAT {
+            if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
                 return Err(DatabaseError::Format("that database".into(), format));
             }
             let row = primary.client.query_one("SELECT agency, ledger, handover FROM network", &[]).await?;
@@ -135,10 +137,9 @@ impl Database for Postgres {
 
         let within = ANSWER_WITHIN + PER_BLOCK * entry.weight() as u32;
         let is_added = self.session.run(within, async |primary| {
-            let client = &primary.client;
-            client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
+            begin_write(primary).await?;
             if tip(primary).await? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
-                client.batch_execute("ROLLBACK").await?;
+                primary.client.batch_execute("ROLLBACK").await?;
                 return Ok(false);
             }
             insert_checkpoint(primary, new, &checkpoint.prev, &encoded).await?;
@@ -188,7 +189,8 @@ impl Database for Postgres {
     }
 
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
-        self.session.run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'forced')").await)
+        self.session
+            .run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'notaries', 'forced')").await)
     }
 
     fn is_shared(&self) -> bool {
@@ -197,11 +199,17 @@ impl Database for Postgres {
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
         self.session.run(ANSWER_WITHIN + PER_BLOCK * changes.len() as u32, async |primary| {
-            primary.client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
+            begin_write(primary).await?;
             write_notes(primary, changes).await?;
             primary.commit(self.replication == Replication::Required).await
         })
     }
+}
+
+/// Starts a transaction under the writers' lock, in which a database of an earlier format is relabelled.
+async fn begin_write(primary: &Primary) -> Result<(), DatabaseError> {
+    let relabel = format!("UPDATE network SET format = {FORMAT} WHERE format < {FORMAT}");
+    Ok(primary.client.batch_execute(&format!("BEGIN; SELECT FROM network FOR UPDATE; {relabel}")).await?)
 }
 
 async fn insert_checkpoint(primary: &Primary, tip: Tip, prev: &Hash, entry: &[u8]) -> Result<(), DatabaseError> {

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Transaction, TransactionBehavior, params};
 
 use super::notes::rewrite;
-use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
+use super::{
+    Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, OLDEST_FORMAT, Tip, decode_network, encode_handover,
+};
 use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large
@@ -56,7 +58,7 @@ impl Sqlite {
             return Err(DatabaseError::Missing(place()));
         }
         let format: u32 = reader.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if format != FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(DatabaseError::Format(place(), format.max(1)));
         }
         drop(reader);
@@ -124,7 +126,7 @@ impl Database for Sqlite {
 
     fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         let (checkpoint, hash) = (entry.checkpoint(), entry.tip(&self.network).hash);
-        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let transaction = begin_write(&mut self.connection)?;
         if tip(&transaction)? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
             return Err(DatabaseError::Overtaken);
         }
@@ -187,14 +189,26 @@ impl Database for Sqlite {
     }
 
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
-        read_notes(&self.connection, "SELECT kind, subject, value FROM notes WHERE kind IN ('gateway', 'forced')")
+        read_notes(
+            &self.connection,
+            "SELECT kind, subject, value FROM notes WHERE kind IN ('gateway', 'notaries', 'forced')",
+        )
     }
 
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
-        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let transaction = begin_write(&mut self.connection)?;
         write_notes(&transaction, changes)?;
         Ok(transaction.commit()?)
     }
+}
+
+/// Starts a transaction, in which a database of an earlier format is relabelled.
+fn begin_write(connection: &mut Connection) -> Result<Transaction<'_>, DatabaseError> {
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    if transaction.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? < FORMAT {
+        transaction.pragma_update(None, "user_version", FORMAT)?;
+    }
+    Ok(transaction)
 }
 
 fn read_notes(connection: &Connection, select: &str) -> Result<Notes, DatabaseError> {

@@ -77,6 +77,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             [
                 ("signing", "1 while the ledger signs", (report.state == SettlementState::Signing).into()),
                 ("awaited_gateways", "Gateways to be heard before it signs", report.awaited_gateways.len() as i64),
+                ("absent_notaries", "Notaries that do not answer", report.absent_notaries().count() as i64),
                 ("waiting_sends", "Sends that wait for their money, or for the deadline", report.waiting_sends as i64),
                 ("longest_wait_seconds", "How long the oldest of those has", report.longest_wait.as_secs() as i64),
             ]

@@ -43,8 +43,9 @@ pub(crate) fn forge(binary: &Path, folder: &Path, plan: &Plan, grant: u64, seed:
     let (launcher, rng) = (Launcher::new(binary, 1)?, &mut ChaCha8Rng::seed_from_u64(seed));
     let (trace, forged) = (folder.join("trace.csv"), folder.join("forged"));
     fs::write(&trace, write_trace(plan, grant, rng)?)?;
-    let (keys, certified) =
-        (account_list(plan.nodes.iter()), account_list(plan.nodes.iter().filter(|node| node.certified)));
+    // The agency's key appoints the notaries.
+    let keys = format!("0,{}", account_list(plan.nodes.iter()));
+    let certified = account_list(plan.nodes.iter().filter(|node| node.certified));
     machine::output(launcher.command("forge").arg(trace).arg(&forged).args([
         "--keys",
         &keys,

@@ -5,6 +5,7 @@ mod disks;
 mod export;
 mod forge;
 mod network;
+mod notaries;
 mod processes;
 mod usage;
 
@@ -23,6 +24,8 @@ pub(crate) use self::disks::{Disk, DiskImage, MOST_IMAGES};
 pub(crate) use self::forge::{Forged, forge};
 pub use self::network::Cut;
 use self::network::Network;
+pub(crate) use self::notaries::NOTARIES;
+use self::notaries::Notaries;
 pub(crate) use self::usage::UsageMeter;
 use crate::history::{Event, Recorder};
 use crate::locked;
@@ -60,6 +63,7 @@ pub struct Mesh {
     /// Whether the ledger has been given an old database on purpose, which it then rightly logs.
     pub(crate) was_taken_back: AtomicBool,
     pub(crate) database: Option<Database>,
+    notaries: Option<Notaries>,
 }
 
 /// Where the nodes of a mesh are, seen from one machine.
@@ -86,13 +90,17 @@ impl Mesh {
     /// Forges a network in an empty folder, with a grant for each account, and starts every process.
     pub fn start(binary: &Path, folder: &Path, plan: Plan, grant: u64, seed: u64) -> Result<Self> {
         forge(binary, folder, &plan, grant, seed)?;
-        let sockets = machine::free_addresses(plan.nodes.len())?;
+        let mut sockets = machine::free_addresses(plan.nodes.len() + NOTARIES)?;
+        let notary_sockets = sockets.split_off(plan.nodes.len());
         let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
         let mut mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
         mesh.database = mesh.plan.postgres.as_deref().map(Database::start).transpose()?;
         if let Some(database) = &mesh.database {
             let mut create = mesh.launcher.command("create-ledger");
             machine::output(create.arg("--network").arg(mesh.network_file()).args(["--database", &database.url]))?;
+        }
+        if mesh.plan.has_notaries {
+            mesh.found_notaries(notary_sockets)?;
         }
         mesh.here().into_par_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
         Ok(mesh)
@@ -140,6 +148,7 @@ impl Mesh {
             forge_folder: forged,
             first_cut: None,
             database: None,
+            notaries: None,
             was_taken_back: AtomicBool::new(false),
             network: Mutex::new(Network::whole(sockets.len())),
             images: Mutex::default(),
@@ -197,7 +206,7 @@ impl Mesh {
         command
     }
 
-    fn network_file(&self) -> PathBuf {
+    pub(crate) fn network_file(&self) -> PathBuf {
         self.forge_folder.join("network.json")
     }
 

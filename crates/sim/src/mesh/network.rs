@@ -74,6 +74,7 @@ impl Mesh {
     pub fn heal_all(&self) -> Result<()> {
         let cuts: Vec<_> = locked(&self.network).cuts.keys().copied().collect();
         cuts.into_iter().for_each(|cut| self.heal(cut));
+        self.start_notaries()?;
         self.here().into_iter().try_for_each(|node| self.restart(node))
     }
 

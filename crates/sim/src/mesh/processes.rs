@@ -34,6 +34,9 @@ impl Mesh {
         command.args(self.database_flag(node)).args(&self.plan.flags);
         command.args(self.plan.nodes[node].light.then_some("--light"));
         command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
+        if is_ledger(node) && self.notaries.is_some() {
+            command.arg("--notaries").arg(self.roster_file());
+        }
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
         }
@@ -67,11 +70,10 @@ impl Mesh {
         child.wait()?;
         self.record(node, Event::Crash);
         self.set_running(node, false);
+        // Of two ledgers, neither has a disk that must hold all that is final.
+        let is_one_of_two = self.plan.has_two_ledgers() && self.plan.nodes[node].role == Role::Ledger;
         // A node that has not yet written its token may have been killed before it had a store to dump.
-        if self.database_flag(node).next().is_none()
-            && self.token(node).is_some()
-            && locked(&self.images).len() < MOST_IMAGES
-        {
+        if !is_one_of_two && self.token(node).is_some() && locked(&self.images).len() < MOST_IMAGES {
             let down_at = Some(self.history.now());
             let image = self.copy(node, Disk::Main)?;
             locked(&self.images).push(DiskImage { node, disk: image, down_at });
@@ -116,8 +118,9 @@ impl Mesh {
                 self.record(node, Event::Trouble { what: format!("SIGTERM did not stop it cleanly ({status})") });
             }
         }
-        let alarms =
-            Vec::from_iter(ALARMS.into_iter().chain((!self.was_taken_back.load(SeqCst)).then_some(LOST_CHECKPOINTS)));
+        self.stop_notaries()?;
+        let may_lack_checkpoints = self.was_taken_back.load(SeqCst) || self.plan.has_rival_ledger;
+        let alarms = Vec::from_iter(ALARMS.into_iter().chain((!may_lack_checkpoints).then_some(LOST_CHECKPOINTS)));
         for node in self.here() {
             let log = String::from_utf8_lossy(&fs::read(self.log(self.name(node))).unwrap_or_default()).into_owned();
             if let Some(line) = log.lines().find(|line| alarms.iter().any(|words| line.contains(words))) {
@@ -135,7 +138,7 @@ impl Mesh {
         Ok(OpenOptions::new().create(true).append(true).open(self.log(name))?)
     }
 
-    fn log(&self, name: &str) -> PathBuf {
+    pub(super) fn log(&self, name: &str) -> PathBuf {
         self.folder.join("logs").join(format!("{name}.log"))
     }
 }

@@ -42,13 +42,12 @@ async function refresh() {
   try {
     state.node = await call("console");
     await Promise.all(watchers.map((draw) => draw()));
-    const { awaits_gateways, equivocation, money, settlement } = state.node;
+    const { absent_notaries, halt, money } = state.node;
     show(
       notices,
-      equivocation && note("bad", "warning", t("notice-equivocation")),
+      halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),
-      ["behind", "unavailable", "equivocation", "replaced"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
-      awaits_gateways && settlement === "listening" && note("care", "wait", t("notice-not-signing", { settlement })),
+      absent_notaries.length > 0 && note("care", "alone", t("notice-absent-notaries", { hosts: absent_notaries.join(", ") })),
     );
   } catch (error) {
     show(notices, note("bad", "alone", explain(error)));

@@ -20,7 +20,7 @@ use axum::http::StatusCode;
 use kestrel_agency::Money;
 use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site};
-use kestrel_node::{Device, Handle, Options};
+use kestrel_node::{Device, Halt, Handle, Options};
 use kestrel_store::Folder;
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -105,6 +105,11 @@ struct Overview {
     settlement: Option<&'static str>,
     /// Whether it is a ledger that signs nothing until some gateway has been heard.
     awaits_gateways: bool,
+    /// Why nothing can become final, if that is so: `no-uplink`, `awaits-gateways`, `awaits-notaries`, `behind`,
+    /// `unavailable`, `disk-full`, `equivocation` or `replaced`.
+    halt: Option<&'static str>,
+    /// On a ledger, the hosts of the notaries that do not answer.
+    absent_notaries: Vec<String>,
     /// On a ledger, all that it has heard from. On a gateway, itself.
     gateways: Vec<gateways::Gateway>,
     /// This node's clock, in seconds since 1970.
@@ -151,6 +156,8 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             equivocation: lattice.equivocation().is_some(),
             settlement: device.settlement().map(|report| report.state.name()),
             awaits_gateways: device.settlement().is_some_and(|report| !report.awaited_gateways.is_empty()),
+            halt: device.halt().map(Halt::name),
+            absent_notaries: absent_notaries(device),
             gateways,
             now: now(),
         }
@@ -168,6 +175,12 @@ impl Console {
         let refusal = || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints and pays grants");
         (self.role == Role::Agency).then_some(()).ok_or_else(refusal)
     }
+}
+
+/// A ledger that has only just started has yet to link to them.
+fn absent_notaries(device: &Device<Folder>) -> Vec<String> {
+    let Some(report) = device.settlement().filter(|report| report.is_caught_up) else { return Vec::new() };
+    report.absent_notaries().map(|notary| notary.host.clone()).collect()
 }
 
 /// A node that knows only part of history must not report that the rest never happened.

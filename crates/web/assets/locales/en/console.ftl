@@ -9,7 +9,14 @@ tab-enrol = Enrol
 agency = The agency
 notice-equivocation = Alarm: the ledger has signed two checkpoints with one number. Nothing more can become final until the agency names a new ledger key.
 notice-catching-up = This node has not caught up with another yet, so it shows no figures.
-notice-not-signing = The ledger is not signing ({ $settlement }). Its log says why.
+notice-no-uplink = This node has no link to the ledger. Nothing can become final here unless a neighbour has one.
+notice-awaits-gateways = Nothing can become final. The ledger has restarted, has no notaries, and waits for a gateway that is cut off. Tell its operator.
+notice-awaits-notaries = Nothing can become final. Too few of the ledger’s notaries answer. Tell its operator.
+notice-behind = Nothing can become final. The ledger’s database has lost checkpoints, and must get them back first.
+notice-unavailable = Nothing can become final. The ledger’s database does not answer. Tell its operator.
+notice-disk-full = Nothing can become final. The ledger’s disk is full. Tell its operator.
+notice-replaced = This ledger signs no more, because the agency has named a new ledger key.
+notice-absent-notaries = These notaries do not answer: { $hosts }.
 
 ## Money
 

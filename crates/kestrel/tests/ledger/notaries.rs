@@ -1,0 +1,182 @@
+//! A ledger with four notaries, all real processes.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{PATIENCE, Valley, settled};
+use crate::rig::{Node, Process, TRACE_HEADER};
+
+const FLAGS: &str = "--notaries notaries.json";
+const AS_AGENCY: &str = "--network net/network.json --key net/keys/0.key";
+
+impl Valley {
+    fn notary_host(&self, index: u16) -> String {
+        format!("{}:{}", self.host, 9200 + index)
+    }
+
+    /// `ADDRESS@HOST:PORT`. The key is made if it is missing.
+    fn notary_name(&self, index: u16) -> String {
+        _ = self.output(&format!("key new --key notary{index}.key"));
+        let address = self.output(&format!("key address --key notary{index}.key")).unwrap();
+        format!("{}@{}", address.trim(), self.notary_host(index))
+    }
+
+    fn appoint(&self, notaries: &[u16]) -> Result<String, String> {
+        let names = Vec::from_iter(notaries.iter().map(|index| self.notary_name(*index))).join(" ");
+        self.output(&format!("appoint-notaries notaries.json {names} {AS_AGENCY}"))
+    }
+
+    fn notary(&self, index: u16) -> Process {
+        let flags = format!("--key notary{index}.key --data notary{index} --listen {}", self.notary_host(index));
+        let log = fs::File::create(self.path(&format!("notary{index}.log"))).unwrap();
+        Process::start(self.command(&format!("notary --network net/network.json {flags}")).stderr(log))
+    }
+
+    fn four_notaries(&self) -> [Process; 4] {
+        self.appoint(&[0, 1, 2, 3]).unwrap();
+        [0, 1, 2, 3].map(|index| self.notary(index))
+    }
+
+    /// Waits until the ledger uses just these notaries, and each has every entry.
+    fn wait_until_notaries_are(&self, ledger: &Node, notaries: &[u16]) {
+        PATIENCE.until(|| {
+            let (Some(status), Some(overview)) = (ledger.status(), ledger.call("GET /v1/settlement", "")) else {
+                return false;
+            };
+            let listed = overview["notaries"].as_array().unwrap();
+            let is_whole = |notary: &Value| {
+                notaries.iter().any(|index| notary["host"] == self.notary_host(*index))
+                    && notary["in_force"] == true
+                    && notary["checkpoint"] == status["checkpoint"]
+                    && notary["missing_entries"] == 0
+            };
+            listed.len() == notaries.len() && listed.iter().all(is_whole)
+        });
+    }
+
+    fn postings(&self, data: &str) -> String {
+        self.output(&format!("postings --data {data}")).unwrap()
+    }
+}
+
+fn wait_for_halt(node: &Node, halt: Value) {
+    PATIENCE.until(|| node.call("GET /v1/console", "").is_some_and(|console| console.get("halt") == Some(&halt)));
+}
+
+#[test]
+fn a_restart_needs_three_notaries_and_no_absent_gateway_and_every_console_says_when_two_are_away() {
+    let valley = Valley::forge();
+    let ([first, second, _third, _fourth], kiosk) = (valley.four_notaries(), valley.gateway(1));
+    let before = settled(&[&valley.ledger(FLAGS), &kiosk, &valley.gateway(2)]);
+    wait_for_halt(&kiosk, json!("no-uplink"));
+
+    drop((first, second));
+    let (ledger, with_news) = (valley.ledger(FLAGS), valley.gateway(3));
+    [&ledger, &kiosk].into_iter().for_each(|node| wait_for_halt(node, json!("awaits-notaries")));
+    PATIENCE.until(|| ledger.status().is_some_and(|status| status["provisional"] != 0));
+    assert!(valley.output("settlement overrule --data net/ledger").unwrap_err().contains("cannot be overruled"));
+    let shown = valley.output("settlement show --data net/ledger").unwrap();
+    assert_eq!(shown.matches("does not answer").count(), 2, "{shown}");
+    assert_eq!(ledger.status().unwrap()["checkpoint"], before);
+
+    let _second = valley.notary(1);
+    assert_ne!(settled(&[&ledger, &kiosk, &with_news]), before);
+    [&ledger, &kiosk].into_iter().for_each(|node| wait_for_halt(node, Value::Null));
+    assert_eq!(ledger.call("GET /v1/console", "").unwrap()["absent_notaries"], json!([valley.notary_host(0)]));
+
+    drop(ledger);
+    let without_roster = format!("ledger {}", valley.flags("ledger", "net/ledger", 9000));
+    assert!(valley.output(&without_roster).unwrap_err().contains("--notaries"));
+}
+
+#[test]
+fn a_ledger_that_gains_notaries_hears_its_gateways_one_last_time_and_can_then_lose_its_database() {
+    let valley = Valley::forge();
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    let [first, _second, _third, _fourth] = valley.four_notaries();
+    let (ledger, kiosk) = (valley.ledger(FLAGS), valley.gateway(2));
+    wait_for_halt(&kiosk, json!("awaits-gateways"));
+    settled(&[&ledger, &kiosk, &valley.gateway(1)]);
+    valley.wait_until_notaries_are(&ledger, &[0, 1, 2, 3]);
+    let before = valley.postings("net/ledger");
+
+    drop((ledger, kiosk, first));
+    ["net/ledger", "notary0"].into_iter().for_each(|folder| fs::remove_dir_all(valley.path(folder)).unwrap());
+    valley.output("create-ledger --network net/network.json --data net/ledger").unwrap();
+    // No gateway that knows any checkpoint is running.
+    let (ledger, _first) = (valley.ledger(FLAGS), valley.notary(0));
+    settled(&[&ledger, &valley.gateway(3)]);
+    valley.wait_until_notaries_are(&ledger, &[0, 1, 2, 3]);
+    let after = valley.postings("net/ledger");
+    assert!(after.starts_with(&before) && after.lines().count() == before.lines().count() + 8);
+}
+
+#[test]
+fn notaries_are_replaced_while_the_ledger_runs_and_a_backup_with_the_old_roster_finds_the_new_ones() {
+    let valley = Valley::forge();
+    let [first, second, _third, _fourth] = valley.four_notaries();
+    let ledger = valley.ledger(FLAGS);
+    settled(&[&ledger, &valley.gateway(1)]);
+    settled(&[&ledger, &valley.gateway(2)]);
+    valley.output("backup saved --data net/ledger").unwrap();
+    let old_roster = fs::read(valley.path("notaries.json")).unwrap();
+
+    // One newcomer has not been started, so the old roster stays in force.
+    drop(first);
+    valley.appoint(&[2, 3, 4, 5]).unwrap();
+    let _fifth = valley.notary(4);
+    let waiting = || valley.output("settlement show --data net/ledger").unwrap().matches("yet to take over").count();
+    PATIENCE.until(|| waiting() == 2);
+    settled(&[&ledger, &valley.gateway(3)]);
+    assert_eq!(waiting(), 2);
+
+    let _sixth = valley.notary(5);
+    valley.wait_until_notaries_are(&ledger, &[2, 3, 4, 5]);
+    drop(second);
+    settled(&[&ledger, &valley.gateway(4)]);
+    let before = valley.postings("net/ledger");
+
+    drop(ledger);
+    fs::remove_dir_all(valley.path("net/ledger")).unwrap();
+    fs::write(valley.path("notaries.json"), old_roster).unwrap();
+    assert!(valley.output("restore saved --data net/ledger").unwrap().contains("from its notaries"));
+    settled(&[&valley.ledger(FLAGS), &valley.gateway(5)]);
+    let after = valley.postings("net/ledger");
+    assert!(after.starts_with(&before) && after.lines().count() == before.lines().count() + 8);
+}
+
+#[test]
+fn an_entry_that_is_larger_than_a_message_is_notarised_and_fetched_back() {
+    let rows = String::from_iter((1..=9000).map(|account| format!("0,s1,0,{account},1,1\n")));
+    let valley = Valley::of(&format!("{TRACE_HEADER}{rows}"), "0");
+    let _notaries = valley.four_notaries();
+    valley.copy("net/ledger", "empty");
+    fs::copy(valley.path("net/s1/blocks.log"), valley.path("net/ledger/blocks.log")).unwrap();
+    let last = settled(&[&valley.ledger(FLAGS)]);
+    assert_eq!(last, 2, "the first entry has 20,000 blocks, and 9,000 of them are opens of over 250 bytes");
+
+    let ledger = valley.start(&format!("ledger {FLAGS}"), "ledger", "empty", 9000);
+    PATIENCE.until(|| ledger.status().is_some_and(|status| status["checkpoint"] == last));
+    assert_eq!(valley.postings("empty"), valley.postings("net/ledger"));
+}
+
+#[test]
+fn a_bad_roster_is_refused_and_nothing_is_overwritten() {
+    let valley = Valley::forge();
+    assert!(valley.appoint(&[0, 1, 2]).unwrap_err().contains("from 4 to 10 notaries"));
+    assert!(valley.appoint(&[0, 1, 2, 2]).unwrap_err().contains("named twice"));
+    let mistyped = format!("appoint-notaries notaries.json somewhere:7711 {AS_AGENCY}");
+    assert!(valley.output(&mistyped).unwrap_err().contains("ADDRESS@HOST:PORT"));
+
+    fs::write(valley.path("notaries.json"), "somebody's notes").unwrap();
+    assert!(valley.appoint(&[0, 1, 2, 3]).unwrap_err().contains("not a roster"));
+    assert_eq!(fs::read_to_string(valley.path("notaries.json")).unwrap(), "somebody's notes");
+
+    fs::remove_file(valley.path("notaries.json")).unwrap();
+    valley.appoint(&[0, 1, 2, 3]).unwrap();
+    let edited = fs::read_to_string(valley.path("notaries.json")).unwrap().replace(":9203", ":9204");
+    fs::write(valley.path("notaries.json"), edited).unwrap();
+    let start = format!("ledger {FLAGS} {}", valley.flags("ledger", "net/ledger", 9000));
+    assert!(valley.output(&start).unwrap_err().contains("did not sign that roster"));
+}

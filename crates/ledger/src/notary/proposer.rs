@@ -1,0 +1,487 @@
+//! The ledger's side of the notaries' protocol. No IO: answers and the time go in, requests and chosen entries come out.
+//!
+//! It keeps nothing across a restart, and nothing that it keeps in memory matters to safety.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use kestrel_lattice::{Domain, Network, SecretKey};
+use kestrel_node::NotaryReport;
+
+use super::contact::{AWAY_AFTER, Contact, Heard, Need};
+use super::message::{Accept, Ballot, Configuration, NotaryState, Outgoing, Prepare, Progress, Signed, Step};
+use super::{Member, NotaryAnswer, NotaryRequest, Roster};
+use crate::entry::Proposal;
+use crate::{Entry, Tip};
+
+/// A ledger whose ballot is overtaken waits for one interval, doubled for each round up to this many.
+const MOST_DOUBLINGS: u64 = 3;
+
+/// The ledger's dealings with its notaries. After each event, send what [`Proposer::poll`] returns.
+pub struct Proposer {
+    network: Network,
+    key: SecretKey,
+    interval: Duration,
+    started: Duration,
+    now: Duration,
+    /// The latest roster that the operator has supplied. The notaries say which is in force.
+    appointed: Roster,
+    progress: Option<Signed<Progress>>,
+    ledger: Option<LedgerView>,
+    contacts: BTreeMap<Member, Contact>,
+    attempt: Attempt,
+    /// Entries that follow the database's tip, and that a quorum has stored.
+    chosen: Vec<Entry>,
+    /// Whether it has heard of a later tip than the database's since it was last asked.
+    has_news: bool,
+    contradicted: Option<u64>,
+}
+
+/// What the proposer needs to know of the rest of the ledger.
+#[derive(Clone, Copy)]
+pub(crate) struct LedgerView {
+    /// The database's tip.
+    pub tip: Tip,
+    /// Whether the database is known to lack released entries, as opposed to not having been read lately.
+    pub is_behind: bool,
+    /// The serial number of the last roster that the database knows to have taken over.
+    pub recorded_roster: Option<u64>,
+    /// Whether it has heard its witnesses since it started.
+    pub has_listened: bool,
+}
+
+/// How far the ledger has got with the number after the database's tip.
+enum Attempt {
+    Idle,
+    /// Another ledger has a higher ballot, and is left time to finish.
+    BackingOff {
+        until: Duration,
+    },
+    /// A notary has accepted a proposal under this ballot. It may have been released, so it is fetched and proposed again.
+    Recovering(Ballot),
+    Preparing(Signed<Prepare>, Entry),
+    Accepting(Signed<Accept>, Entry),
+}
+
+/// For whoever carries the messages.
+impl Proposer {
+    /// The notaries to keep links to.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.contacts.keys()
+    }
+
+    /// Takes a roster that the agency has signed. A later one than is in force takes over once its new members answer.
+    pub fn appoint(&mut self, roster: Roster) {
+        self.appointed = roster;
+        self.review_contacts();
+    }
+
+    /// A link to this notary has come up. It must deliver every message, in order, until it goes down.
+    pub fn link_up(&mut self, member: &Member) {
+        if let Some(contact) = self.contacts.get_mut(member) {
+            *contact = Contact::linked();
+        }
+    }
+
+    /// That link has gone down.
+    pub fn link_down(&mut self, member: &Member) {
+        if let Some(contact) = self.contacts.get_mut(member) {
+            *contact = Contact::default();
+        }
+    }
+
+    /// False also once it has given up on a link whose notary broke the protocol. The caller should then dial again.
+    pub fn is_linked(&self, member: &Member) -> bool {
+        self.contacts.get(member).is_some_and(|contact| contact.is_linked)
+    }
+
+    /// Whether [`crate::Settlement::prepare`] has something to do before it is due.
+    pub fn has_work_for_database(&self) -> bool {
+        self.has_news || !self.chosen.is_empty() || self.wanted_backfill().is_some()
+    }
+
+    /// The requests that are due.
+    pub fn poll(&mut self, now: Duration) -> Vec<(Member, NotaryRequest)> {
+        self.now = self.now.max(now);
+        let members = Vec::from_iter(self.contacts.keys().cloned());
+        members.into_iter().filter_map(|member| self.request_for(&member).map(|request| (member, request))).collect()
+    }
+
+    /// Takes a notary's answer.
+    pub fn hear(&mut self, member: &Member, answer: NotaryAnswer, now: Duration) {
+        self.now = self.now.max(now);
+        let Some(request) = self.contacts.get(member).and_then(Contact::open_request) else { return };
+        let NotaryAnswer { state, last_gap, missing, proposal, entries } = answer;
+        let recovered = proposal.and_then(|proposal| self.complete(proposal, state.vote()?));
+        let withholds_proposal = request.need == Need::Proposal && state.vote().is_some() && recovered.is_none();
+        if withholds_proposal || !state.is_authentic(&self.network) {
+            tracing::error!(notary = %member, "a notary reports what this ledger never sent, so it counts as away");
+            return self.link_down(member);
+        }
+
+        let progress = state.progress.clone();
+        let contact = self.contacts.get_mut(member).expect("it has an open request");
+        contact.note_answer(Heard { state, last_gap, missing, asked_at: request.at });
+        if let Need::Entries(first) = request.need {
+            contact.lacks_entry = if entries.is_empty() { Some(first) } else { None };
+            self.take_released(entries);
+        }
+        if let Some(progress) = progress {
+            self.has_news |= progress.tip.number > self.released();
+            self.learn(&progress.configuration, progress.tip);
+        }
+        if let (Attempt::Recovering(vote), Some(entry)) = (&self.attempt, recovered)
+            && entry.tip(&self.network).hash == vote.hash
+        {
+            self.propose(entry);
+        }
+        self.advance_attempt();
+        self.advance_configuration();
+    }
+}
+
+/// For the settlement.
+impl Proposer {
+    pub(crate) fn new(network: Network, key: SecretKey, roster: Roster, interval: Duration, now: Duration) -> Self {
+        Self {
+            network,
+            key,
+            interval,
+            started: now,
+            now,
+            contacts: roster.members().map(|member| (member.clone(), Contact::default())).collect(),
+            appointed: roster,
+            progress: None,
+            ledger: None,
+            attempt: Attempt::Idle,
+            chosen: Vec::new(),
+            has_news: false,
+            contradicted: None,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+
+    /// Call this whenever the view may have changed.
+    pub(crate) fn follow(&mut self, view: LedgerView) {
+        if self.ledger.is_some_and(|known| known.tip != view.tip) {
+            self.attempt = Attempt::Idle;
+            self.chosen.clear();
+        }
+        self.ledger = Some(view);
+        if let Some(configuration) = self.configuration().cloned() {
+            self.learn(&configuration, view.tip);
+        }
+        self.advance_configuration();
+    }
+
+    /// Call this once an interval. It takes up a proposal that another ledger, or an earlier run, has left unfinished.
+    pub(crate) fn recover(&mut self) {
+        let is_free = match self.attempt {
+            Attempt::Idle | Attempt::Recovering(_) => true,
+            Attempt::BackingOff { until } => self.now >= until,
+            Attempt::Preparing(..) | Attempt::Accepting(..) => false,
+        };
+        if is_free && self.is_at_tip() && self.chosen.is_empty() {
+            let present = self.contacts.values().filter_map(|contact| contact.present_state(self.now));
+            let open_votes = present.filter_map(NotaryState::vote).filter(|vote| vote.number == self.released() + 1);
+            self.attempt = open_votes.max().map_or(Attempt::Idle, Attempt::Recovering);
+        }
+    }
+
+    pub(crate) fn may_propose(&self) -> bool {
+        matches!(self.attempt, Attempt::Idle) && self.is_at_tip() && self.chosen.is_empty()
+    }
+
+    /// Begins phase 1 for an entry that follows the tip, under a higher ballot than any that it has heard of.
+    pub(crate) fn propose(&mut self, entry: Entry) {
+        let Tip { number, hash } = entry.tip(&self.network);
+        let epoch = self.configuration().expect("only a ledger that knows its notaries proposes").epoch;
+        let rivals = self.states().filter_map(NotaryState::highest_ballot).filter(|rival| rival.number == number);
+        let round = rivals.map(|rival| rival.round + 1).max().unwrap_or(0);
+        let prepare = Prepare { ballot: Ballot { number, epoch, round, hash } };
+        self.attempt = Attempt::Preparing(Signed::new(&self.network, &self.key, prepare), entry);
+    }
+
+    /// The entries that may now be committed and released.
+    pub(crate) fn take_chosen(&mut self) -> Vec<Entry> {
+        std::mem::take(&mut self.chosen)
+    }
+
+    pub(crate) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// A notary that lacks released entries, and their numbers.
+    pub(crate) fn wanted_backfill(&self) -> Option<(Member, Range<u64>)> {
+        let tip = self.ledger?.tip.number;
+        let mut contacts = self.contacts.iter();
+        contacts.find_map(|(member, contact)| contact.wanted_backfill(tip, self.now).map(|gap| (member.clone(), gap)))
+    }
+
+    pub(crate) fn backfill(&mut self, member: &Member, entries: Vec<Entry>) {
+        if let Some(contact) = self.contacts.get_mut(member) {
+            contact.set_backfill(entries, self.now);
+        }
+    }
+
+    /// The highest number that any ledger is known to have committed.
+    pub(crate) fn released(&self) -> u64 {
+        self.progress.as_ref().map_or(0, |progress| progress.tip.number)
+    }
+
+    /// The number at which the notaries have another checkpoint than the database.
+    pub(crate) fn contradicted(&self) -> Option<u64> {
+        self.contradicted
+    }
+
+    /// Whether some notary may yet send the entry with this number.
+    pub(crate) fn may_supply(&self, number: u64) -> bool {
+        self.contacts.values().any(|contact| match contact.present_state(self.now) {
+            Some(_) => contact.lacks_entry != Some(number),
+            None => self.now < self.started + AWAY_AFTER,
+        })
+    }
+
+    /// Whether the gateways are witnesses too, because the first roster has yet to take over from them.
+    pub(crate) fn is_replacing_gateways(&self) -> bool {
+        self.configuration().is_some_and(|configuration| configuration.outgoing == Some(Outgoing::Gateways))
+    }
+
+    /// The serial number of the roster that is in force alone.
+    pub(crate) fn established_roster(&self) -> Option<u64> {
+        let configuration = self.configuration()?;
+        if configuration.outgoing.is_none() { Some(configuration.roster.serial()) } else { None }
+    }
+
+    /// The notaries that are away or hold a later number than `tip`, unless enough others have answered.
+    pub(crate) fn awaited(&self, tip: u64) -> BTreeSet<&Member> {
+        let Some(configuration) = self.configuration() else { return self.appointed.members().collect() };
+        let highest =
+            |member: &&Member| self.contacts[*member].present_state(self.now).map(NotaryState::highest_number);
+        configuration.rosters().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest)).collect()
+    }
+
+    /// Whether a quorum has confirmed within the last two intervals that no number after `tip` is released.
+    pub(crate) fn has_confirmed(&self, tip: u64) -> bool {
+        self.has_quorum(|heard| heard.state.highest_number() <= tip && self.now < heard.asked_at + 2 * self.interval)
+    }
+
+    /// Each notary's health. While the ledger listens, `listening_at` is its tip.
+    pub(crate) fn report(&self, listening_at: Option<u64>) -> Vec<NotaryReport> {
+        let awaited = listening_at.map(|tip| self.awaited(tip)).unwrap_or_default();
+        let rosters = self.configuration().map_or(vec![&self.appointed], Configuration::rosters);
+        let report = |(member, contact): (&Member, &Contact)| NotaryReport {
+            address: member.address,
+            host: member.host.clone(),
+            is_in_force: rosters.iter().any(|roster| roster.contains(member)),
+            is_present: contact.present_state(self.now).is_some(),
+            is_awaited: awaited.contains(member),
+            checkpoint: contact.state().map(|state| state.tip().number),
+            missing_entries: contact.heard().map(|heard| heard.missing),
+        };
+        self.contacts.iter().map(report).collect()
+    }
+}
+
+/// Ballots.
+impl Proposer {
+    fn advance_attempt(&mut self) {
+        self.attempt = match std::mem::replace(&mut self.attempt, Attempt::Idle) {
+            Attempt::Preparing(prepare, entry) if self.is_promised(prepare.ballot) => {
+                let ballot = prepare.ballot;
+                let promisers = self.states().filter(|state| state.highest_ballot() == Some(ballot));
+                match promisers.filter_map(NotaryState::vote).max() {
+                    Some(latest_vote) if latest_vote.hash != ballot.hash => Attempt::Recovering(latest_vote),
+                    _ => Attempt::Accepting(Signed::new(&self.network, &self.key, Accept { ballot }), entry),
+                }
+            }
+            Attempt::Accepting(accept, entry) if self.is_chosen(accept.ballot) => {
+                self.chosen = vec![entry];
+                Attempt::Idle
+            }
+            Attempt::Preparing(prepare, _) if self.is_overtaken(prepare.ballot) => self.back_off(prepare.ballot),
+            Attempt::Accepting(accept, _) if self.is_overtaken(accept.ballot) => self.back_off(accept.ballot),
+            unchanged => unchanged,
+        };
+    }
+
+    fn is_promised(&self, ballot: Ballot) -> bool {
+        self.has_quorum(|heard| heard.state.highest_ballot() == Some(ballot))
+    }
+
+    fn is_chosen(&self, ballot: Ballot) -> bool {
+        self.has_quorum(|heard| heard.state.vote() == Some(ballot))
+    }
+
+    fn is_overtaken(&self, ballot: Ballot) -> bool {
+        self.states()
+            .filter_map(NotaryState::highest_ballot)
+            .any(|rival| rival.number == ballot.number && rival > ballot)
+    }
+
+    fn back_off(&self, ballot: Ballot) -> Attempt {
+        Attempt::BackingOff { until: self.now + self.interval * (1 << ballot.round.min(MOST_DOUBLINGS)) }
+    }
+
+    /// Whether in every roster that is in force, enough notaries have given such an answer.
+    fn has_quorum(&self, agrees: impl Fn(&Heard) -> bool) -> bool {
+        let Some(configuration) = self.configuration() else { return false };
+        let has_agreed = |member: &&Member| self.contacts[*member].heard().is_some_and(&agrees);
+        configuration.rosters().into_iter().all(|roster| roster.witnesses().have_stored(has_agreed))
+    }
+
+    fn states(&self) -> impl Iterator<Item = &NotaryState> {
+        self.contacts.values().filter_map(Contact::state)
+    }
+
+    fn is_at_tip(&self) -> bool {
+        self.progress.as_ref().zip(self.ledger).is_some_and(|(progress, ledger)| progress.tip == ledger.tip)
+    }
+
+    fn complete(&self, proposal: Proposal, vote: Ballot) -> Option<Entry> {
+        proposal.complete(&self.network, self.key.sign(Domain::Checkpoint, &vote.hash))
+    }
+
+    /// A checkpoint's signature leaves the ledger only once it is chosen, so an authentic entry needs no quorum.
+    fn take_released(&mut self, entries: Vec<Entry>) {
+        let (Some(ledger), Some(first)) = (self.ledger, entries.first()) else { return };
+        let is_wanted = self.chosen.is_empty() && first.checkpoint().number == ledger.tip.number + 1;
+        if !is_wanted || !first.is_authentic(&self.network) {
+            return;
+        }
+        if first.checkpoint().prev == ledger.tip.hash {
+            self.chosen = entries.into_iter().take_while(|entry| entry.is_authentic(&self.network)).collect();
+        } else {
+            self.contradicted = Some(ledger.tip.number);
+        }
+    }
+}
+
+/// Progress, and changes of the roster.
+impl Proposer {
+    fn configuration(&self) -> Option<&Configuration> {
+        Some(&self.progress.as_ref()?.configuration)
+    }
+
+    /// Keeps the later of two configurations, and the latest of the tips.
+    fn learn(&mut self, configuration: &Configuration, mut tip: Tip) {
+        let known_tips = [self.progress.as_ref().map(|known| known.tip), self.ledger.map(|ledger| ledger.tip)];
+        for known in known_tips.into_iter().flatten() {
+            if known.number == tip.number && known.hash != tip.hash {
+                self.contradicted = Some(tip.number);
+            }
+            if known.number >= tip.number {
+                tip = known;
+            }
+        }
+        let configuration = match self.configuration() {
+            Some(known) if configuration > known => configuration,
+            Some(known) => known,
+            None => configuration,
+        };
+        let mut voids_attempt = true;
+        if let Some(known) = &self.progress {
+            if known.tip == tip && known.configuration == *configuration {
+                return;
+            }
+            voids_attempt = known.tip != tip || known.configuration.epoch != configuration.epoch;
+        }
+        let tip_signature = self.key.sign(Domain::Checkpoint, &tip.hash);
+        let progress = Progress { configuration: configuration.clone(), tip, tip_signature };
+        self.progress = Some(Signed::new(&self.network, &self.key, progress));
+        if voids_attempt {
+            self.attempt = Attempt::Idle;
+        }
+        self.review_contacts();
+    }
+
+    fn advance_configuration(&mut self) {
+        let Some(ledger) = self.ledger else { return };
+        if let Some(next) = self.next_configuration(ledger) {
+            self.learn(&next, ledger.tip);
+        }
+    }
+
+    fn next_configuration(&self, ledger: LedgerView) -> Option<Configuration> {
+        let is_present = |member: &&Member| {
+            self.contacts.get(*member).is_some_and(|contact| contact.present_state(self.now).is_some())
+        };
+        let can_take_over = self.appointed.witnesses().have_stored(is_present);
+        let Some(current) = self.configuration() else {
+            // If the database knows of another roster, these notaries may simply never have been told of it.
+            let is_first = ledger.recorded_roster.is_none_or(|serial| serial == self.appointed.serial());
+            let first = Configuration { epoch: 1, roster: self.appointed.clone(), outgoing: Some(Outgoing::Gateways) };
+            return if is_first && can_take_over { Some(first) } else { None };
+        };
+        if let Some(outgoing) = &current.outgoing {
+            let awaits_gateways = *outgoing == Outgoing::Gateways && !ledger.has_listened;
+            // The outgoing notaries have then chosen nothing after this tip, and will choose nothing by themselves.
+            let is_handed_over =
+                self.has_quorum(|heard| heard.state.progress == self.progress && heard.state.vote().is_none());
+            let alone = Configuration { outgoing: None, ..current.clone() };
+            return if is_handed_over && !awaits_gateways { Some(alone) } else { None };
+        }
+        // A mistyped host must not replace a notary that works.
+        let mut newcomers = self.appointed.members().filter(|member| !current.roster.contains(member));
+        let is_due = self.appointed.serial() > current.roster.serial() && newcomers.all(|member| is_present(&member));
+        if !is_due || !can_take_over {
+            return None;
+        }
+        let outgoing = Some(Outgoing::Notaries(current.roster.clone()));
+        Some(Configuration { epoch: current.epoch + 1, roster: self.appointed.clone(), outgoing })
+    }
+
+    fn review_contacts(&mut self) {
+        let mut rosters = self.configuration().map(Configuration::rosters).unwrap_or_default();
+        if rosters.iter().all(|roster| roster.serial() < self.appointed.serial()) {
+            rosters.push(&self.appointed);
+        }
+        let members: BTreeSet<Member> = rosters.into_iter().flat_map(Roster::members).cloned().collect();
+        self.contacts.retain(|member, _| members.contains(member));
+        for member in members {
+            self.contacts.entry(member).or_default();
+        }
+    }
+}
+
+/// Requests.
+impl Proposer {
+    fn need_of(&self, contact: &Contact) -> Need {
+        let Some(state) = contact.state() else { return Need::Report };
+        match (&self.attempt, self.ledger) {
+            (Attempt::Preparing(prepare, _), _) if state.highest_ballot() != Some(prepare.ballot) => {
+                Need::Promise(prepare.ballot)
+            }
+            (Attempt::Accepting(accept, _), _) if state.vote() != Some(accept.ballot) => Need::Vote(accept.ballot),
+            (Attempt::Preparing(..), _) => Need::Report,
+            (Attempt::Recovering(vote), _) if state.vote().is_some_and(|own| own.hash == vote.hash) => Need::Proposal,
+            (_, Some(ledger)) if ledger.is_behind && self.chosen.is_empty() => Need::Entries(ledger.tip.number + 1),
+            _ if contact.has_backfill() => Need::Backfill,
+            _ => Need::Report,
+        }
+    }
+
+    fn request_for(&mut self, member: &Member) -> Option<NotaryRequest> {
+        let need = self.need_of(&self.contacts[member]);
+        let progress_id = self.progress.as_ref().map(|progress| progress.signature);
+        let contact = self.contacts.get_mut(member)?;
+        if !contact.is_due(need, progress_id, self.now, self.interval / 2) {
+            return None;
+        }
+        contact.note_sent(need, progress_id, self.now);
+        let step = match (need, &self.attempt) {
+            (Need::Promise(_), Attempt::Preparing(prepare, _)) => Step::Prepare(prepare.clone()),
+            (Need::Vote(_), Attempt::Accepting(accept, entry)) => Step::Accept(accept.clone(), entry.proposal().into()),
+            (Need::Proposal, _) => Step::SendProposal,
+            (Need::Entries(first), _) => Step::SendEntries(first),
+            (Need::Backfill, _) => Step::Backfill(contact.take_backfill()),
+            _ => Step::Report,
+        };
+        let handover = if contact.heard().is_none() { self.network.handover().cloned() } else { None };
+        Some(NotaryRequest { handover, progress: self.progress.clone(), step })
+    }
+}

@@ -1,0 +1,62 @@
+//! A notary's disk: one SQLite file in its data folder.
+
+use std::path::Path;
+
+use kestrel_lattice::Address;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::NotaryStore;
+use crate::DatabaseError;
+use crate::database::FORMAT;
+
+const FILE: &str = "notary.sqlite";
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;";
+const SCHEMA: &str = "CREATE TABLE record (id INTEGER PRIMARY KEY CHECK (id = 1), record BLOB NOT NULL) STRICT;
+    CREATE TABLE entries (ledger BLOB, number INTEGER, entry BLOB NOT NULL, PRIMARY KEY (ledger, number)) STRICT;";
+
+/// A notary's store in SQLite. It has the format number of the ledger's database, whose entries it holds.
+pub struct SqliteStore(Connection);
+
+impl SqliteStore {
+    /// Whether a notary has run in this folder.
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(FILE).exists()
+    }
+
+    /// Opens the store in a folder that exists, or starts an empty one there.
+    pub fn open(folder: &Path) -> Result<Self, DatabaseError> {
+        let connection = Connection::open(folder.join(FILE))?;
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if format != 0 && format != FORMAT {
+            return Err(DatabaseError::Format(folder.display().to_string(), format));
+        }
+        connection.execute_batch(SETTINGS)?;
+        if format == 0 {
+            connection.execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT"))?;
+        }
+        // A process that died between its write and its fsync left a commit that can be read but is not durable.
+        connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+        Ok(Self(connection))
+    }
+}
+
+impl NotaryStore for SqliteStore {
+    fn record(&mut self) -> Result<Option<Vec<u8>>, DatabaseError> {
+        Ok(self.0.query_row("SELECT record FROM record", [], |row| row.get(0)).optional()?)
+    }
+
+    fn save(&mut self, record: &[u8], ledger: Address, entries: &[(u64, Vec<u8>)]) -> Result<(), DatabaseError> {
+        let transaction = self.0.transaction()?;
+        transaction.prepare_cached("REPLACE INTO record VALUES (1, ?)")?.execute([record])?;
+        for (number, entry) in entries {
+            let row = params![ledger.0, *number as i64, entry];
+            transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?.execute(row)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn entry(&mut self, ledger: Address, number: u64) -> Result<Vec<u8>, DatabaseError> {
+        let mut select = self.0.prepare_cached("SELECT entry FROM entries WHERE ledger = ? AND number = ?")?;
+        Ok(select.query_row(params![ledger.0, number as i64], |row| row.get(0))?)
+    }
+}
