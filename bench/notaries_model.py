@@ -120,7 +120,8 @@ class Model(NamedTuple):
             willing = [
                 member
                 for member in self.sound_members(configuration)
-                if self.follows(state.notaries[member], configuration, tip) and state.notaries[member].promised <= ballot
+                if self.follows(state.notaries[member], configuration, tip)
+                and state.notaries[member].promised <= ballot
             ]
             for quorum in self.smallest_quorums(configuration, willing):
                 notaries = list(state.notaries)
@@ -142,9 +143,13 @@ class Model(NamedTuple):
             for member in self.sound_members(vote.configuration):
                 notaries = list(state.notaries)
                 # A ledger that hears that the joint configuration has ended goes on with the same ballot.
-                configuration = NEW if (vote.configuration, notaries[member].configuration) == (JOINT, NEW) else vote.configuration
+                configuration = (
+                    NEW if (vote.configuration, notaries[member].configuration) == (JOINT, NEW) else vote.configuration
+                )
                 if self.follows(notaries[member], configuration, tip) and notaries[member].promised <= ballot:
-                    notaries[member] = told(notaries[member], configuration, tip)._replace(promised=ballot, accepted=ballot)
+                    notaries[member] = told(notaries[member], configuration, tip)._replace(
+                        promised=ballot, accepted=ballot
+                    )
                     votes = state.votes - {vote} | {vote._replace(voters=vote.voters | {member})}
                     yield state._replace(notaries=tuple(notaries), votes=votes)
 
@@ -152,11 +157,15 @@ class Model(NamedTuple):
         willing = []
         for member in self.sound_members(JOINT):
             has_open_vote = told(state.notaries[member], JOINT, tip).accepted != NO_BALLOT
-            if self.follows(state.notaries[member], JOINT, tip) and (not has_open_vote or self.mistake == "an open vote is left behind"):
+            if self.follows(state.notaries[member], JOINT, tip) and (
+                not has_open_vote or self.mistake == "an open vote is left behind"
+            ):
                 willing.append(member)
         asked = OLD if self.mistake == "the new set is not told the tip" else JOINT
         for quorum in self.smallest_quorums(asked, willing):
-            notaries = (told(notary, JOINT, tip) if member in quorum else notary for member, notary in enumerate(state.notaries))
+            notaries = (
+                told(notary, JOINT, tip) if member in quorum else notary for member, notary in enumerate(state.notaries)
+            )
             yield state._replace(notaries=tuple(notaries), changed_at=tip)
 
     def steps(self, state: State, ballots: int, checkpoints: int) -> Iterator[State]:
@@ -184,7 +193,7 @@ class Model(NamedTuple):
 
 
 def told(notary: Notary, configuration: int, tip: str) -> Notary:
-    """The notary once it has stored a ledger's progress. Its promise and vote are only about the number after its tip."""
+    """The notary once it has stored a ledger's progress. Its promise and vote lapse when the tip moves."""
     configuration = max(configuration, notary.configuration)
     return notary._replace(configuration=configuration) if tip == notary.tip else Notary(configuration, tip)
 

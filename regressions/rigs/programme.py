@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+import notaries
 import rig
 from rigs.waiting import poll
 
@@ -31,6 +32,7 @@ class Programme:
         self.binary, self.host = str(Path(binary).resolve()), rig.HOST
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.ports: dict[str, int] = {}
+        self.notaries: list[notaries.Notary] = []
 
     def __enter__(self) -> Self:
         self.scratch = tempfile.TemporaryDirectory(prefix="kestrel-programme-")
@@ -38,6 +40,10 @@ class Programme:
         try:
             self.ok("create-network", ".")
             self.certify("agency", "certify-node")
+            files = (self.dir / name for name in ("network.json", "agency.key", "notaries.json"))
+            self.notaries = notaries.appoint(self.binary, *files)
+            for notary in self.notaries:
+                notary.start()
             self.start("ledger")
             self.start("agency", uplink=True)
             self.kiosk("kiosk")
@@ -49,6 +55,8 @@ class Programme:
 
     def __exit__(self, *_: object) -> None:
         self.kill(*self.processes)
+        for notary in self.notaries:
+            notary.kill()
         self.scratch.cleanup()
 
     def run(self, *words: object, stdin: str = "") -> Finished:
@@ -70,6 +78,8 @@ class Programme:
     def start(self, name: str, *flags: str, uplink: bool = False, near: str | None = None) -> None:
         words = [self.binary, "ledger" if name == "ledger" else "node", *NET, "--key", f"{name}.key", "--data", name]
         words += ["--listen", self.at(name), "--api", f"{self.host}:0", *flags]
+        if name == "ledger":
+            words += ["--notaries", "notaries.json"]
         if uplink:
             words += ["--ledger", self.at("ledger")]
         if near:

@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
+import notaries
 import rig
 from rigs.waiting import need, poll
 
@@ -212,7 +213,7 @@ class Mesh:
 
 
 @contextlib.contextmanager
-def running(binary: Path | str, links: str, off: str = "", **more: Any) -> Iterator[Mesh]:
+def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = False, **more: Any) -> Iterator[Mesh]:
     """A mesh whose devices are ready, except those named in `off`. With KEEP=1 its folder is not deleted."""
     rig.HOST = rig.own_host()
     with contextlib.ExitStack() as cleanup:
@@ -222,6 +223,12 @@ def running(binary: Path | str, links: str, off: str = "", **more: Any) -> Itera
         else:
             cleanup.callback(shutil.rmtree, folder)
         mesh = Mesh(Path(binary).resolve(), folder, links, **more)
+        if has_notaries:
+            roster, agency_key = mesh.folder / "notaries.json", mesh.folder / "keys/0.key"
+            for notary in notaries.appoint(mesh.binary, mesh.folder / "network.json", agency_key, roster):
+                cleanup.callback(notary.kill)
+                notary.start()
+            mesh.nodes["L"].flags += ["--notaries", roster]
         try:
             nodes = [node for name, node in mesh.nodes.items() if name not in off.split()]
             for node in nodes:
