@@ -39,6 +39,22 @@ An account with such a payment is now held back until a person says that the pro
 The alternative, paying with a warning, would pay `101` again. Only payments before the agency's first named block count, so a new network never sees this.
 Format 9 makes every earlier build refuse the folder, so the marker `wallet-keys.log` is gone too.
 
+## The cost
+One file of 400,000 rows with references, on a forged network with a ledger, in the dev profile. Three runs of each version went side by side on a
+heavily loaded machine, so the times are the agency node's processor seconds. Reading and naming were built together, and were not timed apart.
+
+| | 4dd88e3a | Named |
+|---|---|---|
+| Dry run | 6.3, 6.1, 6.5 | 6.0, 5.9, 5.9 |
+| `--pay` | 63, 65, 57 | 56, 65, 56 |
+| The same again, paying nothing | 14.5, 14.5, 14.4 | 14.3, 15.4, 14.0 |
+| The agency's heap afterwards, MB | 494, 494, 492 | 408, 456, 408 |
+| The agency's folder, MB | 658 | 761 |
+| The ledger's folder, MB | 774 | 828 |
+
+The times do not differ. The folders are larger, by about 270 and 140 bytes a grant, which is more than the 32 of a name. That was measured straight after the round,
+and was not looked into. The bytes on a link were not measured.
+
 ## What remains
 - A person who creates an old programme as new, and has also changed its references, pays it again.
 - If two branches paid one account from files that list different households for it, the account gets the larger number of grants, but perhaps one household's amount twice.
