@@ -117,6 +117,55 @@ fn a_stall_that_wakes_among_light_wallets_trades_after_ten_seconds() {
     mesh.within(7, |mesh| !is_wary(mesh, &send));
 }
 
+/// The stall runs for so many seconds between naps, with only `neighbour` in range. Returns its time awake until `is_done`.
+fn nap_until(mesh: &mut Mesh, awake: u64, neighbour: usize, is_done: impl Fn(&mut Mesh) -> bool) -> u64 {
+    for run in 1..=150 / awake {
+        mesh.pause(STALL, 6);
+        mesh.join(neighbour, STALL);
+        mesh.wait(awake);
+        if is_done(mesh) {
+            return run * awake;
+        }
+    }
+    panic!("the wait never ended for a stall that runs for {awake} s at a time");
+}
+
+#[test]
+fn a_cut_off_stall_that_naps_every_few_seconds_still_ends_a_check() {
+    for awake in [2, 4, 8] {
+        let mut mesh = road();
+        mesh.join(FRIEND, STALL);
+        mesh.wait(10);
+        mesh.pause(STALL, 30);
+        mesh.join(FRIEND, STALL);
+        let send = mesh.pay(FRIEND, STALL, 7);
+        mesh.within(2, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Applied));
+        assert_eq!(mesh.check(STALL, &send), Check::Pending);
+        let listened = nap_until(&mut mesh, awake, FRIEND, |mesh| !is_wary(mesh, &send));
+        assert!((16..=40).contains(&listened), "it listened for {listened} s, {awake} s at a time");
+    }
+}
+
+#[test]
+fn a_stall_whose_route_returns_after_five_naps_refuses_spent_money() {
+    let (mut mesh, send) = spent_money();
+    mesh.pause(STALL, 30);
+    show_payment(&mut mesh, &send);
+    for _ in 0..4 {
+        mesh.throughout(3, |mesh| is_wary(mesh, &send));
+        mesh.pause(STALL, 6);
+    }
+    assert_refuses(&mut mesh, &send, 3);
+}
+
+#[test]
+fn a_cut_off_payer_that_naps_every_few_seconds_still_ends_a_look_up() {
+    let mut mesh = road();
+    let stranger = Order { to: mesh.town.fixture.address(99), ..mesh.order(GATEWAY, 7) };
+    let listened = nap_until(&mut mesh, 8, FRIEND, |mesh| mesh[STALL].pay(&stranger).is_ok());
+    assert!(listened >= 20, "it listened for {listened} s");
+}
+
 #[test]
 fn a_payment_whose_check_a_restart_has_cut_short_is_no_loss() {
     let (mut mesh, send) = spent_money();

@@ -22,6 +22,8 @@ pub(super) struct FloodedChecks {
     /// One for each of [`TRUSTED`]. They are doubted apart, or a false distance to the ledger would hide a village's kiosk.
     nodes: [Node; 2],
     followed_at: Duration,
+    /// When a check was first flooded, if pauses have cut short every flood since, and the awaited node has not answered.
+    interrupted_since: Option<Duration>,
     open: Option<Open>,
 }
 
@@ -66,11 +68,16 @@ impl FloodedChecks {
         self.followed_at = now;
 
         // Its answer may have come during a pause, so it is flooded again.
-        self.open.take_if(|open| !open.has_timed_out && clock.listening_since(open.at) > open.at);
+        if let Some(open) = self.open.take_if(|open| !open.has_timed_out && clock.listening_since(open.at) > open.at) {
+            self.interrupted_since.get_or_insert(open.at);
+        }
+        if self.awaited().is_none_or(|kind| !self.nodes[kind as usize].owes_answer) {
+            self.interrupted_since = None;
+        }
         // Even if the distance has been withdrawn, or a liar could make every check wait for almost its whole time.
         if let Some(open) = &mut self.open
             && !open.has_timed_out
-            && clock.expired(Timer::FloodedCheck, open.at)
+            && clock.has_listened(Timer::FloodedCheck, self.interrupted_since.unwrap_or(open.at))
         {
             open.has_timed_out = true;
             self.nodes.iter_mut().for_each(|node| node.is_doubted |= node.owes_answer);
