@@ -24,7 +24,8 @@ const MOST_STREAMS: usize = 64;
 
 /// The page and its calls.
 pub fn site(phone: Phone) -> Site {
-    let wallet = Wallet { phone, streams: Arc::new(Semaphore::new(MOST_STREAMS)), scanner: Semaphore::new(1) };
+    let wallet =
+        Wallet { phone, streams: Arc::new(Semaphore::new(MOST_STREAMS)), scanner: Arc::new(Semaphore::new(1)) };
     let calls = OpenApiRouter::new()
         .routes(routes!(scan::scan))
         .layer(DefaultBodyLimit::max(scan::MOST_PIXELS))
@@ -48,7 +49,7 @@ pub fn site(phone: Phone) -> Site {
 struct Wallet {
     phone: Phone,
     streams: Arc<Semaphore>,
-    scanner: Semaphore,
+    scanner: Arc<Semaphore>,
 }
 
 /// The owner's money, and whether she can pay

@@ -2,9 +2,11 @@
 //!
 //! The decoder panics on about one rough picture in two thousand, and a panic ends a node. Pictures are of whatever a
 //! stranger holds up. So it runs in a child process, which also gives all its memory back.
+//!
+//! The child is not tokio's, which would call `pidfd_open`. Android 8 to 10 kill a process for that.
 
 use std::io::{self, Read, Write};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +16,6 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
 use serde::Deserialize;
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 use utoipa::IntoParams;
 
 use super::Wallet;
@@ -48,8 +48,13 @@ pub(super) async fn scan(
     Query(Picture { width }): Query<Picture>,
     pixels: Bytes,
 ) -> Result<Json<Text>, Problem> {
-    let _turn = wallet.scanner.acquire().await;
-    let text = tokio::time::timeout(GIVE_UP_AFTER, ask_child(&pixels, width)).await.unwrap_or(Ok(String::new()));
+    let turn = wallet.scanner.clone().acquire_owned().await;
+    let text = tokio::task::spawn_blocking(move || {
+        // The turn lasts as long as the child, even if the client hangs up.
+        let _turn = turn;
+        ask_child(&pixels, width)
+    });
+    let text = text.await.unwrap_or_else(|stopped| Err(stopped.into()));
     match text.map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, format!("cannot scan: {error}")))? {
         text if text.is_empty() => {
             Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "no QR code could be read there").code("no-code"))
@@ -58,16 +63,20 @@ pub(super) async fn scan(
     }
 }
 
-async fn ask_child(pixels: &[u8], width: usize) -> io::Result<String> {
+fn ask_child(pixels: &[u8], width: usize) -> io::Result<String> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args([COMMAND, &width.to_string()]).env_clear().kill_on_drop(true);
+    command.args([COMMAND, &width.to_string()]).env_clear();
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-    child.stdin.take().expect("it was piped").write_all(pixels).await?;
-    Ok(String::from_utf8_lossy(&child.wait_with_output().await?.stdout).into())
+    child.stdin.take().expect("it was piped").write_all(pixels)?;
+    Ok(String::from_utf8_lossy(&child.wait_with_output()?.stdout).into())
 }
 
 /// Reads pixels from standard input, and prints the text of the code in them, if there is one.
 pub fn filter(width: usize) -> io::Result<()> {
+    std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(GIVE_UP_AFTER);
+        std::process::exit(1)
+    })?;
     let mut pixels = Vec::new();
     io::stdin().take(MOST_PIXELS as u64).read_to_end(&mut pixels)?;
     let Some(height) = pixels.len().checked_div(width).filter(|height| *height > 0) else { return Ok(()) };
