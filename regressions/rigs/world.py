@@ -30,13 +30,14 @@ Answer = tuple[int | None, Json]
 
 # The settled cents with which an account starts.
 GRANT = 100_000
+CLOCK_SOURCE = Path(__file__).resolve().parents[2] / "crates/sim/src/mesh/clock.c"
 SERIALS = itertools.count()
 
 
 def build_clock(folder: Path) -> Path:
     """Compiles the library that moves a process's clocks."""
     library = folder / "clock.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-O1", Path(__file__).with_name("clock.c"), "-o", library], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-O1", CLOCK_SOURCE, "-o", library], check=True)
     return library
 
 

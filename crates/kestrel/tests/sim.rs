@@ -177,6 +177,11 @@ fn a_phone_alone_never_says_saved() {
 }
 
 #[test]
+fn promises_hold_while_phones_sleep() {
+    holds(&["sleepy"], &[("crashes", 0)]);
+}
+
+#[test]
 fn sixty_unreliable_gateways_settle_nothing_twice() {
     holds(&["gateway-storm"], &[("processes", 123), ("disks_lost", 10)]);
 }

@@ -73,7 +73,11 @@ impl Aims {
         sleep(aim.at - elapsed).await;
         for (made, strike) in aim.strikes.iter().enumerate() {
             let action = strike.actions[rng.random_range(0..strike.actions.len())];
-            let stall = if matches!(action, Action::Pause | Action::Cut) { rng.random_range(1.0..8.0) } else { 0.0 };
+            let stall = if matches!(action, Action::Pause | Action::Suspend | Action::Cut) {
+                rng.random_range(1.0..8.0)
+            } else {
+                0.0
+            };
             let fault = Fault::once(0.0, action, mesh.name(node), strike.lasts.unwrap_or(stall));
             let delay = match strike.when {
                 Moment::Starting => rng.random_range(0.0..1.0),

@@ -108,6 +108,7 @@ pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
     let what = match fault.action {
         Action::Kill => "killed",
         Action::Pause => "paused",
+        Action::Suspend => "asleep",
         Action::Wipe => "wiped",
         Action::Restore => "wiped, and restored from its phrase",
         Action::Corrupt => "killed, and a bit flipped on its disk",
@@ -148,6 +149,13 @@ pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Resul
     match fault.action {
         Action::Kill => block_in_place(|| mesh.kill(node))?,
         Action::Pause => block_in_place(|| mesh.pause(node))?,
+        Action::Suspend => {
+            block_in_place(|| mesh.suspend(node))?;
+            let cut = mesh.cut_off(&[node]);
+            sleep(fault.lasts).await;
+            mesh.heal(cut);
+            return block_in_place(|| mesh.restart(node));
+        }
         Action::Wipe => block_in_place(|| mesh.replace_disk(node, disk, None))?,
         Action::Restore => {
             block_in_place(|| mesh.replace_disk(node, disk, None).and_then(|()| mesh.restore_key(node)))?

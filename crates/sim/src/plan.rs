@@ -71,6 +71,8 @@ pub struct Plan {
     pub accounts: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// Whether nodes may be suspended, and so need clocks that can be stopped.
+    pub suspends: bool,
     /// The script that runs the ledgers' database, if that is PostgreSQL.
     pub postgres: Option<PathBuf>,
     /// Whether the ledger has notaries.
@@ -149,6 +151,7 @@ impl Plan {
             links: vec![],
             accounts: 0,
             mirror: topology.mirror && topology.postgres.is_none(),
+            suspends: false,
             postgres: topology.postgres.clone(),
             has_notaries: topology.notaries,
             notary_link: links.notary,

@@ -291,6 +291,8 @@ pub enum Action {
     Kill,
     /// SIGSTOP, then SIGCONT.
     Pause,
+    /// The same with its links cut and its monotonic clock stopped, as when a phone sleeps.
+    Suspend,
     /// SIGKILL, then a restart with an empty disk.
     Wipe,
     /// Copy the disk and run on; then SIGKILL, and a restart from the copy.
@@ -338,6 +340,15 @@ impl Action {
 
     pub(crate) fn is_on_the_database(self) -> bool {
         matches!(self, Self::KillPrimary | Self::FreezePrimary)
+    }
+}
+
+impl Scenario {
+    /// Whether any of its faults may suspend a node.
+    pub(crate) fn suspends(&self) -> bool {
+        let mut strikes = self.aimed.iter().flat_map(|aimed| &aimed.get_ref().strikes);
+        self.faults.iter().any(|fault| fault.get_ref().action == Action::Suspend)
+            || strikes.any(|strike| strike.actions.contains(&Action::Suspend))
     }
 }
 

@@ -20,7 +20,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
     "failover-margin"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
-    "light" "light-chaos" "light-disks" "light-village" "road" "long-outage"
+    "light" "light-chaos" "light-disks" "light-village" "road" "sleepy" "long-outage"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
 );
 
@@ -75,6 +75,7 @@ impl Source {
         }
         check_backlog(&scenario).map_err(|error| blame("[backlog]", error))?;
         plan.backlog = scenario.backlog.clone();
+        plan.suspends = scenario.suspends();
         Ok((scenario, plan))
     }
 

@@ -7,6 +7,7 @@ mod forge;
 mod network;
 mod notaries;
 mod processes;
+mod suspend;
 mod usage;
 
 use std::fs;
@@ -60,6 +61,7 @@ pub struct Mesh {
     copies: AtomicUsize,
     relays: Relays,
     launcher: Launcher,
+    clocks: Option<suspend::Clocks>,
     /// Whether the ledger has been given an old database on purpose, which it then rightly logs.
     pub(crate) was_taken_back: AtomicBool,
     pub(crate) database: Option<Database>,
@@ -155,6 +157,7 @@ impl Mesh {
             copies: AtomicUsize::new(0),
             relays: Relays::start(own, &links, seed)?,
             launcher: Launcher::new(binary, plan.nodes.len())?,
+            clocks: if plan.suspends { Some(suspend::Clocks::build(&folder.join("clocks"))?) } else { None },
             plan,
         };
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {

@@ -24,6 +24,9 @@ impl Mesh {
     pub fn restart(&self, node: usize) -> Result<()> {
         let process = &mut *locked(&self.devices[node].process);
         self.set_running(node, true);
+        if let Some(clocks) = &self.clocks {
+            clocks.wake(node)?;
+        }
         if let Some(child) = process {
             return signal(child, Signal::CONT);
         }
@@ -42,6 +45,9 @@ impl Mesh {
         }
         for (link, wire) in self.plan.links.iter().zip(&self.relays.wires).filter(|(link, _)| link.ends[0] == node) {
             command.arg(if is_ledger(link.ends[1]) { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
+        }
+        if let Some(clocks) = &self.clocks {
+            clocks.preload(node, &mut command);
         }
         let log = self.open_log(self.name(node))?;
         let child = command.stdout(log.try_clone()?).stderr(log).spawn();
