@@ -16,6 +16,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [named-grants](named-grants.md) | The agency's chain records which programme has paid which account, and a second row for an account needs a person's word. |
 | | [grant-files](grant-files.md) | The header settles a file's layout, and a number with two readings pays nothing. |
+| | [phone-crate](phone-crate.md) | Typed calls hold every safety rule, and the host provides the clock, the peers and the radio. |
+| | [clock-that-counts-sleep](clock-that-counts-sleep.md) | One clock that advances during a suspend, and waits that end on a phone that naps. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [archive](archive.md) | Settled history takes about 20 bytes a block, and leaves the heap. A whole month, measured. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |

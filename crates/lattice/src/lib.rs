@@ -3,6 +3,7 @@
 //! Every verdict is a pure function of the set of blocks and checkpoints held. [`Lattice`] keeps that function up to
 //! date as the set grows, and [`plain`] recomputes it from nothing, as a check. Nothing here touches a socket, a
 //! file, a clock or a thread.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod aggregate;
 mod block;

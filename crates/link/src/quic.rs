@@ -24,6 +24,12 @@ const FIRST_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// How far a lane may run ahead of its reader. This bounds what a peer can make us hold.
 const LANE_WINDOW: u32 = 1 << 20;
 
+/// Every datagram carries an id. With a shorter one, a stranger could collect the resets for all of them.
+///
+/// For ids of up to four bytes quinn counts the possible ones in a `usize`, which overflows on a 32-bit processor. Each end
+/// chooses the length of its own ids, so the two lengths work together.
+const CONNECTION_ID_BYTES: usize = if usize::BITS > 32 { 4 } else { 5 };
+
 /// A listening endpoint, and the settings with which it dials.
 pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Error> {
     let (client, server) = tls::configure(gate)?;
@@ -36,8 +42,7 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     // The same key after a restart lets us answer a stale packet with a reset that its sender believes.
     let secret = digest::digest(&digest::SHA256, &gate.prove(&[0; 32]));
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())));
-    // Every datagram carries an id. With a shorter one, a stranger could collect the resets for all of them.
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
     // The bit tells QUIC from probes.
     config.grease_quic_bit(false);
 

@@ -1,17 +1,16 @@
-//! Runs a hub on a socket: one task for datagrams and timers, and one for each name that must be resolved.
+//! Runs a hub on its transports: one task for datagrams and timers, and one for each name that must be resolved.
 
-use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
-use crate::{Error, Event, Gate, Hub, Lane, LinkId, Route, Stats};
+use crate::{
+    Alarm, Clock, Error, Event, Gate, Hub, Lane, LinkId, PeerAddress, RadioId, Route, Socket, Stats, SystemClock,
+    Transports,
+};
 
 /// Events that may wait for the owner. Each can hold a message of the largest size.
 const EVENTS: usize = 16;
@@ -19,22 +18,23 @@ const EVENTS: usize = 16;
 const BATCH: usize = 32;
 /// The kernel may hand over this much in one read, as a run of datagrams.
 const READ_BYTES: usize = 1 << 16;
-/// Room for the bursts of several fast links while the thread is busy. The kernel allocates only what is used.
-const SOCKET_BYTES: usize = 2 << 20;
 const RESOLVE_GAP: Duration = Duration::from_secs(2);
 const MOST_ADDRESSES: usize = 4;
 
 /// Where the owner hears of all that happens on its links.
 pub type Events<P> = mpsc::Receiver<Event<P>>;
 
-/// A node's links, on one UDP socket. They run until [`shutdown`](Self::shutdown), or until the events' receiver is
+/// A node's links. They run until [`shutdown`](Self::shutdown), or until the events' receiver is
 /// dropped.
 #[derive(Clone)]
 pub struct Links(Arc<Shared>);
 
 struct Shared {
     hub: Mutex<Hub>,
-    address: SocketAddr,
+    /// The running task owns them, so that its end frees the port.
+    transports: Weak<Transports>,
+    address: Option<SocketAddr>,
+    clock: Arc<dyn Clock>,
     runtime: Handle,
     wake: Notify,
     stop: Notify,
@@ -45,16 +45,23 @@ struct Shared {
 impl Links {
     /// Listens on `listen`. Must be called inside a tokio runtime. An owner that takes events slowly slows its peers.
     pub fn start<G: Gate>(listen: SocketAddr, gate: G) -> Result<(Self, Events<G::Peer>), Error> {
-        Self::start_on(Socket::bind(listen)?, gate)
+        Self::start_on(Transports { udp: Some(Socket::bind(listen)?), radio: None }, Arc::new(SystemClock), gate)
     }
 
-    /// The same on a socket that is bound already.
-    pub fn start_on<G: Gate>(socket: Socket, gate: G) -> Result<(Self, Events<G::Peer>), Error> {
+    /// The same on the host's transports and clock.
+    pub fn start_on<G: Gate>(
+        transports: Transports,
+        clock: Arc<dyn Clock>,
+        gate: G,
+    ) -> Result<(Self, Events<G::Peer>), Error> {
+        let (transports, alarm) = (Arc::new(transports), clock.alarm().map_err(Error::Alarm)?);
         let (running, stopped) = mpsc::channel(1);
         let (events, receiver) = mpsc::channel(EVENTS);
         let links = Self(Arc::new(Shared {
             hub: Mutex::new(Hub::new(&gate)?),
-            address: socket.address,
+            transports: Arc::downgrade(&transports),
+            address: transports.udp.as_ref().map(Socket::address),
+            clock,
             runtime: Handle::current(),
             wake: Notify::new(),
             stop: Notify::new(),
@@ -62,32 +69,32 @@ impl Links {
         }));
         let driver = links.clone();
         tokio::spawn(async move {
-            driver.run(socket, gate, events).await;
+            driver.run(transports, alarm, gate, events).await;
             drop(stopped);
         });
         Ok((links, receiver))
     }
 
-    /// The address that the socket is bound to.
+    /// The address that the UDP socket is bound to. Panics if there is none.
     pub fn address(&self) -> SocketAddr {
-        self.0.address
+        self.0.address.expect("these links have a UDP socket")
     }
 
     /// Keeps a link to `HOST:PORT` for ever, resolving it afresh while there is none. Dials are numbered from 0.
     pub fn dial(&self, address: String) -> usize {
-        let dial = self.hub().dial(Instant::now());
+        let dial = self.hub().dial(self.now());
         self.0.runtime.spawn(self.clone().resolve(dial, address));
         dial
     }
 
     /// A dial that probes nowhere until [`aim`](Self::aim) says where.
     pub fn spare_dial(&self) -> usize {
-        self.hub().dial(Instant::now())
+        self.hub().dial(self.now())
     }
 
     /// Says where a spare dial probes from now on, if anywhere. A link that it has is left alone.
-    pub fn aim(&self, dial: usize, addresses: &[SocketAddr]) {
-        let found = addresses.iter().filter_map(|&address| self.reachable(address)).take(MOST_ADDRESSES).collect();
+    pub fn aim(&self, dial: usize, addresses: impl IntoIterator<Item = PeerAddress>) {
+        let found = addresses.into_iter().filter_map(|address| self.reachable(address)).take(MOST_ADDRESSES).collect();
         self.hub().resolved(dial, found);
         self.0.wake.notify_one();
     }
@@ -95,6 +102,32 @@ impl Links {
     /// Whether a dial's link is up.
     pub fn is_linked(&self, dial: usize) -> bool {
         self.hub().is_linked(dial)
+    }
+
+    /// Whether there is a transport for this kind of address.
+    pub fn can_reach(&self, peer: PeerAddress) -> bool {
+        self.reachable(peer).is_some()
+    }
+
+    /// Whether a link to this address is up, whichever end dialled.
+    pub fn is_linked_to(&self, peer: PeerAddress) -> bool {
+        self.reachable(peer).is_some_and(|remote| self.hub().is_linked_to(remote))
+    }
+
+    /// Ends every link to a peer that has left, and aims its spare dial nowhere if it had one.
+    pub fn disconnect(&self, peer: PeerAddress, dial: Option<usize>) {
+        if let Some(remote) = self.reachable(peer) {
+            self.hub().disconnect(self.now(), remote, dial);
+            self.0.wake.notify_one();
+        }
+    }
+
+    /// Takes a datagram that the host's radio has heard, from any thread.
+    pub fn receive_by_radio(&self, from: RadioId, datagram: &[u8]) {
+        if let Some(remote) = self.reachable(PeerAddress::Radio(from)) {
+            self.hub().receive(self.now(), Route { remote, local: None }, datagram);
+            self.0.wake.notify_one();
+        }
     }
 
     /// Queues a message, from any thread. Does nothing if the link is down. A message over [`MAX_MESSAGE`], or one
@@ -109,7 +142,7 @@ impl Links {
     /// Queues several messages at once, so that those for one link share datagrams.
     pub fn send_all(&self, messages: &[(LinkId, Lane, Vec<u8>)]) {
         if !messages.is_empty() {
-            let (mut hub, now) = (self.hub(), Instant::now());
+            let (mut hub, now) = (self.hub(), self.now());
             messages.iter().for_each(|(link, lane, bytes)| hub.send(now, *link, *lane, bytes));
             drop(hub);
             self.0.wake.notify_one();
@@ -118,7 +151,7 @@ impl Links {
 
     /// Ends a link at once, dropping what is queued. Both ends get `Down`, and its dialler tries again in a second.
     pub fn close(&self, link: LinkId) {
-        self.hub().close(Instant::now(), link);
+        self.hub().close(self.now(), link);
         self.0.wake.notify_one();
     }
 
@@ -139,18 +172,33 @@ impl Links {
         self.0.running.closed().await;
     }
 
+    fn now(&self) -> Instant {
+        self.0.clock.now()
+    }
+
+    fn reachable(&self, peer: PeerAddress) -> Option<SocketAddr> {
+        self.0.transports.upgrade()?.reach(peer)
+    }
+
     fn hub(&self) -> MutexGuard<'_, Hub> {
         self.0.hub.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn run<G: Gate>(self, socket: Socket, gate: G, events: mpsc::Sender<Event<G::Peer>>) {
+    async fn run<G: Gate>(
+        self,
+        transports: Arc<Transports>,
+        mut alarm: Box<dyn Alarm>,
+        gate: G,
+        events: mpsc::Sender<Event<G::Peer>>,
+    ) {
         let (mut incoming, mut outgoing) = (vec![0; READ_BYTES], Vec::new());
         loop {
-            let more_to_read = (0..BATCH).all(|_| self.receive(&socket, &mut incoming));
-            self.hub().tick(Instant::now());
+            let more_to_read = (0..BATCH).all(|_| self.receive(&transports, &mut incoming));
+            self.hub().tick(self.now());
             let owner_is_behind = !self.deliver(&gate, &events);
-            let more_to_send = (0..BATCH).all(|_| self.transmit(&socket, &mut outgoing));
-            let deadline = self.hub().deadline(Instant::now());
+            let more_to_send = (0..BATCH).all(|_| self.transmit(&transports, &mut outgoing));
+            let now = self.now();
+            let idle_for = self.hub().deadline(now).map(|deadline| deadline.saturating_duration_since(now));
 
             // Waiting on what is always ready would never let another task run. Yielding costs a system call.
             if more_to_read || more_to_send {
@@ -164,21 +212,26 @@ impl Links {
                 () = events.closed() => break,
                 () = std::future::ready(()), if more_to_send => {}
                 () = self.0.wake.notified() => {}
-                _ = socket.udp.readable() => {}
+                () = transports.readable() => {}
                 _ = events.reserve(), if owner_is_behind => {}
-                () = sleep_until(deadline) => {}
+                () = alarm.sleep_for(idle_for) => {}
             }
         }
-        self.hub().shutdown(Instant::now());
-        self.hub().tick(Instant::now());
-        while self.transmit(&socket, &mut outgoing) {}
+        self.hub().shutdown(self.now());
+        self.hub().tick(self.now());
+        while self.transmit(&transports, &mut outgoing) {}
     }
 
-    fn receive(&self, socket: &Socket, buffer: &mut [u8]) -> bool {
+    fn receive(&self, transports: &Transports, buffer: &mut [u8]) -> bool {
+        let Some(socket) = &transports.udp else { return false };
         let Ok(meta) = socket.receive(buffer) else { return false };
+        // Nobody on the network may pass for a peer of the radio.
+        if RadioId::at(meta.addr).is_some() {
+            return true;
+        }
         let route = Route { remote: meta.addr, local: meta.dst_ip };
         for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
-            self.hub().receive(Instant::now(), route, datagram);
+            self.hub().receive(self.now(), route, datagram);
         }
         true
     }
@@ -187,16 +240,16 @@ impl Links {
     fn deliver<G: Gate>(&self, gate: &G, events: &mpsc::Sender<Event<G::Peer>>) -> bool {
         for _ in 0..EVENTS {
             let Ok(place) = events.try_reserve() else { break };
-            let Some(event) = self.hub().event(Instant::now(), gate) else { return true };
+            let Some(event) = self.hub().event(self.now(), gate) else { return true };
             place.send(event);
         }
         false
     }
 
-    fn transmit(&self, socket: &Socket, buffer: &mut Vec<u8>) -> bool {
-        let Some(route) = self.hub().transmit(Instant::now(), buffer) else { return false };
+    fn transmit(&self, transports: &Transports, buffer: &mut Vec<u8>) -> bool {
+        let Some(route) = self.hub().transmit(self.now(), buffer) else { return false };
         // A datagram that the system will not take is one more lost datagram.
-        if let Err(error) = socket.send(route, buffer) {
+        if let Err(error) = transports.send(route, buffer) {
             tracing::trace!(to = %route.remote, %error, "datagram not sent");
         }
         true
@@ -207,7 +260,10 @@ impl Links {
         while !self.0.running.is_closed() {
             if self.hub().is_probing(dial) {
                 let found = tokio::net::lookup_host(&name).await.into_iter().flatten();
-                let found: Vec<_> = found.filter_map(|address| self.reachable(address)).take(MOST_ADDRESSES).collect();
+                let found: Vec<_> = found
+                    .filter_map(|address| self.reachable(PeerAddress::Udp(address)))
+                    .take(MOST_ADDRESSES)
+                    .collect();
                 // When the name service is out of reach, the peer may well be where it was.
                 if !found.is_empty() {
                     self.hub().resolved(dial, found);
@@ -219,63 +275,8 @@ impl Links {
             if name.parse::<SocketAddr>().is_ok() {
                 return;
             }
+            #[expect(clippy::disallowed_methods, reason = "a sleep only puts off the next try")]
             tokio::time::sleep(RESOLVE_GAP).await;
         }
-    }
-
-    /// The form in which our socket can use an address, if it can.
-    fn reachable(&self, address: SocketAddr) -> Option<SocketAddr> {
-        match (self.0.address, address) {
-            (SocketAddr::V4(_), SocketAddr::V6(_)) => None,
-            (SocketAddr::V6(_), SocketAddr::V4(v4)) => Some((v4.ip().to_ipv6_mapped(), v4.port()).into()),
-            _ => Some(address),
-        }
-    }
-}
-
-async fn sleep_until(deadline: Option<Instant>) {
-    match deadline {
-        Some(deadline) => tokio::time::sleep_until(deadline.into()).await,
-        None => std::future::pending().await,
-    }
-}
-
-/// A UDP socket that knows which of our addresses each datagram came to.
-pub struct Socket {
-    address: SocketAddr,
-    udp: UdpSocket,
-    state: UdpSocketState,
-}
-
-impl Socket {
-    /// Must be called inside a tokio runtime.
-    pub fn bind(address: SocketAddr) -> Result<Self, Error> {
-        Self::open(address).map_err(|error| Error::Listen(address, error))
-    }
-
-    /// The address that it is bound to.
-    pub fn address(&self) -> SocketAddr {
-        self.address
-    }
-
-    fn open(address: SocketAddr) -> io::Result<Self> {
-        let udp = std::net::UdpSocket::bind(address)?;
-        let state = UdpSocketState::new((&udp).into())?;
-        // A smaller buffer only costs speed.
-        let _ = state.set_recv_buffer_size((&udp).into(), SOCKET_BYTES);
-        Ok(Self { address: udp.local_addr()?, udp: UdpSocket::from_std(udp)?, state })
-    }
-
-    fn receive(&self, buffer: &mut [u8]) -> io::Result<RecvMeta> {
-        let mut meta = [RecvMeta::default()];
-        let read = || self.state.recv((&self.udp).into(), &mut [IoSliceMut::new(buffer)], &mut meta);
-        self.udp.try_io(Interest::READABLE, read)?;
-        Ok(meta[0])
-    }
-
-    fn send(&self, route: Route, contents: &[u8]) -> io::Result<()> {
-        let transmit =
-            Transmit { destination: route.remote, ecn: None, contents, segment_size: None, src_ip: route.local };
-        self.state.try_send((&self.udp).into(), &transmit)
     }
 }

@@ -159,7 +159,7 @@ pub fn lock(path: &Path) -> Result<fs::File, BadFile> {
     at(path, || {
         loop {
             let file = fs::File::open(path)?;
-            file.lock()?;
+            rustix::fs::flock(&file, rustix::fs::FlockOperation::LockExclusive)?;
             // The last holder may have replaced the file.
             if file.metadata()?.ino() == fs::metadata(path)?.ino() {
                 return Ok(file);

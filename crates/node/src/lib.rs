@@ -2,6 +2,7 @@
 //!
 //! [`Node`] hosts a [`kestrel_phone::Phone`] as a process. It adds key files, a UDP socket, discovery, signals and the
 //! HTTP API. A gateway is a node that dials the ledger.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod api;
 pub mod files;

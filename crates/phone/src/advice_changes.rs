@@ -61,11 +61,11 @@ impl AdviceChanges {
     }
 
     /// Looks at some payments again, unless it has just done so.
-    pub fn look(&mut self, view: &View<'_>) {
-        if self.looked_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
+    pub fn look(&mut self, view: &View<'_>, now: Instant) {
+        if self.looked_at.is_some_and(|at| now < at + LOOK_EVERY) {
             return;
         }
-        self.looked_at = Some(Instant::now());
+        self.looked_at = Some(now);
         let history = view.history();
         let is_incoming = |number: &u32| history.entries()[number].direction == Direction::In;
         let latest = history.before(History::END).map(|(number, _)| number).filter(is_incoming).take(AT_ONCE);

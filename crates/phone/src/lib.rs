@@ -1,7 +1,7 @@
 //! A running Kestrel device, for a program to embed.
 //!
 //! [`Phone`]'s calls hold every rule about what may be shown and when. A client only presents their answers: the HTTP
-//! API is one such client, and an app would be another.
+//! API is one such client, and an app would be another. `docs/mobile.md` shows how to embed it.
 //!
 //! | Module | Holds |
 //! |---|---|
@@ -9,15 +9,19 @@
 //! | `calls` | the calls, one file for each subject |
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
 //! | `error`, `text` | why a call has no answer, and how answers are written as JSON |
-//! | `driver` | the device's thread |
+//! | `peers` | the peers that the host finds and loses, and its radio's datagrams |
+//! | `driver`, `awake` | the device's thread, and measuring work |
 //! | `gate`, `restore` | who may link to this device |
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod advice_changes;
 pub mod atomic_file;
+mod awake;
 mod calls;
 mod driver;
 mod error;
 mod gate;
+mod peers;
 mod restore;
 mod start;
 mod text;
@@ -35,6 +39,12 @@ pub use calls::till::{Arrival, OpenRequest};
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;
 pub use gate::VERSIONS;
+pub use kestrel_lattice::{Address, Amount, BlockId, Enrolment, Network, SecretKey, Verdict};
+pub use kestrel_link::{Alarm, Clock, PeerAddress, Radio, RadioId, Socket, SystemClock, Transports};
+pub use kestrel_wallet::history::{Advice, Direction, Stage};
+pub use kestrel_wallet::provenance::Origin;
+pub use kestrel_wallet::{Check, Identity, Refusal, Unsaved};
+pub use peers::{PeerError, Peers};
 pub use restore::fetch_voucher;
 pub use start::{Config, Recovered, Running, StartError};
 pub use text::{DIRECTIONS, STAGES, Text};

@@ -94,7 +94,7 @@ pub fn fetch_voucher(
                 }
             }
         };
-        let voucher = tokio::time::timeout(patience, asking).await.ok().flatten();
+        let voucher = crate::awake::timeout(patience, asking).await.flatten();
         links.shutdown().await;
         Ok(voucher)
     })

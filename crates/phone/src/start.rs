@@ -2,16 +2,17 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use kestrel_device::Device;
 use kestrel_lattice::{Network, NodeCertificate};
-use kestrel_link::{Links, Socket};
+use kestrel_link::{Clock, Links, SystemClock, Transports};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
 
 use crate::restore::Returning;
-use crate::{Phone, driver, gate};
+use crate::{Peers, Phone, driver, gate};
 
 /// What a device starts from.
 #[derive(Clone)]
@@ -28,6 +29,16 @@ pub struct Config {
     pub light: bool,
     /// The sizes at which the protocol and the store change their ways.
     pub sizes: kestrel_sync::Config,
+    /// The clock of the device and its links.
+    pub clock: Arc<dyn Clock>,
+}
+
+impl Config {
+    /// A light wallet on the system's clock.
+    pub fn new(network: Network, identity: Identity, data: PathBuf) -> Self {
+        let (sizes, clock) = (kestrel_sync::Config::DEFAULT, Arc::new(SystemClock));
+        Self { network, identity, certificate: None, data, light: true, sizes, clock }
+    }
 }
 
 /// Why a device could not start.
@@ -90,21 +101,22 @@ impl Recovered {
     }
 
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
-    pub fn start(self, socket: Socket) -> Result<Running, StartError> {
-        let Self { device, config: Config { network, identity, data, sizes, .. } } = self;
+    pub fn start(self, transports: Transports) -> Result<Running, StartError> {
+        let Self { device, config: Config { network, identity, data, sizes, clock, .. } } = self;
         let owner = identity.address();
         let (returning, look_ups) = Returning::new();
         let gate = gate::Enrolled { network, identity, returning, versions: gate::versions(&sizes) };
-        let (links, events) = Links::start_on(socket, gate)?;
-        let (handle, thread) = driver::spawn(device, links.clone(), events)?;
+        let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
+        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone())?;
         tokio::spawn(look_ups.run(handle.clone()));
-        Ok(Running { phone: Phone::new(handle, &data, owner), links, thread })
+        Ok(Running { phone: Phone::new(handle, clock, &data, owner), peers: Peers::new(links.clone()), links, thread })
     }
 }
 
 /// A device that is running.
 pub struct Running {
     phone: Phone,
+    peers: Peers,
     links: Links,
     thread: JoinHandle<io::Result<()>>,
 }
@@ -115,7 +127,12 @@ impl Running {
         &self.phone
     }
 
-    /// Its links, by which the host adds and removes peers.
+    /// Where the host reports peers and its radio's datagrams.
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    /// Its links, for a host that dials by name or runs its own discovery.
     pub fn links(&self) -> &Links {
         &self.links
     }
@@ -123,7 +140,7 @@ impl Running {
     /// Says goodbye to the peers, makes everything durable and unlocks the folder. If a failure of the disk has stopped
     /// the device already, this returns it.
     pub async fn stop(self) -> io::Result<()> {
-        let Self { phone, links, thread } = self;
+        let Self { phone, links, thread, .. } = self;
         phone.handle().stop();
         links.shutdown().await;
         tokio::task::spawn_blocking(|| thread.join().expect("a panic on the device's thread is a bug")).await?

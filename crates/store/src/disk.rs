@@ -47,6 +47,11 @@ pub trait File {
     /// It will only be read from now on, and need not count against the system's limit on open files.
     fn close(&mut self) {}
 
+    /// The most that one bad sector makes unreadable. Newer phones have pages of 16 KB.
+    fn page_size(&self) -> usize {
+        4096
+    }
+
     /// Makes all of it durable. After an error nothing is known about what is, so the caller must stop.
     fn sync(&mut self) -> io::Result<()>;
 }

@@ -1,11 +1,13 @@
 //! The real disk.
 
-use std::fs::{self, TryLockError};
+use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use memmap2::{Mmap, MmapOptions};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 
 use crate::{BundleFolder, Disk, Error, File};
 
@@ -25,10 +27,10 @@ impl Folder {
     /// Locks a folder that exists.
     pub fn lock(path: &Path) -> Result<Self, Error> {
         let directory = fs::File::open(path)?;
-        match directory.try_lock() {
+        match flock(&directory, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => Ok(Self { path: path.into(), directory }),
-            Err(TryLockError::WouldBlock) => Err(Error::InUse),
-            Err(TryLockError::Error(error)) => Err(error.into()),
+            Err(Errno::WOULDBLOCK) => Err(Error::InUse),
+            Err(error) => Err(Error::Disk(error.into())),
         }
     }
 
@@ -48,7 +50,7 @@ impl Folder {
 impl Drop for Folder {
     /// Closing the directory would not be enough: a child that another thread has just forked shares the lock until its exec.
     fn drop(&mut self) {
-        _ = self.directory.unlock();
+        _ = flock(&self.directory, FlockOperation::Unlock);
     }
 }
 
@@ -173,7 +175,14 @@ impl File for MappedFile {
     }
 
     fn close(&mut self) {
-        self.file = None;
+        // It will not grow, and a 32-bit process has no addresses to spare for a month of files. The old map works too.
+        if let Some(Ok(map)) = self.file.take().map(|file| map_exactly(&file, self.len)) {
+            self.map = map;
+        }
+    }
+
+    fn page_size(&self) -> usize {
+        rustix::param::page_size()
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -211,9 +220,13 @@ fn copy_if_unreadable(file: &fs::File, map: &Mmap, len: usize) -> io::Result<Opt
 }
 
 /// Maps well past the end, which costs only address space, so that appends seldom need a new map.
-#[allow(unsafe_code)]
 fn map(file: &fs::File, len: usize) -> io::Result<Mmap> {
+    map_exactly(file, len.saturating_mul(4).max(16 << 20))
+}
+
+#[allow(unsafe_code)]
+fn map_exactly(file: &fs::File, len: usize) -> io::Result<Mmap> {
     // SAFETY: the folder's lock keeps other processes of ours out. This one changes the file only through
     // `&mut MappedFile`, while nothing is borrowed from the map, and never reads past the file's end.
-    unsafe { MmapOptions::new().len(len.saturating_mul(4).max(16 << 20)).map(file) }
+    unsafe { MmapOptions::new().len(len).map(file) }
 }

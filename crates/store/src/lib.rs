@@ -3,6 +3,7 @@
 //! The [`Log`] holds every block, and is the lattice's block store; peers can replace any of it. The [`Compactor`]
 //! turns its older segments into a compact archive. The [`WalletLog`] holds what only this wallet knows, in
 //! triplicate. All of them reach their files through a [`Disk`]. `docs/disk-format.md` describes the files.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod archive;
 #[cfg(feature = "folder")]

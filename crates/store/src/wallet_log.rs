@@ -24,8 +24,6 @@ const MARK: [u8; 2] = [0xd1, 0x58];
 const UNVERSIONED_MARK: [u8; 2] = [0xd1, 0xa7];
 /// Two bits can flip between one start and the next, and a lost entry would let its key pay again.
 const COPIES: usize = 3;
-/// The most that one bad sector makes unreadable.
-const PAGE: usize = 4096;
 /// Most of the file is zeros, which reading passes over so many at a time.
 const PADDING: [u8; 64] = [0; 64];
 
@@ -81,7 +79,7 @@ impl<F: File> WalletLog<F> {
             let spare = len + spares.len()..len + spares.len() + frame.len();
             spares.extend(frame.repeat(COPIES.saturating_sub(copies.len())));
             let first = copies.first().cloned().unwrap_or(spare);
-            if !copies.iter().any(|copy| copy.start >= first.end + PAGE) {
+            if !copies.iter().any(|copy| copy.start >= first.end + file.page_size()) {
                 on_one_page.push(first);
             }
             entries.push(record.entry);
@@ -132,7 +130,7 @@ impl<F: File> WalletLog<F> {
     fn copy_to_later_page(&mut self) {
         let Some(end) = self.on_one_page.iter().map(|copy| copy.end).max() else { return };
         let bytes = self.file.bytes();
-        let mut tail = vec![0; (end + PAGE).saturating_sub(bytes.len())];
+        let mut tail = vec![0; (end + self.file.page_size()).saturating_sub(bytes.len())];
         for copy in &self.on_one_page {
             tail.extend(&bytes[copy.clone()]);
         }

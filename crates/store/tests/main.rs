@@ -3,4 +3,5 @@
 
 mod archive;
 mod flips;
+mod phones;
 mod recovery;

@@ -2,6 +2,7 @@
 //!
 //! A node takes a block only if it holds the one before it in its account. So each account is a tree that goes back
 //! to its `open`, and its heads say all there is to say about it.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod budget;
 pub mod bundle;

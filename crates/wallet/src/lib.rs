@@ -16,6 +16,7 @@
 //! | [`full`] | How does a full node's lattice look as a [`View`]? |
 //!
 //! Nothing here touches a socket, a file, a clock or a thread.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod claims;
 pub mod full;

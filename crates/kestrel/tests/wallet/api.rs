@@ -136,6 +136,11 @@ fn the_description_is_true() {
         api.get(path, status);
     }
     api.get(&format!("accounts/{stall}"), 200);
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let peer = silent.local_addr().unwrap();
+    assert_eq!(api.check(api.request(&format!("put /v1/peers/{peer}")), 200)["peers"], json!([peer]));
+    assert_eq!(api.check(api.request(&format!("delete /v1/peers/{peer}")), 200)["peers"], json!([]));
+    api.check(api.request("put /v1/peers/nowhere"), 422);
     assert_eq!(api.get("payees", 200)[0]["with"], stall);
     assert_eq!(api.get(&format!("payees/{stall}"), 200)["complete"], true);
     let next = api.get("history?limit=1", 200)["next"].as_str().unwrap().to_owned();

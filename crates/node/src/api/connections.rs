@@ -41,6 +41,7 @@ pub async fn serve(listener: TcpListener, routes: Router, token: Arc<Token>) -> 
         }
         match accepted {
             Ok((stream, _)) => strangers.push_back(Connection::start(stream, routes.clone(), token.clone())),
+            #[expect(clippy::disallowed_methods, reason = "a sleep only puts off the next try")]
             Err(_) => tokio::time::sleep(PAUSE_AFTER_ERROR).await,
         }
         // The owner's request must be read before a burst of later connections makes hers the oldest.

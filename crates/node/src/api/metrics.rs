@@ -30,6 +30,7 @@ pub fn measure(calls: OpenApiRouter, handle: Handle) -> Site {
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "a call is not slow because the phone slept")]
 async fn time(State(timings): State<Timings>, route: MatchedPath, request: Request, next: Next) -> Response {
     let began = Instant::now();
     let response = next.run(request).await;

@@ -7,6 +7,7 @@ mod describe;
 mod guard;
 mod metrics;
 mod payments;
+mod peers;
 mod problem;
 mod reports;
 mod token;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use kestrel_phone::Phone;
+use kestrel_phone::{Peers, Phone};
 pub use kestrel_phone::{await_witness, hash_of_key, minute};
 pub use problem::Problem;
 pub use token::Token;
@@ -62,12 +63,13 @@ impl Site {
 }
 
 /// What every node answers.
-pub(crate) fn of_node(phone: &Phone) -> Site {
+pub(crate) fn of_node(phone: &Phone, peers: &Peers) -> Site {
+    let peers = OpenApiRouter::new().routes(routes!(peers::add, peers::remove)).with_state(peers.clone());
     let calls = OpenApiRouter::new()
         .routes(routes!(reports::status))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
         .routes(routes!(payments::find_order))
         .routes(routes!(payments::look_up));
-    metrics::measure(calls.with_state(phone.clone()), phone.handle().clone())
+    metrics::measure(calls.with_state(phone.clone()).merge(peers), phone.handle().clone())
 }

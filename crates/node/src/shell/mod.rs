@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kestrel_lattice::{Network, NodeCertificate};
-use kestrel_link::Socket;
+use kestrel_link::{Socket, Transports};
 use kestrel_phone::{Config, Handle, Phone, Recovered, Running, StartError};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
@@ -97,7 +97,8 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
-        let mut recovered = Recovered::open(Config { network, identity, certificate, data, light, sizes })?;
+        let mut recovered =
+            Recovered::open(Config { certificate, light, sizes, ..Config::new(network, identity, data) })?;
         check(recovered.device()).map_err(Error::Refused)?;
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
@@ -109,18 +110,15 @@ impl Node {
         let listener =
             runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
         let udp = Socket::bind(config.listen)?;
-        let nearby = if config.discover {
-            Some(Nearby::start(&config.network, &identity.address(), udp.address())?)
-        } else {
-            None
-        };
+        let nearby =
+            if config.discover { Some(Nearby::start(&config.network, &identity.key, udp.address())?) } else { None };
         // This comes late, so that a start that fails keeps the marker. A full node removes it too, since it will sign.
         if let Some(key_file) = &config.key_file
             && unused_key::take(key_file)?
         {
             recovered.declare_new_key()?;
         }
-        let running = recovered.start(udp)?;
+        let running = recovered.start(Transports { udp: Some(udp), radio: None })?;
         config.dial.iter().for_each(|address| _ = running.links().dial(address.clone()));
         if let Some(nearby) = nearby {
             runtime.spawn(nearby.run(running.links().clone()));
@@ -144,7 +142,7 @@ impl Node {
         let stopped = runtime.block_on(async {
             let phone = running.phone();
             tokio::select! {
-                served = api::of_node(phone).merge(more).serve(listener, token) => served?,
+                served = api::of_node(phone, running.peers()).merge(more).serve(listener, token) => served?,
                 () = phone.handle().stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}

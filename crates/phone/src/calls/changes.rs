@@ -40,9 +40,10 @@ pub struct Change {
 impl Phone {
     /// What has changed since the call that gave this cursor.
     pub async fn changes(&self, cursor: Option<String>) -> Result<Changes, Error> {
-        let (run, advice) = (self.run, self.advice.clone());
+        let (run, advice, clock) = (self.run, self.advice.clone(), self.clock.clone());
         self.look(move |view| {
             let mut advice = advice.lock().expect("a panic ends the process");
+            advice.look(&view, clock.now());
             Changes::since(&view, run, &mut advice, cursor.as_deref().unwrap_or_default())
         })
         .await
@@ -61,7 +62,6 @@ impl Changes {
         let history = format!("{run:x}-{kind}{stores}-{void}-{compared}-{}-", wallet.equivocation);
         let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
 
-        advice.look(view);
         let changed = since.and_then(|since| changed_since(view, advice, since));
         let cursor = format!("{history}{version}-{}", advice.version());
         Self { cursor, reset: changed.is_none(), wallet, changed: changed.unwrap_or_default() }

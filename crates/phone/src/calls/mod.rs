@@ -20,13 +20,14 @@ use limit::LimitFile;
 
 use crate::advice_changes::AdviceChanges;
 use crate::view::View;
-use crate::{Error, Handle, Summary};
+use crate::{Clock, Error, Handle, Summary};
 
 /// The calls of a running device. It is cheap to clone, and any thread may use it.
 #[derive(Clone)]
 pub struct Phone {
     owner: Address,
     handle: Handle,
+    clock: Arc<dyn Clock>,
     started_minute: u32,
     /// Tells this run of the device from every other.
     run: u64,
@@ -35,11 +36,12 @@ pub struct Phone {
 }
 
 impl Phone {
-    pub(crate) fn new(handle: Handle, data: &Path, owner: Address) -> Self {
+    pub(crate) fn new(handle: Handle, clock: Arc<dyn Clock>, data: &Path, owner: Address) -> Self {
         Self {
             owner,
             handle,
-            started_minute: pay::minute(),
+            started_minute: pay::minute_of(&*clock),
+            clock,
             run: rand::random(),
             limit: Arc::new(LimitFile::read(data.join(format!("limit-{owner}")))),
             advice: Arc::default(),

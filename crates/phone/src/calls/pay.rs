@@ -1,6 +1,6 @@
 //! Making a payment, and asking how one stands.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use kestrel_device::{Device, Lookup};
 use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
@@ -10,8 +10,9 @@ use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::awake::{self, Stopwatch};
 use crate::text::text;
-use crate::{Error, Phone, await_witness};
+use crate::{Clock, Error, Phone, SystemClock, await_witness};
 
 /// A call waits this long for a light wallet to get another device's answer,
 pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
@@ -73,11 +74,11 @@ impl Phone {
             let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
             Ok((id, payment, payee_unchecked(device, &order)))
         };
-        let began = Instant::now();
+        let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
             match self.handle.with(pay).await? {
                 Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_ANSWER => {
-                    tokio::time::sleep(ASK_AGAIN).await
+                    awake::sleep(ASK_AGAIN).await
                 }
                 paid => break paid?,
             }
@@ -126,25 +127,27 @@ impl Phone {
             let lookup = if device.payment(&id).is_some() { None } else { Some(device.look_up_payment(&id)) };
             (lookup, device.has_compared() && device.route().is_some())
         };
-        let began = Instant::now();
+        let began = Stopwatch::start();
         loop {
             match self.handle.with(look).await? {
-                (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_ANSWER => {
-                    tokio::time::sleep(ASK_AGAIN).await
-                }
+                (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_ANSWER => awake::sleep(ASK_AGAIN).await,
                 (lookup, _) => return Ok(lookup),
             }
         }
     }
 
     fn dated(&self, Order { key, to, amount, .. }: Order<'_>) -> kestrel_wallet::Order {
-        kestrel_wallet::Order { request: hash_of_key(key), to, amount, minute: minute() }
+        kestrel_wallet::Order { request: hash_of_key(key), to, amount, minute: minute_of(&*self.clock) }
     }
 }
 
-/// This device's clock, in minutes since 1970.
+/// The system's time of day, in minutes since 1970.
 pub fn minute() -> u32 {
-    let minutes = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / 60);
+    minute_of(&SystemClock)
+}
+
+pub(crate) fn minute_of(clock: &dyn Clock) -> u32 {
+    let minutes = clock.calendar().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs() / 60);
     u32::try_from(minutes).unwrap_or(u32::MAX)
 }
 

@@ -1,7 +1,5 @@
 //! What the owner must know before she pays somebody. She may sign long before her wallet can list its history.
 
-use std::time::Instant;
-
 use kestrel_lattice::{Address, BlockId};
 use kestrel_wallet::Refusal;
 use kestrel_wallet::history::{Direction, History, Stage};
@@ -9,6 +7,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::pay::{ASK_AGAIN, WAIT_FOR_ANSWER};
+use crate::awake::{self, Stopwatch};
 use crate::text::{optional_text, text};
 use crate::{Error, Phone};
 
@@ -54,14 +53,14 @@ pub struct PayeeCheck {
 impl Phone {
     /// Checks that a payee is enrolled. A light wallet asks a certified node, and waits up to 2 s for the answer.
     pub async fn check_payee(&self, payee: Address) -> Result<PayeeCheck, Error> {
-        let began = Instant::now();
+        let began = Stopwatch::start();
         loop {
             let look_up = self.handle.with(move |device| {
                 (device.look_up_payee(payee), device.is_payee_checked(&payee), device.is_look_up_stalled(&payee))
             });
             match look_up.await? {
                 (Some(false), ..) => return Err(Refusal::UnknownPayee.into()),
-                (None, false, _) if began.elapsed() < WAIT_FOR_ANSWER => tokio::time::sleep(ASK_AGAIN).await,
+                (None, false, _) if began.elapsed() < WAIT_FOR_ANSWER => awake::sleep(ASK_AGAIN).await,
                 (None, false, true) => return Err(Refusal::NotReady.into()),
                 (may_pay, is_enrolled, _) => return Ok(PayeeCheck { is_enrolled, is_asking: may_pay.is_none() }),
             }

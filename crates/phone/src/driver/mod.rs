@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_device::{Action, Device, Lane, Message};
 use kestrel_lattice::{BlockId, PublicKey};
-use kestrel_link::{Event, Events, LinkId, Links};
+use kestrel_link::{Clock, Event, Events, LinkId, Links};
 use kestrel_store::Folder;
 use kestrel_sync::Peer;
 use kestrel_sync::session::{Finished, Job};
@@ -18,6 +18,8 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
+use crate::awake::{self, Stopwatch};
+use crate::calls::pay::minute_of;
 
 /// While checkpoints flow, routine messages lie in the inbox for up to this long.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -83,7 +85,7 @@ impl Handle {
 
 /// Waits a short while for a payment to be saved. Take `saved` from [`Handle::saved`] before it is signed.
 pub async fn await_witness(mut saved: broadcast::Receiver<BlockId>, id: BlockId) {
-    _ = tokio::time::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
+    awake::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
 }
 
 fn call<T: Send + 'static>(
@@ -101,16 +103,26 @@ pub fn spawn(
     device: Device<Folder>,
     links: Links,
     events: Events<PublicKey>,
+    clock: Arc<dyn Clock>,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
     let inbox = Inbox::start(events);
-    let driver =
-        Driver { device, links, inbox, queue: FairQueue::new(), calls: incoming, saved, stop, started: Instant::now() };
+    let driver = Driver {
+        device,
+        links,
+        inbox,
+        queue: FairQueue::new(),
+        calls: incoming,
+        saved,
+        stop,
+        started: clock.now(),
+        clock,
+    };
     let thread = std::thread::Builder::new()
         .name("device".into())
-        .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
+        .spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(driver.run()))?;
     Ok((handle, thread))
 }
 
@@ -123,6 +135,7 @@ struct Driver {
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
     started: Instant,
+    clock: Arc<dyn Clock>,
 }
 
 /// What ended a sleep.
@@ -135,12 +148,13 @@ enum Woken {
 
 impl Driver {
     async fn run(mut self) -> io::Result<()> {
+        let mut alarm = self.clock.alarm()?;
         // The device bounds how many jobs are out.
         let (finish, mut finished) = mpsc::unbounded_channel();
         loop {
-            let (now, is_patient) = (self.started.elapsed(), self.device.is_fed());
+            let (now, is_patient) = (self.uptime(), self.device.is_fed());
             let wake_at = [self.device.wake_at(), self.queue.wake_at(now), is_patient.then_some(now + PATIENCE)];
-            let sleep = wake_at.into_iter().flatten().min().map_or(Duration::MAX, |at| at.saturating_sub(now));
+            let sleep = wake_at.into_iter().flatten().min().map(|at| at.saturating_sub(now));
             let woken = tokio::select! {
                 biased;
                 () = self.stop.notified() => return self.device.close(),
@@ -148,10 +162,10 @@ impl Driver {
                 Some(call) = self.calls.recv() => Woken::Call(call),
                 Some(event) = self.inbox.next(is_patient) => Woken::Link(event),
                 () = std::future::ready(()), if self.queue.has_one(now) => Woken::Timer,
-                () = tokio::time::sleep(sleep) => Woken::Timer,
+                () = alarm.sleep_for(sleep) => Woken::Timer,
             };
-            self.device.set_time(self.started.elapsed());
-            self.device.set_minute(crate::minute());
+            self.device.set_time(self.uptime());
+            self.device.set_minute(minute_of(&*self.clock));
             let mut replies = Vec::new();
             match woken {
                 Woken::Job(finished) => self.device.finish(finished),
@@ -159,11 +173,11 @@ impl Driver {
                 Woken::Link(event) => self.hear(event),
                 Woken::Timer => {}
             }
-            let began = Instant::now();
+            let began = Stopwatch::start();
             while began.elapsed() < BATCH {
                 self.inbox.take().into_iter().for_each(|event| self.hear(event));
                 let call = self.calls.try_recv().ok();
-                if call.is_none() && !self.queue.has_one(self.started.elapsed()) {
+                if call.is_none() && !self.queue.has_one(self.uptime()) {
                     break;
                 }
                 replies.extend(call.map(|call| call(&mut self.device)));
@@ -172,7 +186,7 @@ impl Driver {
             if !replies.is_empty() {
                 self.device.keep_final();
             }
-            let actions = self.device.flush(self.started.elapsed())?;
+            let actions = self.device.flush(self.uptime())?;
             self.act(actions);
             replies.into_iter().for_each(|reply| reply());
             for job in self.device.take_jobs() {
@@ -180,6 +194,10 @@ impl Driver {
                 std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;
             }
         }
+    }
+
+    fn uptime(&self) -> Duration {
+        self.clock.now() - self.started
     }
 
     fn hear(&mut self, event: Event<PublicKey>) {
@@ -199,10 +217,11 @@ impl Driver {
     }
 
     fn take_turn(&mut self) {
-        self.queue.serve(self.started.elapsed(), |(link, message)| {
-            let began = Instant::now();
+        let now = self.uptime();
+        self.queue.serve(now, |(link, message)| {
+            let began = Stopwatch::start();
             match message {
-                Some(bytes) => self.device.receive(Peer(link.0), &bytes, began - self.started),
+                Some(bytes) => self.device.receive(Peer(link.0), &bytes, now),
                 None => self.device.link_down(Peer(link.0)),
             }
             began.elapsed()

@@ -24,6 +24,8 @@ struct Phone {
 
 pub struct Choice {
     own: String,
+    /// Our name of the day before, whose announcement may still be about.
+    former: Option<String>,
     candidates: Vec<Phone>,
     /// Each dial's phone, and when it was chosen or last linked.
     dials: [Option<(Phone, Duration)>; DIALS],
@@ -31,12 +33,20 @@ pub struct Choice {
 
 impl Choice {
     pub fn new(own: String) -> Self {
-        Self { own, candidates: Vec::new(), dials: Default::default() }
+        Self { own, former: None, candidates: Vec::new(), dials: Default::default() }
+    }
+
+    /// We go by a new name from now on. Links that are up stay up.
+    pub fn rename(&mut self, own: String) {
+        self.former = Some(std::mem::replace(&mut self.own, own));
+        self.candidates.clear();
     }
 
     /// Takes an announcement from anybody.
     pub fn hear(&mut self, name: &str, mut addresses: Vec<SocketAddr>, rng: &mut impl Rng) {
-        if name < self.own.as_str() || name.starts_with(&self.own) {
+        let is_ours =
+            name.starts_with(&self.own) || self.former.as_ref().is_some_and(|former| name.starts_with(former));
+        if name < self.own.as_str() || is_ours {
             return;
         }
         addresses.truncate(MOST_ADDRESSES);
@@ -112,6 +122,16 @@ mod tests {
             );
         }
         assert_eq!(reached.len(), 250);
+    }
+
+    #[test]
+    fn a_renamed_phone_keeps_its_links_and_does_not_dial_its_former_name() {
+        let (rng, choice) = (&mut StdRng::seed_from_u64(1), &mut Choice::new(name(5)));
+        announce(choice, 6, rng);
+        aims(choice, 0, [false; DIALS], rng);
+        choice.rename(name(1));
+        [5, 3].into_iter().for_each(|phone| announce(choice, phone, rng));
+        assert_eq!(aims(choice, 60, [true, false, false], rng), [6, 3]);
     }
 
     #[test]

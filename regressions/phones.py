@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""What a phone does to a process, and a server does not: it sleeps, and it forbids some system calls."""
+
+import contextlib
+import json
+import re
+import signal
+import struct
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+from rigs.cases import case, main
+from rigs.waiting import poll
+from rigs.world import GRANT, rig, running, told
+
+
+def sleep(phone, seconds, stops_clock):
+    """SIGSTOP. With `stops_clock` the monotonic clock stands still meanwhile, as it does while a phone is suspended."""
+    phone.process.send_signal(signal.SIGSTOP)
+    time.sleep(seconds + 0.2)
+    if stops_clock:
+        with open(phone.clock, "r+b") as file:
+            every_clock, calendar = struct.unpack("qq", file.read())
+            file.seek(0)
+            file.write(struct.pack("qq", every_clock - seconds, calendar + seconds))
+    phone.process.send_signal(signal.SIGCONT)
+
+
+def restart_as_on_android(mesh, phone):
+    subprocess.run(["cc", Path(__file__).parent / "rigs" / "android.c", "-o", mesh.folder / "android"], check=True)
+    phone.binary.write_text(phone.binary.read_text().replace(" exec ", f' exec "{mesh.folder}/android" '))
+    phone.restart()
+
+
+@case
+def waking_stall_accepts_spent_money(binary, trigger):
+    """A stall with its page open sleeps for 30 s, and is shown spent money as it wakes. Its relay's route returns 7 s
+    later. In the control the process is only stopped, so its clock runs on."""
+    with running(binary, "r-G s-r w-G c-G c-w c-s") as mesh:
+        stall, cheat, gateway = mesh["s c G"]
+        mesh.cut("w-G c-w c-s")
+        cheat.back_up()
+        gateway.see_final(cheat.pay(gateway, GRANT))
+        cheat.kill()
+        mesh.cut("c-G")
+        time.sleep(12)
+        mesh.heal("c-w")
+        cheat.restart("old")
+        send = cheat.pay(stall, 500)
+        mesh.cut("c-w")
+        for _ in range(10):
+            stall.status()
+            time.sleep(0.3)
+
+        mesh.cut("s-r r-G")
+        sleep(stall, 30, stops_clock=trigger)
+        mesh.heal("s-r c-s")
+        woke, seen = time.monotonic(), {}
+        while (now := time.monotonic() - woke) < 90 and "refuse" not in seen:
+            mesh.cut("r-G", up=now >= 7)
+            if advice := stall.entry(send).get("advice"):
+                seen.setdefault(advice, round(now, 1))
+            time.sleep(0.1)
+        assert "refuse" in seen, f"the stall never learnt that the money was spent: {seen}"
+        return "accept" not in seen, f"the advice, by seconds after waking: {seen}"
+
+
+@case
+def napping_stall_never_ends_a_check(binary, trigger):
+    """A stall wakes to find itself cut off, and is paid honestly. It then runs for 4 s in every 10. In the control it
+    stays awake."""
+    with running(binary, "s-G b-s") as mesh:
+        stall, buyer = mesh["s b"]
+        stall.see_final(buyer.pay(stall, 1))
+        mesh.cut("s-G")
+        sleep(stall, 15, stops_clock=True)
+        send, began = buyer.pay(stall, 500), time.monotonic()
+        for _ in range(13):
+            entry = poll(lambda: stall.entry(send), lambda entry: entry.get("advice") == "accept", 4)
+            if entry.get("advice") == "accept":
+                break
+            if trigger:
+                sleep(stall, 6, stops_clock=True)
+        assert entry, f"the stall does not list the payment: {stall.ask(f'history/{send}')}"
+        return entry.get("advice") == "accept", f"after {time.monotonic() - began:.0f} s the advice is {told(entry)}"
+
+
+@case
+def scanning_a_code_kills_the_node_on_android(binary, trigger):
+    """A wallet scans its own request."""
+    with running(binary, "s-G") as mesh:
+        (stall,) = mesh["s"]
+        if trigger:
+            restart_as_on_android(mesh, stall)
+        code = stall.call("request?amount=250")
+        dark = {(int(x), int(y)) for x, y in re.findall(r"M(\d+) (\d+)", code["path"])}
+        modules = [pixel // 4 - 4 for pixel in range(4 * (code["size"] + 8))]
+        picture = bytes(0 if (x, y) in dark else 255 for y in modules for x in modules)
+        url = f"http://{rig.HOST}:{stall.api_port}/v1/request/scan?width={len(modules)}"
+        headers = {"Authorization": f"Bearer {(stall.data / 'api-token').read_text()}"}
+        text = None
+        with contextlib.suppress(OSError):
+            text = json.load(rig.HTTP.open(urllib.request.Request(url, picture, headers), timeout=30))["text"]
+        return text == code["text"], f"it read {text}, and the node {'runs' if stall.status() else 'has died'}"
+
+
+@case
+def discovery_fails_silently_on_android(binary, trigger):
+    """A wallet that may not list its network interfaces must say so, and its app must be able to name a peer."""
+    with running(binary, "a-G b-G") as mesh:
+        a, b = mesh["a b"]
+        mesh.cut("a-G")
+        a.flags.append("--discover")
+        if trigger:
+            restart_as_on_android(mesh, a)
+        else:
+            a.restart()
+        has_warned = "no phones will be found nearby" in Path(f"{a.data}.log").read_text()
+        if not trigger:
+            return not has_warned, f"warned={has_warned}"
+
+        def has_peers(count, method):
+            status, _ = a.ask(f"peers/{rig.HOST}:{b.port}", method=method)
+            return status == 200 and poll(lambda: a.status()["peers"] == count, bool, 30)
+
+        follows = has_warned and has_peers(1, "PUT") and has_peers(0, "DELETE")
+        return follows, f"warned={has_warned}, and a peer could be added and removed={follows}"
+
+
+if __name__ == "__main__":
+    main()
