@@ -216,7 +216,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
 
     /// Ends a segment that has grown too long at its last block with a proof where it `may_end`, and moves the rest to a new one.
     fn split_segment(&mut self, number: usize, may_end: impl Fn(Ref) -> bool) {
-        let Copied { named, heirs, entries: segment_of, segments, has_many_heads, .. } = self.copied;
+        let Copied { named, heirs, entries: segment_of, segments, .. } = self.copied;
         let (Stretch { first, last, len }, blocks) = (segments[number], &self.missing.blocks);
         let heir = |index: &usize| Some(heirs[*index] as usize).filter(|heir| *heir != NONE as usize);
         let chain: Vec<usize> = std::iter::successors(Some(first), heir).take(len as usize + 1).collect();
@@ -227,7 +227,6 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         chain[end + 1..].iter().for_each(|index| segment_of[*index] = segments.len() as u32);
         segments[number] = Stretch { first, last: chain[end], len: end as u32 + 1 };
         segments.push(Stretch { first: chain[end + 1], last, len: len - 1 - end as u32 });
-        has_many_heads.insert(self.lattice.record(blocks[first]).account, true);
     }
 
     fn name_owner(&mut self, segment: usize) {
@@ -313,7 +312,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
                 other => self.copied.contents.checkpoints[checkpoint as usize].other_heads.push(other),
             }
         }
-        let Copied { entries, segments, heads, proofs, contents, .. } = self.copied;
+        let Copied { entries, segments, heads, proofs, contents, has_many_heads, .. } = self.copied;
         for entry in
             spans(&contents.bodies).filter(|_| has_checkpoints).flat_map(|span| (span.start..span.end - 1).rev())
         {
@@ -323,6 +322,13 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         }
         let lasts = segments.iter().map(|segment| (entries[segment.last], self.missing.blocks[segment.last]));
         *heads = lasts.filter(|(entry, _)| anchors.get(*entry as usize).is_none_or(|by| *by == NONE)).collect();
+        // Even with no fork an account has several, if its chain was split or the reader holds a stretch in the middle of it.
+        for pair in heads.windows(2) {
+            let [account, next] = [pair[0].1, pair[1].1].map(|head| self.lattice.fields(head).account);
+            if account == next {
+                has_many_heads.insert(account, true);
+            }
+        }
         (*proofs, contents.anchors) = (vec![None; heads.len()], anchors);
     }
 

@@ -50,6 +50,21 @@ fn repair(bytes: &[u8], device: &mut Device, giver: &Device) {
     verified.admit(device).unwrap();
 }
 
+/// A carried bundle leaves out the blocks that its reader has brought, which may lie in the middle of a chain.
+#[test]
+fn an_account_whose_chain_comes_in_two_segments_does_not_spoil_an_aggregate() {
+    let world = World::new(1, PEOPLE as u64);
+    let (mut packer, mut reader) = (busy(&world, |_, share| Some(share)), world.enrolled());
+    let payment = send(world.opens[0].account, 5);
+    world.extend(&mut reader, 9, payment.clone());
+    let [brought, _] = [&mut reader, &mut packer].map(|device| world.extend(device, 9, payment.clone()));
+    world.extend(&mut packer, 9, payment);
+    let mut missing = missing(&packer, &world.enrolled());
+    missing.blocks.retain(|at| packer.id(*at) != brought);
+    unpack(&Draft::extract(&packer, &missing).encode(), &mut reader).unwrap();
+    assert_eq!(ids(&reader), ids(&packer));
+}
+
 #[test]
 fn aggregated_heads_cost_a_few_bytes_and_only_a_fork_keeps_its_signatures() {
     let world = World::new(1, PEOPLE as u64);
