@@ -1,0 +1,427 @@
+#!/usr/bin/env python3
+"""One gateway's whole catchment, as real processes on shaped links. A real one has --phones 6667.
+
+    catchment.py KESTREL [--phones N] [--phases idle,peak,...]
+
+    catchment.py KESTREL --warm --phases peak,aid,cut,morning      300 phones, in about 5 minutes
+    catchment.py KESTREL                                           with the cold join and the idle phase, in about 8
+
+catchment_mesh.py describes the map. The phases are:
+
+join     (always first) every light wallet starts with only its key. Timed until it has its balance and may sign.
+idle     nobody pays, and nobody is polled.
+peak     people pay at --rate, whether or not earlier payments are done. The default is a whole catchment's peak.
+day      the same at a tenth of that rate, which is the average.
+aid      the agency grants every account at once. Timed from the first grant.
+cut      the uplink or the busiest trunk is cut while people pay, and cheats spend on both sides. Timed from healing.
+morning  a third of the phones restart within a minute, on an ordinary day. Timed until each may sign again.
+move     an ordinary day on which a tenth of the phones change all their neighbours every 40 s.
+
+Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
+Polling makes a time up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its busier way,
+and a phone's radio is all that it sends and receives. If `machine` shows little idle time or late packets, the run
+measured the machine. Needs Linux, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
+The last line is JSON. Exits 1 on a wrong answer, and 2 if there were only misses.
+"""
+
+import argparse
+import asyncio
+import csv
+import json
+import math
+import os
+import random
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from collections.abc import Collection, Coroutine, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from catchment_mesh import FUNDS, GRANT, RADIO, Glance, Json, Link, Mesh, Meter, Node, now, say, spread
+
+STALLS, TO_STALLS, IN_VILLAGE, MOVE_S = 5, 0.7, 0.85, 40
+PHASES = ("idle", "peak", "day", "aid", "cut", "morning", "move")
+
+
+@dataclass(eq=False)
+class Payment:
+    payer: Node
+    payee: Node
+    amount: int
+    began: float = field(default_factory=now)
+    id: str | None = None
+    at: dict = field(default_factory=dict)  # when it was "saved", "told", and final for the "payer" and the "payee"
+    said: dict = field(default_factory=dict)  # each phone's last answer
+    verdicts: list = field(default_factory=list)  # each (verdict, moved) that a phone called final
+
+    def final_at(self) -> float | None:
+        return max(self.at["payer"], self.at["payee"]) if {"payer", "payee"} <= self.at.keys() else None
+
+    def final_after(self, since: float) -> float | None:
+        final_at = self.final_at()
+        return None if final_at is None else final_at - since
+
+
+async def pause(since: float, least: float = 0.1) -> None:
+    await asyncio.sleep(min(5, max(least, (now() - since) / 10)))
+
+
+class Run:
+    """The phases. Each returns its figures. What a phase has missed goes on in the background."""
+
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh, self.args, self.rng = mesh, mesh.args, random.Random(mesh.args.seed)
+        self.payments: list[Payment] = []
+        self.tasks: list[asyncio.Task] = []
+        self.wrong: list[str] = []
+        self.refusals: Counter[str] = Counter()
+        self.healed = 0.0
+
+    def spawn(self, work: Coroutine) -> asyncio.Task:
+        self.tasks.append(asyncio.create_task(work))
+        return self.tasks[-1]
+
+    async def finish(self, tasks: Collection[asyncio.Task]) -> list[Any]:
+        """Each task's result, or None if it misses the limit."""
+        deadline = now() + self.args.limit
+        while (left := [task for task in tasks if not task.done()]) and now() < deadline:
+            if self.args.verbose:
+                say(f"  waiting for {len(left)} of {len(tasks)}")
+            await asyncio.wait(left, timeout=min(10, deadline - now()))
+        return [task.result() if task.done() else None for task in tasks]
+
+    async def save(self, payment: Payment) -> None:
+        self.payments.append(payment)
+        key, order = f"order-{len(self.payments)}", {"to": payment.payee.address, "amount": payment.amount}
+        codes: set[str] = set()
+        while True:
+            status, answer = await payment.payer.call("payments", order, key)
+            if payment.id and answer.get("id", payment.id) != payment.id:
+                self.wrong.append(f"one key signed {payment.id} and {answer['id']}")
+            payment.id = answer.get("id", payment.id)
+            if answer.get("saved"):
+                payment.at["saved"] = now()
+                return
+            if status in (409, 422):
+                self.wrong.append(f"a sound order was refused: {answer}")
+                return
+            self.refusals.update({answer.get("code", str(status))} - codes)
+            codes.add(answer.get("code", str(status)))
+            await pause(payment.began)
+
+    async def follow(self, payment: Payment, side: str, least: float, seen: Glance | None = None) -> None:
+        """An unknown id makes a light wallet use its radio. So a payee is asked only once she has news."""
+        phone, status = getattr(payment, side), 0
+        while True:
+            if seen and status != 200 and all(verdict == "applied" for verdict, _ in payment.verdicts):
+                before, seen = seen, await phone.glance()
+                if seen == before and status != 503:
+                    await pause(max(payment.began, self.healed), least)
+                    continue
+            status, answer = await phone.call(f"payments/{payment.id}")
+            payment.said[f"{side} {phone.key} ({phone.kind})"] = [
+                status,
+                answer.get("verdict", answer.get("code")),
+                answer.get("final"),
+            ]
+            if status == 200 and side == "payee" and answer["verdict"] != "waiting":
+                payment.at.setdefault("told", now())
+            if status == 200 and answer["final"]:
+                payment.at[side] = now()
+                payment.verdicts.append((answer["verdict"], answer["moved"]))
+                return
+            await pause(max(payment.began, self.healed), least)
+
+    async def pay(self, payment: Payment, turn: asyncio.Semaphore | None = None) -> None:
+        async with turn or asyncio.Lock():
+            seen = await payment.payee.glance()
+            await self.save(payment)
+        if "saved" in payment.at:
+            least = 2 if turn else 0.1
+            await asyncio.gather(self.follow(payment, "payer", least), self.follow(payment, "payee", least, seen))
+
+    async def trade(self, rate: float, seconds: float) -> dict[Payment, asyncio.Task]:
+        """Open loop: each order is placed on time, and timed from then."""
+        due, end, started = now(), now() + seconds, {}
+        while (due := due + self.rng.expovariate(rate)) < end:
+            await asyncio.sleep(due - now())
+            home = self.rng.choice(self.mesh.honest)
+            there = home if self.rng.random() < IN_VILLAGE else self.rng.choice(self.mesh.honest)
+            payee = self.rng.choice(there[:STALLS] if self.rng.random() < TO_STALLS else there)
+            payment = Payment(
+                self.rng.choice([p for p in home if p is not payee]), payee, self.rng.randrange(100, 2000), due
+            )
+            started[payment] = self.spawn(self.pay(payment))
+        await asyncio.sleep(end - now())
+        return started
+
+    def times(self, payments: Collection[Payment]) -> Json:
+        refusals, self.refusals = self.refusals, Counter()
+        return {
+            "payments": len(payments),
+            "saved_s": spread((p.at.get("saved") and p.at["saved"] - p.began for p in payments), 2),
+            "told_s": spread(p.at.get("told") and p.at["told"] - p.began for p in payments),
+            "final_s": spread(p.final_after(p.began) for p in payments),
+            "unsaved": sum("saved" not in p.at for p in payments),
+            "misses": sum(not p.final_at() for p in payments),
+            "first_misses": [p.said for p in payments if not p.final_at()][:3],
+            "orders_held_up_by": refusals,
+        }
+
+    async def boot(self, phone: Node, after: float) -> float:
+        """Starts or restarts a phone. Returns the seconds until it tells its balance and refuses an overdraft."""
+        await asyncio.sleep(after)
+        is_new = not phone.process
+        if not is_new:
+            await phone.stop()
+        phone.start()
+        began, link = now(), phone.links[0]
+        while (reply := await phone.call(f"accounts/{phone.address}"))[0] != 200:
+            await pause(began, 1)
+        if is_new and not self.payments and reply[1]["balance"] != FUNDS:
+            self.wrong.append(f"account {phone.key} joined with {reply[1]}")
+        overdraft = {"to": (link.target if link.dialler is phone else link.dialler).address, "amount": 10**15}
+        while (await phone.call("payments", overdraft, "overdraft"))[0] != 422:
+            await pause(began, 1)
+        return now() - began
+
+    async def boot_all(self, phones: list[Node], seconds: float) -> Json:
+        tasks = [self.spawn(self.boot(phone, n * seconds / len(phones))) for n, phone in enumerate(phones)]
+        await asyncio.sleep(seconds)
+        waits = await self.finish(tasks)
+        return {"phones": len(waits), "can_pay_s": spread(waits), "misses": waits.count(None)}
+
+    async def rest(self) -> int | None:
+        """The seconds until no road is a quarter full. One phase's backlog must not count in the next."""
+        meter, began, is_quiet = Meter(self.mesh), now(), False
+        meter.sampling.cancel()
+        while not is_quiet and now() < began + self.args.rest:
+            await asyncio.sleep(3)
+            meter.sample()
+            is_quiet = meter.between(*meter.samples[-2:])[1]["road"] < RADIO["road"][0] / 4
+        return round(now() - began) if is_quiet else None
+
+    async def join(self) -> Json:
+        meter, lights = Meter(self.mesh), [phone for phone in self.mesh.phones if phone.kind == "light"]
+        hops = self.mesh.hops()
+        lights.sort(key=lambda phone: hops[phone] if self.args.warm else self.rng.random())
+        return await self.boot_all(lights, len(lights) / self.args.join_rate) | meter.read()
+
+    async def idle(self) -> Json:
+        meter = Meter(self.mesh)
+        await asyncio.sleep(self.args.idle)
+        return {"misses": 0} | meter.read()
+
+    async def peak(self, share: float = 1) -> Json:
+        meter = Meter(self.mesh)
+        started = await self.trade(self.args.rate * share, self.args.seconds)
+        costs = meter.read()
+        await self.finish(started.values())
+        return self.times(started) | costs
+
+    async def day(self) -> Json:
+        return await self.peak(0.1)
+
+    async def aid(self) -> Json:
+        meter, turn = Meter(self.mesh), asyncio.Semaphore(64)
+        grants = [Payment(self.mesh.agency, phone, GRANT) for phone in self.mesh.phones]
+        await self.finish([self.spawn(self.pay(grant, turn)) for grant in grants])
+        return self.times(grants) | meter.read()
+
+    async def cut(self) -> Json:
+        mesh, meter = self.mesh, Meter(self.mesh)
+        mesh.switch(mesh.cut, False)
+        spends = []
+        for cheat, twin in mesh.twins.items():
+            twin.start()
+            spends += [Payment(twin, mesh.agency, FUNDS), Payment(cheat, mesh.honest[cheat.village][0], 1500)]
+        started = {spend: self.spawn(self.pay(spend)) for spend in spends}
+        started |= await self.trade(self.args.rate, self.args.seconds)
+        during, meter, self.healed = meter.read(), Meter(mesh), now()
+        mesh.switch(mesh.cut, True)
+        await self.finish(started.values())
+        waits = [p.final_after(self.healed) for p in started if (p.final_at() or math.inf) > self.healed]
+        lost = sum(("lost", 0) in spend.verdicts for spend in spends)
+        return (
+            {"heal_to_final_s": spread(waits), "shown_lost": lost}
+            | self.times(started)
+            | meter.read()
+            | {"while_cut": during}
+        )
+
+    async def morning(self) -> Json:
+        meter, trade = Meter(self.mesh), self.spawn(self.trade(self.args.rate / 10, 60))
+        figures = await self.boot_all(self.rng.sample(self.mesh.phones[1:], self.args.phones // 3), 60)
+        costs, started = meter.read(), await trade
+        await self.finish(started.values())
+        times = self.times(started)
+        return figures | times | {"not_back": figures["misses"], "misses": figures["misses"] + times["misses"]} | costs
+
+    async def move(self) -> Json:
+        async def wander(here: list[Link], there: list[Link]) -> None:
+            await asyncio.sleep(self.rng.uniform(0, MOVE_S))
+            while True:
+                self.mesh.switch(here, False)
+                self.mesh.switch(there, True)
+                here, there = there, here
+                await asyncio.sleep(MOVE_S)
+
+        walks = [self.spawn(wander(*move)) for move in self.mesh.moves]
+        figures = await self.day()
+        for walk in walks:
+            walk.cancel()
+        return figures
+
+    async def audit(self) -> Json:
+        """Every phone's final balance must become what the ledger's verdicts on our own orders make it."""
+        mesh = self.mesh
+        expected: dict[int | str, int] = defaultdict(lambda: FUNDS)
+        for task in self.tasks:
+            task.cancel()
+        unsure = {node.key for p in self.payments if not p.verdicts for node in (p.payer, p.payee)}
+        for p in (p for p in self.payments if p.verdicts):
+            expected[p.payer.key] -= p.verdicts[0][1]
+            expected[p.payee.key] += p.verdicts[0][1]
+
+        async def balance(phone: Node, began: float) -> bool:
+            while True:
+                answer = (await phone.call(f"accounts/{phone.address}"))[1]
+                if answer.get("balance") == answer.get("final_balance") == expected[phone.key]:
+                    return True
+                # It may be less until she has claimed all.
+                if not 0 <= answer.get("balance", 0) <= expected[phone.key]:
+                    self.wrong.append(f"account {phone.key} shows {answer}, and should have {expected[phone.key]}")
+                    return False
+                await pause(began, 2)
+
+        sure = [phone for phone in mesh.phones if phone.key not in unsure]
+        right = await self.finish([self.spawn(balance(phone, now())) for phone in sure])
+        self.wrong += [f"{node.data.name} died" for node in mesh.nodes if node.process and node.process.poll()]
+        await mesh.ledger.stop()
+        mesh.end()
+        self.check_ledger(
+            {phone.address: expected[phone.key] for phone, is_right in zip(sure, right, strict=True) if is_right}
+        )
+        return {"balances_right": right.count(True), "misses": len(mesh.phones) - right.count(True)}
+
+    def check_ledger(self, balances: dict[str, int]) -> None:
+        def export(what: str) -> Iterable[dict[str, str]]:
+            command = [self.args.kestrel, what, "--data", self.mesh.ledger.data]
+            return csv.DictReader(
+                subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+            )
+
+        posted = set()
+        last: dict[str, int] = defaultdict(lambda: -1)
+        settled: Counter[str] = Counter()
+        blocks = {row["id"]: row for row in export("dump")}
+        for row in export("postings"):
+            if int(row["seq"]) != last[row["account"]] + 1:
+                self.wrong.append(f"{row['id']} was settled twice or out of order")
+            posted.add(row["id"])
+            last[row["account"]] = int(row["seq"])
+            settled[row["account"]] += int(row["change"])
+            settled[blocks[row["id"]]["to"]] += int(row["late"] or 0)
+        self.wrong += [
+            f"{who} showed {cents}, and has {settled[who]}" for who, cents in balances.items() if settled[who] != cents
+        ]
+        cheats = {cheat.key for cheat in self.mesh.twins}
+        for p in self.payments:
+            truth = ("applied", p.amount) if p.id in posted else ("lost", 0) if p.payer.key in cheats else None
+            self.wrong += [
+                f"{p.id} was shown as final and {told}, but is {truth}" for told in p.verdicts if told != truth
+            ]
+        orders = Counter((p.payer.address, p.payee.address, str(p.amount)) for p in self.payments)
+        sends = Counter((row["account"], row["to"], row["amount"]) for row in blocks.values() if row["kind"] == "send")
+        self.wrong += [f"the order {order} was signed too often" for order in orders if sends[order] > orders[order]]
+
+    async def all(self) -> Json:
+        mesh, task = self.mesh, asyncio.current_task()
+        assert task
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        figures: Json = {
+            "phones": self.args.phones,
+            "seed": self.args.seed,
+            "rate": self.args.rate,
+            "links": len(mesh.links),
+            "hops_to_gateway": spread(mesh.hops().values()),
+            "cores": len(os.sched_getaffinity(0)),
+        }
+        say(json.dumps(figures))
+        for node in mesh.nodes:
+            if node.kind != "light":
+                node.start()
+        await asyncio.sleep(8)  # A ledger listens before it signs.
+        for phase in ("join", *self.args.phases, "audit"):
+            say(phase, "begins")
+            figures[phase] = await getattr(self, phase)()
+            if phase not in ("idle", "audit"):
+                figures[phase]["then_busy_s"] = await self.rest()
+            if phase == "join":
+                mesh.set_rates(1)
+            say(phase, json.dumps(figures[phase]))
+        misses = sum(figures[phase]["misses"] for phase in ("join", *self.args.phases, "audit"))
+        return figures | {"misses": misses, "wrong": len(self.wrong), "first_wrong": self.wrong[:5]}
+
+
+def arguments() -> argparse.Namespace:
+    cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    cli.add_argument("kestrel", type=os.path.abspath)
+    cli.add_argument("--phones", type=int, default=300)
+    cli.add_argument(
+        "--phases", type=lambda text: [p for p in text.split(",") if p], default="idle,peak,aid,cut,morning"
+    )
+    cli.add_argument("--rate", type=float, default=3.9, help="payments a second at the peak, and during the cut")
+    cli.add_argument("--seconds", type=float, default=45, help="how long people pay in each phase, and the cut lasts")
+    cli.add_argument("--idle", type=float, default=120, help="how long the idle phase lasts")
+    cli.add_argument(
+        "--rest", type=float, default=90, help="the longest wait between phases for the roads to fall quiet"
+    )
+    cli.add_argument(
+        "--warm",
+        action="store_true",
+        help="join nearest first on links 50 times as wide, to measure the later phases by themselves",
+    )
+    cli.add_argument("--limit", type=float, default=120, help="how long to wait after a phase's load")
+    cli.add_argument("--join-rate", type=float, default=100, help="wallets started a second")
+    cli.add_argument("--full", type=float, default=0.01, help="the share of phones that are full nodes")
+    cli.add_argument("--certified", type=float, default=0.5, help="the share of those that are certified")
+    cli.add_argument("--cut", choices=("trunk", "uplink"), default="trunk")
+    cli.add_argument("--cheats", type=int, default=5)
+    cli.add_argument(
+        "--strangers", type=int, default=0, help="further accounts with no phone, which make proofs longer"
+    )
+    cli.add_argument("--seed", type=int, default=random.randrange(10**6))
+    cli.add_argument("--scratch", help="where the data folders go; use a tmpfs, or all phones wait for one disk")
+    cli.add_argument("--verbose", action="store_true")
+    args = cli.parse_args()
+    if unknown := set(args.phases) - set(PHASES):
+        cli.error(f"no such phase: {unknown}")
+    return args
+
+
+def main() -> None:
+    args = arguments()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    threads = int(Path("/proc/loadavg").read_text().split()[3].split("/")[1])
+    if threads + 3 * args.phones > 0.9 * int(Path("/proc/sys/kernel/pid_max").read_text()):
+        sys.exit("kernel.pid_max leaves too few threads for so many phones")
+    with tempfile.TemporaryDirectory(prefix="catchment-", dir=args.scratch) as scratch:
+        mesh = Mesh(args, Path(scratch))
+        try:
+            mesh.forge()
+            mesh.start_shapers()
+            figures = asyncio.run(Run(mesh).all())
+        finally:
+            mesh.end()
+    print(json.dumps(figures))
+    sys.exit(1 if figures["wrong"] else 2 if figures["misses"] else 0)
+
+
+if __name__ == "__main__":
+    main()

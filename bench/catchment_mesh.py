@@ -1,0 +1,399 @@
+"""The map, the processes and the meters of catchment.py.
+
+Villages of 100 phones, each linked to about its six nearest, lie on a tree of roads up to six villages deep. One phone
+in 100 is a full node. The gateway is a phone of the first village. The agency is beside the ledger, beyond the uplink.
+"""
+
+import argparse
+import asyncio
+import csv
+import ipaddress
+import itertools
+import json
+import math
+import mmap
+import os
+import random
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+import time
+from collections import defaultdict, namedtuple
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+# Bytes a second each way, round trip in seconds, and loss.
+RADIO = {
+    "village": (100_000, 0.04, 0.02),
+    "road": (20_000, 0.2, 0.05),
+    "uplink": (10_000, 0.7, 0.02),
+    "wire": (10**8, 0.002, 0),
+}
+VILLAGE, NEAREST, DEPTH, TRUNKS, MOVERS = 100, 5, 6, 3, 0.1
+NO_VILLAGE = -1
+FUNDS, GRANT = 1_000_000, 5_000
+Json = dict[str, Any]
+Glance = tuple[Any, Any, Any]
+now = time.monotonic
+
+
+def say(*words: object) -> None:
+    print(time.strftime("%H:%M:%S"), *words, file=sys.stderr, flush=True)
+
+
+def spread(values: Iterable[float | None], digits: int | None = 1) -> list[float | None]:
+    """p50, p99 and the worst. None is a miss, and ranks last."""
+    ranked = sorted(values, key=lambda value: math.inf if value is None else value)
+    picks = [ranked[min(len(ranked) - 1, int(share * len(ranked)))] for share in (0.5, 0.99, 1)] if ranked else []
+    return [value and round(value, digits) for value in picks]
+
+
+class Node:
+    """One process, with a loopback address of its own."""
+
+    def __init__(self, mesh: "Mesh", key: int | str, kind: str, village: int = NO_VILLAGE) -> None:
+        self.mesh, self.key, self.kind, self.village = mesh, key, kind, village
+        self.ip, self.data = mesh.new_ip(), mesh.folder / ("ledger" if kind == "ledger" else f"node-{len(mesh.nodes)}")
+        self.flags: list[str] = []
+        self.links: list[Link] = []
+        self.connections: list[tuple[asyncio.StreamReader, asyncio.StreamWriter, str]] = []
+        self.process: subprocess.Popen | None = None
+        self.is_certified = False
+        mesh.nodes.append(self)
+
+    @property
+    def address(self) -> str:
+        return self.mesh.addresses[self.key]
+
+    def start(self) -> None:
+        folder, place = self.mesh.folder, f"{self.ip}:{self.mesh.port}"
+        # On a full machine the links and the clients must still run on time.
+        command: list[str | Path] = ["nice", "-n", "19"]
+        command += [
+            self.mesh.args.kestrel,
+            "ledger" if self.kind == "ledger" else "node",
+            "--network",
+            folder / "network.json",
+        ]
+        command += [
+            "--key",
+            folder / "keys" / f"{self.key}.key",
+            "--data",
+            self.data,
+            "--listen",
+            place,
+            "--api",
+            place,
+        ]
+        command += self.flags + ["--light"] * (self.kind == "light")
+        with open(f"{self.data}.log", "a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    async def stop(self) -> None:
+        assert self.process
+        self.process.terminate()
+        while self.process.poll() is None:
+            await asyncio.sleep(0.1)
+        while self.connections:
+            self.connections.pop()[1].close()
+
+    async def call(self, path: str, body: Json | None = None, key: str | None = None) -> tuple[int, Json]:
+        """The status and the JSON of the answer, or 0 if there is none."""
+        writer = None
+        try:
+            async with asyncio.timeout(30):
+                if self.connections:
+                    reader, writer, token = self.connections.pop()
+                else:
+                    token = (self.data / "api-token").read_text().strip()
+                    reader, writer = await asyncio.open_connection(str(self.ip), self.mesh.port)
+                text = json.dumps(body) if body else ""
+                head = f"{'POST' if body else 'GET'} /v1/{path} HTTP/1.1\r\nHost: {self.ip}:{self.mesh.port}\r\n"
+                head += (
+                    f"Content-Type: application/json\r\nContent-Length: {len(text)}\r\nIdempotency-Key: {key}\r\n"
+                    * bool(body)
+                )
+                writer.write(f"{head}Authorization: Bearer {token}\r\n\r\n{text}".encode())
+                reply = (await reader.readuntil(b"\r\n\r\n")).lower()
+                answer = json.loads(await reader.readexactly(int(reply.partition(b"content-length:")[2].split()[0])))
+                self.connections.append((reader, writer, token))
+                writer = None
+                return int(reply.split()[1]), answer
+        except (OSError, EOFError, ValueError, IndexError):
+            return 0, {}
+        finally:
+            if writer:
+                writer.close()
+
+    async def glance(self) -> Glance:
+        """Something that changes when a payment reaches it."""
+        status, account = (await self.call("status"))[1], (await self.call(f"accounts/{self.address}"))[1]
+        return status.get("blocks"), status.get("provisional"), account.get("balance")
+
+    def usage(self) -> dict[str, float]:
+        """What the running process has used."""
+        used: dict[str, float] = defaultdict(float)
+        if not self.process:
+            return used
+        try:
+            pid = used["pid"] = self.process.pid
+            used["cpu_s"] = time.clock_gettime(~pid << 3 | 2)  # what clock_getcpuclockid returns
+            for task in os.listdir(f"/proc/{pid}/task"):
+                with open(f"/proc/{pid}/task/{task}/status") as file:
+                    status = file.read()
+                used["heap_mb"] = int(status.partition("RssAnon:")[2].split(None, 1)[0]) / 1000
+                used["wakes"] += int(status.partition("\nvoluntary_ctxt_switches:")[2].split(None, 1)[0])
+                used["threads"] += 1
+        except (OSError, IndexError):
+            pass
+        return used
+
+
+Link = namedtuple("Link", "index ip kind dialler target")
+Counts = namedtuple("Counts", "out back packets_out packets_back overflowed late")
+Sample = namedtuple("Sample", "at counts idle_ticks all_ticks")
+SETTINGS, COUNTS, UP_AT = struct.Struct("8I"), struct.Struct("32x6Q"), 24  # `struct link` in shaper.c
+
+
+class Mesh:
+    """The map, the processes and the links."""
+
+    def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
+        self.args, self.scratch, self.folder, self.rng = args, scratch, scratch / "mesh", random.Random(args.seed)
+        self.nodes: list[Node] = []
+        self.links: list[Link] = []
+        self.shapers: list[subprocess.Popen] = []
+        self.addresses: dict[int | str, str] = {}
+        # Each trunk's first road, and the villages beyond that.
+        self.trunks: list[tuple[list[Link], list[int]]] = []
+        # Each mover's links at home, and away.
+        self.moves: list[tuple[list[Link], list[Link]]] = []
+        # All use one port, which this socket reserves, so that a large run does not use up the machine's ports.
+        self.reserved = socket.socket(type=socket.SOCK_DGRAM)
+        self.reserved.bind(("127.0.0.1", 0))
+        self.port, numbers = self.reserved.getsockname()[1], itertools.count(1)
+        self.new_ip = lambda: ipaddress.ip_address("127.77.0.0") + next(numbers)
+        self.ledger, self.agency = Node(self, "ledger", "ledger"), Node(self, 0, "agency")
+        count = max(1, round(args.phones / VILLAGE))
+        self.phones = [Node(self, n + 1, "light", n * count // args.phones) for n in range(args.phones)]
+        self.villages = [list(group) for _, group in itertools.groupby(self.phones, lambda phone: phone.village)]
+        self.gateway = self.phones[0]
+        self.gateway.kind, self.gateway.is_certified, self.agency.is_certified = "gateway", True, True
+        full = self.rng.sample(self.phones[1:], len(self.phones) - 1)[: round(args.phones * args.full)]
+        for n, phone in enumerate(full):
+            phone.kind, phone.is_certified = "full", n < len(full) * args.certified
+        self.uplink = self.link(self.gateway, self.ledger, "uplink")
+        self.link(self.agency, self.ledger, "wire")
+        self.lay_roads([self.lay_village(village) for village in self.villages])
+        # A cheat's second phone is beside the agency, so that her other spend is settled while the first is cut off.
+        trunk, beyond = max(self.trunks, key=lambda trunk: len(trunk[1]), default=([], []))
+        self.cut, beyond = (trunk, beyond) if args.cut == "trunk" and trunk else ([self.uplink], list(range(count)))
+        cheats = self.rng.sample([p for p in self.phones if p.kind == "light" and p.village in beyond], args.cheats)
+        self.twins = {cheat: Node(self, cheat.key, "light") for cheat in cheats}
+        for twin in self.twins.values():
+            self.link(twin, self.agency, "wire")
+        self.honest = [
+            [p for p in village if p not in self.twins and p is not self.gateway] for village in self.villages
+        ]
+
+    def link(self, dialler: Node, target: Node, kind: str) -> Link:
+        link = Link(len(self.links), self.new_ip(), kind, dialler, target)
+        dialler.flags += ["--ledger" if target is self.ledger else "--peer", f"{link.ip}:{self.port}"]
+        for links in (self.links, dialler.links, target.links):
+            links.append(link)
+        return link
+
+    def lay_village(self, phones: list[Node]) -> list[Node]:
+        """Links each phone to its nearest. Returns those that never move, which are connected by themselves."""
+        place = {phone: complex(self.rng.random(), self.rng.random()) for phone in phones}
+        away = {phone: complex(self.rng.random(), self.rng.random()) for phone in phones[-int(len(phones) * MOVERS) :]}
+        still, pairs = [phone for phone in phones if phone not in away], []
+
+        def nearest(spot: complex, among: list[Node]) -> list[Node]:
+            return sorted(among, key=lambda other: abs(place[other] - spot))[: NEAREST + 1]
+
+        for phone in phones:
+            pairs += [(phone, other) for other in nearest(place[phone], phones)[1:]]
+        closest = dict.fromkeys(still[1:], still[0])  # Prim's spanning tree
+        while closest:
+            new = min(closest, key=lambda phone: abs(place[phone] - place[closest[phone]]))
+            pairs.append((new, closest.pop(new)))
+            closest = {phone: nearest(place[phone], [old, new])[0] for phone, old in closest.items()}
+        for pair in {frozenset(pair): pair for pair in pairs}.values():
+            self.link(*pair, "village")
+        if "move" in self.args.phases:
+            for phone, spot in away.items():
+                home = list(phone.links)
+                self.moves.append((home, [self.link(phone, other, "village") for other in nearest(spot, still)]))
+        return still
+
+    def lay_roads(self, ends: list[list[Node]]) -> None:
+        """Each trunk first grows to its full depth, and then branches anywhere."""
+        depth = {0: 0}
+        self.trunks = [([], []) for _ in range(min(TRUNKS, math.ceil((len(ends) - 1) / DEPTH)))]
+        for village in range(1, len(ends)):
+            first_road, beyond = self.trunks[(village - 1) // DEPTH % len(self.trunks)]
+            parent = (
+                [0, *beyond][-1] if len(beyond) < DEPTH else self.rng.choice([v for v in beyond if depth[v] < DEPTH])
+            )
+            pairs = zip(self.rng.sample(ends[village], 2), self.rng.sample(ends[parent], 2), strict=True)
+            road = [self.link(far, near, "road") for far, near in pairs]
+            first_road += road * (parent == 0)
+            depth[village] = depth[parent] + 1
+            beyond.append(village)
+
+    def hops(self) -> dict[Node, int]:
+        spare = {link.index for _, away in self.moves for link in away}
+        hops, queue = {self.gateway: 0}, [self.gateway]
+        for node in queue:
+            for other in (end for link in node.links if link.index not in spare for end in (link.dialler, link.target)):
+                if other not in hops:
+                    hops[other] = hops[node] + 1
+                    queue.append(other)
+        return {phone: hops[phone] for phone in self.phones}
+
+    def forge(self) -> None:
+        trace, accounts = self.scratch / "trace.csv", range(1, self.args.phones + self.args.strangers + 1)
+        trace.write_text(
+            "time,side,payer,payee,amount,received\n" + "".join(f"0,all,0,{n},{FUNDS},1\n" for n in accounts)
+        )
+        with open(trace, "a") as file:  # This leaves the agency the money for aid day.
+            file.write(f"0,all,0,1,{GRANT * len(accounts)},1\n0,all,1,0,{GRANT * len(accounts)},1\n")
+        keys = ",".join(map(str, range(self.args.phones + 1)))
+        certified = ",".join(str(node.key) for node in self.nodes if node.is_certified)
+        subprocess.run(
+            [self.args.kestrel, "forge", trace, self.folder, "--keys", keys, "--settled-all", "--certify", certified],
+            check=True,
+        )
+        with open(self.folder / "accounts.csv") as file:
+            self.addresses = {int(row["account"]): row["address"] for row in csv.DictReader(file)}
+        for node in self.nodes:
+            if node.kind in ("agency", "gateway", "full"):
+                shutil.copytree(self.folder / "all", node.data)
+
+    def start_shapers(self) -> None:
+        program, table = self.scratch / "shaper", self.scratch / "links"
+        subprocess.run(["cc", "-O2", "-o", program, Path(__file__).with_name("shaper.c")], check=True)
+        table.write_bytes(bytes(COUNTS.size * len(self.links)))
+        with open(table, "r+b") as file:
+            self.table = mmap.mmap(file.fileno(), 0)
+        self.set_rates(50 if self.args.warm else 1)
+        shards = math.ceil(len(self.links) / 1500)
+        for shard in range(shards):
+            shaper = subprocess.Popen([program, table, str(shard), str(shards)], stdout=subprocess.PIPE)
+            self.shapers.append(shaper)
+            if not shaper.stdout or not shaper.stdout.readline():
+                sys.exit("a shaper did not start")
+
+    def set_rates(self, times: int) -> None:
+        for link in self.links:
+            rate, round_trip, loss = RADIO[link.kind]
+            settings = (
+                int(link.ip),
+                int(link.target.ip),
+                self.port,
+                min(10**9, rate * times),
+                int(round_trip * 5e5),
+                int(loss * 1e6),
+            )
+            self.table[link.index * COUNTS.size : link.index * COUNTS.size + SETTINGS.size] = SETTINGS.pack(
+                *settings, 1, 0
+            )
+        self.switch([link for _, away in self.moves for link in away], False)
+
+    def switch(self, links: list[Link], up: bool) -> None:
+        for link in links:
+            self.table[link.index * COUNTS.size + UP_AT] = up
+
+    def counts(self) -> list[Counts]:
+        return [Counts(*row) for row in COUNTS.iter_unpack(self.table[:])]
+
+    def end(self) -> None:
+        processes = [node.process for node in self.nodes if node.process] + self.shapers
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+
+class Meter:
+    """What the links, the processes and the machine spend from now until `read`."""
+
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh, self.used = mesh, {node: node.usage() for node in mesh.nodes}
+        self.samples: list[Sample] = []
+        self.sample()
+        self.sampling = asyncio.create_task(self.keep_sampling())
+
+    def sample(self) -> None:
+        cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
+        rows = [
+            list(map(int, row[1:9]))
+            for row in map(str.split, Path("/proc/stat").read_text().splitlines())
+            if row[0] in cores
+        ]
+        self.samples.append(
+            Sample(now(), self.mesh.counts(), sum(row[3] + row[4] for row in rows), sum(map(sum, rows)))
+        )
+
+    async def keep_sampling(self) -> None:
+        while True:
+            await asyncio.sleep(10)
+            self.sample()
+            if self.mesh.args.verbose:
+                _, busiest, idle = self.between(*self.samples[-2:])
+                say(f"  busiest B/s {busiest}, machine idle {idle}")
+
+    def between(self, early: Sample, late: Sample) -> tuple[list[Counts], dict[str, int], float]:
+        """Each link's counts a second, the busiest way of each kind of link, and the machine's idle share."""
+        seconds, busiest = late.at - early.at, dict.fromkeys(("road", "uplink", "village"), 0)
+        rates = [
+            Counts(*((b - a) / seconds for a, b in zip(*pair, strict=True)))
+            for pair in zip(early.counts, late.counts, strict=True)
+        ]
+        for link, rate in zip(self.mesh.links, rates, strict=True):
+            if link.kind in busiest:
+                busiest[link.kind] = round(max(busiest[link.kind], rate.out, rate.back))
+        return rates, busiest, round((late.idle_ticks - early.idle_ticks) / max(1, late.all_ticks - early.all_ticks), 2)
+
+    def read(self) -> Json:
+        self.sampling.cancel()
+        self.sample()
+        mesh, seconds, used = self.mesh, self.samples[-1].at - self.samples[0].at, defaultdict(list)
+        for node in [mesh.ledger, *mesh.phones]:
+            late = node.usage()
+            early = self.used[node] if self.used[node]["pid"] == late["pid"] else defaultdict(float)
+            used[node.kind].append(
+                (
+                    1000 * (late["cpu_s"] - early["cpu_s"]) / seconds,
+                    (late["wakes"] - early["wakes"]) / seconds,
+                    late["heap_mb"],
+                )
+            )
+        rates, busiest, idle = whole = self.between(self.samples[0], self.samples[-1])
+        spans = [self.between(*pair) for pair in itertools.pairwise(self.samples[:-1])] or [whole]
+        radio = [
+            sum(rates[link.index].out + rates[link.index].back for link in phone.links) for phone in mesh.phones[1:]
+        ]
+        packets = sum(rate.packets_out + rate.packets_back for rate in rates)
+        figures: Json = {
+            "seconds": round(seconds),
+            "busiest_B_s": busiest,
+            "busiest_10s_B_s": {kind: max(span[1][kind] for span in spans) for kind in busiest},
+            "all_trunks_B_s": [
+                round(sum(rates[link.index][way] for road, _ in mesh.trunks for link in road)) for way in (0, 1)
+            ],
+            "radio_MB_day": spread([rate * 86_400 / 1e6 for rate in radio], None),
+            "machine": {
+                "idle": idle,
+                "least_idle_10s": min(span[2] for span in spans),
+                "packets_s": round(packets),
+                "late_packets": round(sum(rate.late for rate in rates) / max(1, packets), 3),
+            },
+        }
+        for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
+            figures[name] = {kind: spread(row[column] for row in rows)[: len(rows)] for kind, rows in used.items()}
+        return figures
