@@ -387,7 +387,7 @@ impl<D: Disk> Device<D> {
         let id = self.log_signed(entry)?;
         self.insert_own_blocks(Some(id));
         if is_receive && self.full().is_some() {
-            self.deliver(None, id);
+            self.circuits.witnessed.add(id);
         }
         Ok(id)
     }

@@ -1,9 +1,7 @@
 //! Real processes that were not updated together. `browser/wallet.test.js` checks what their pages then say.
 
-use kestrel_adversary::cheat::{Cheat, keep, minute, send};
 use kestrel_adversary::cluster::{Cluster, Process, agree, eventually};
-use kestrel_node::{Message, VERSIONS};
-use kestrel_proof::Evidence;
+use kestrel_node::VERSIONS;
 
 fn cluster() -> Cluster {
     Cluster::new(env!("CARGO_BIN_EXE_kestrel").as_ref())
@@ -33,17 +31,4 @@ fn a_peer_that_is_too_old_or_too_new_is_told_so_whichever_end_dialled() {
     eventually("the notice goes", || reported(&current) == Some([1, 0]) && updated.status()["may_sign"] == true);
     assert_eq!(updated.pay("after the update", cluster.addresses[1]).0, 201);
     agree(&[&current, &updated]);
-}
-
-#[test]
-fn an_optional_message_of_an_unknown_kind_is_skipped_and_is_no_offence() {
-    let cluster = cluster();
-    let (node, peer) = (cluster.start_compared(1, ""), Cheat::new(&cluster, 10));
-    let (id, run) = peer.sign(&peer.head, vec![send(cluster.addresses[2], 1, minute())]);
-    let unknown = Message::Optional { kind: 1 << 20, body: vec![0xff; 1000] };
-    peer.say(&node, &[unknown, keep(id, Evidence::of_run(run))], || {
-        let is_skipped = node.status()["heard_bytes"]["skipped"].as_u64() > Some(1000);
-        is_skipped && node.get(&format!("payments/{id}")).0 == 200 && node.status()["peers"] == 1
-    });
-    assert!(!node.log().contains("hanging up"), "{}", node.log());
 }

@@ -78,8 +78,9 @@ struct Link {
 }
 
 impl Source {
+    /// Gossip does not come down a circuit while the feed does.
     fn form(&self) -> Form {
-        if self.full_pushes == 0 { Form::Lean } else { Form::Full }
+        if self.full_pushes == 0 && !self.peer.is_circuit() { Form::Lean } else { Form::Full }
     }
 }
 

@@ -17,10 +17,6 @@ pub enum Message {
     HeadReply(HeadReply),
     /// I have no room to be your witness now.
     NoRoom,
-    /// Between full nodes: the last block of each of these runs has a receipt, or is a receive. Pass them on towards the ledger.
-    Witnessed(Evidence),
-    /// Between full nodes: whether my route has a circuit, so that I want [`Message::Witnessed`] from those who use it.
-    BehindCircuit(bool),
 }
 
 /// A request for a receipt.

@@ -1,26 +1,37 @@
 //! A full node's circuits to other full nodes, through light wallets. Each appears to the role as one more link.
 //!
-//! A full node whose route starts at a light wallet opens one along that route, and it ends at the first full node that
-//! has caught up. So all the full nodes that can reach the ledger are joined in a tree. `opening` has the rules
-//! for that, and for the probes that it opens when no [`progress`] shows that the tree works.
+//! A full node whose route starts at a light wallet opens one along that route. It ends at a full node that is nearer the
+//! ledger, which is this node's *parent*. So the full nodes form a tree, in which gossip goes up and the feed comes down.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `parent` | when a node opens the circuit to its parent |
+//! | `opening`, `progress` | the probes that it opens when nothing shows that the tree works |
+//! | `witnessed` | how witnessed blocks travel while that circuit is not ready |
 
 mod opening;
+mod parent;
 mod progress;
+mod witnessed;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
-use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Side, Splicer, Stream, Switch, Tunnel};
+use kestrel_light::circuit::{Broken, Cell, Data, Event, Heard, Leg, Side, Splicer, Stream, Switch, Tunnel};
 use kestrel_store::Disk;
-use kestrel_sync::{Peer, Timer, gossip};
+use kestrel_sync::{Peer, Timer};
 
 use self::opening::Opener;
+use self::parent::Parent;
 pub(crate) use self::progress::Progress;
+use self::witnessed::Witnessed;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
 const MOST_QUEUED: usize = 8 << 20;
+/// The messages of one flush share a signature, up to this many bytes. None can be read before all have come.
+const SEALED_TOGETHER: usize = 1 << 10;
 
 /// One device's circuits: those that it relays, and those that end at it.
 pub(crate) struct Circuits {
@@ -29,7 +40,9 @@ pub(crate) struct Circuits {
     ends: BTreeMap<Leg, End>,
     nonces: blake3::OutputReader,
     next_peer: u64,
+    parent: Parent,
     opener: Opener,
+    pub witnessed: Witnessed,
     /// What it has sent on circuits, if a test is watching.
     watched: Option<Vec<Message>>,
 }
@@ -40,9 +53,15 @@ struct End {
     peer: Option<Peer>,
     opened_at: Duration,
     heard_at: Duration,
-    /// The latest news of this node's last checkpoint that has not been sent, and when the last was.
-    tip: Option<Message>,
-    tip_sent_at: Option<Duration>,
+    /// Whether it was opened between two nodes that were cut off from the ledger.
+    is_from_partition: bool,
+    /// The far end's last [`Message::Depth`], and the last that it was sent.
+    far_depth: Option<u8>,
+    told_depth: Option<u8>,
+    /// Whether the far end has opened it to find a parent.
+    is_child: bool,
+    /// How many more circuits may be opened to find the nearer parent that one of its relays knows of.
+    rejoins_left: u8,
     /// At the ledger, the messages that wait until the first relay has recorded a checkpoint's number, and their bytes.
     unrecorded: VecDeque<(u64, Stream, Vec<u8>)>,
     unrecorded_bytes: usize,
@@ -56,7 +75,9 @@ impl Circuits {
             ends: BTreeMap::new(),
             nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
             next_peer: Peer::FIRST_CIRCUIT.0,
+            parent: Parent::default(),
             opener: Opener::default(),
+            witnessed: Witnessed::default(),
             watched: None,
         }
     }
@@ -82,13 +103,6 @@ impl<D: Disk> Device<D> {
         self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
     }
 
-    /// The circuit to a full node on its route, if it has one.
-    pub(crate) fn circuit_on_route(&self) -> Option<Peer> {
-        let route = self.cx.router.route()?;
-        let is_on_route = |end: &&End| end.far_address().is_some_and(|far| route.passes(&far));
-        self.circuits.ends.values().filter(is_on_route).find_map(|end| end.peer)
-    }
-
     /// For tests, which see only cells on the links: the messages that it has sent on circuits since the last call. None
     /// are kept before the first call.
     pub fn take_sent_on_circuits(&mut self) -> Vec<Message> {
@@ -107,23 +121,52 @@ impl<D: Disk> Device<D> {
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
             // A node that probes has no link to this one, so the link is to another device with the same key.
-            let is_needless = has_direct_link && end.tunnel.prober() != Some(Side::Far);
+            let is_needless = has_direct_link && end.tunnel.prober() != Some(Side::Far) || self.is_left_over(end);
             if is_unanswered || is_needless || clock.expired(Timer::IdleCircuit, end.heard_at) {
                 self.close_circuit(leg);
             }
         }
-        self.open_along_route();
+        self.find_parent();
+        self.tell_children_of_depth();
         self.probe();
         self.cx.is_opening_circuit = self.circuits.ends.values().any(|end| end.peer.is_none());
     }
 
-    fn greet_far_end(&mut self, leg: Leg, is_probe: bool) {
+    /// Whether a circuit has outlived the partition that it was for. It would carry gossip and news of every checkpoint for ever.
+    fn is_left_over(&self, end: &End) -> bool {
+        let (Some(full), Some(peer), clock) = (self.full(), end.peer, &self.cx.clock) else { return false };
+        end.is_from_partition
+            && full.feed.upstream(clock).is_some_and(|source| source != peer || self.circuits.is_in_tree())
+            && !full.feed.is_feeding(peer)
+            && clock.expired(Timer::CircuitHandshake, end.opened_at)
+    }
+
+    /// Sends a neighbour a cell that opens a circuit.
+    fn open_circuit(&mut self, peer: Peer, opening: Cell) -> Leg {
+        let leg = self.circuits.switch.open(&self.cx.clock, peer, opening.clone());
+        self.greet_far_end(leg, &opening, Side::Near);
+        leg
+    }
+
+    fn greet_far_end(&mut self, leg: Leg, opening: &Cell, opener: Side) {
+        let is_probe = opener == Side::Near && matches!(opening, Cell::Probe(..));
         let (identity, now, mut nonce) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
         self.circuits.nonces.fill(&mut nonce);
         let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
         self.circuits.switch.send(&leg, Stream::Control, &greeting);
-        let (peer, tip, tip_sent_at, unrecorded, unrecorded_bytes) = Default::default();
-        let end = End { tunnel, peer, opened_at: now, heard_at: now, tip, tip_sent_at, unrecorded, unrecorded_bytes };
+        let end = End {
+            tunnel,
+            peer: None,
+            opened_at: now,
+            heard_at: now,
+            is_from_partition: matches!(opening, Cell::Open(_)),
+            far_depth: None,
+            told_depth: None,
+            is_child: opener == Side::Far && matches!(opening, Cell::Join(_) | Cell::Follow(_)),
+            rejoins_left: 0,
+            unrecorded: VecDeque::new(),
+            unrecorded_bytes: 0,
+        };
         self.circuits.ends.insert(leg, end);
         self.cx.clock.wake_after(Timer::CircuitHandshake);
     }
@@ -141,7 +184,8 @@ impl<D: Disk> Device<D> {
     pub(crate) fn take_circuit_events(&mut self) {
         for event in self.circuits.switch.take_events() {
             match event {
-                Event::Opened(leg) => self.greet_far_end(leg, false),
+                Event::Opened(leg, opening) => self.greet_far_end(leg, &opening, Side::Far),
+                Event::Rejoin(leg) => self.circuits.hear_rejoin(leg),
                 Event::Data(leg, data) => {
                     if self.hear_far_end(leg, data).is_err() {
                         self.close_circuit(leg);
@@ -156,37 +200,32 @@ impl<D: Disk> Device<D> {
     pub(crate) fn send_on_circuits(&mut self) {
         let is_on_circuit =
             |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if peer.is_circuit());
+        let mut batches = BTreeMap::<(Leg, Stream), Vec<u8>>::new();
         for action in Vec::from_iter(self.cx.actions.extract_if(.., is_on_circuit)) {
             let Action::Send(peer, message) = action else { continue };
-            let Some((&leg, end)) = self.circuits.ends.iter_mut().find(|(_, end)| end.peer == Some(peer)) else {
-                continue;
-            };
-            match message {
-                Message::Gossip(gossip::Message::Tip { .. }) => end.tip = Some(message),
-                _ => self.seal(leg, &message),
+            let Some((&leg, _)) = self.circuits.ends.iter().find(|(_, end)| end.peer == Some(peer)) else { continue };
+            let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
+            let (mut batch, bytes) = (batches.remove(&(leg, stream)).unwrap_or_default(), message.encode());
+            if !batch.is_empty() && batch.len() + bytes.len() > SEALED_TOGETHER {
+                self.seal(leg, stream, std::mem::take(&mut batch));
+            }
+            batches.insert((leg, stream), postcard::to_extend(&bytes, batch).expect("bytes always serialise"));
+            if let Some(watched) = &mut self.circuits.watched {
+                watched.push(message);
             }
         }
-        // Relays could not bear a message for each checkpoint.
+        for ((leg, stream), batch) in batches {
+            self.seal(leg, stream, batch);
+        }
         for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
-            let (end, clock) = (self.circuits.ends.get_mut(&leg).expect("it was just listed"), &self.cx.clock);
-            if let Some(tip) =
-                end.tip.take_if(|_| end.tip_sent_at.is_none_or(|at| clock.expired(Timer::LongestBatch, at)))
-            {
-                end.tip_sent_at = Some(clock.now());
-                self.seal(leg, &tip);
-            }
             self.seal_recorded(leg);
         }
         let cells = self.circuits.switch.poll(&self.cx.clock);
         self.cx.send_all(cells);
     }
 
-    fn seal(&mut self, leg: Leg, message: &Message) {
-        if let Some(watched) = &mut self.circuits.watched {
-            watched.push(message.clone());
-        }
-        let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
-        let bytes = message.encode();
+    /// `bytes` are some messages, each after its length.
+    fn seal(&mut self, leg: Leg, stream: Stream, bytes: Vec<u8>) {
         if self.settlement().is_none() {
             return self.seal_bytes(leg, stream, &bytes);
         }
@@ -224,6 +263,7 @@ impl<D: Disk> Device<D> {
 
     /// After the greetings, each end proves its key with an empty message. The end with the lower address goes second,
     /// and only if it has no other circuit to that key. So of several circuits that open at once, both keep the same one.
+    /// A circuit of the tree replaces one that is left from a partition.
     /// Probes are counted apart: one is always taken, and replaces only the same end's last probe.
     fn hear_far_end(&mut self, leg: Leg, data: Data) -> Result<(), Broken> {
         let (ours, now) = (self.cx.identity.key.public(), self.cx.clock.now());
@@ -239,8 +279,11 @@ impl<D: Disk> Device<D> {
                     Some(peer) => peer,
                     None => self.establish(leg, theirs)?,
                 };
-                if !bytes.is_empty() {
-                    self.receive(peer, &bytes, now);
+                let mut rest = bytes.as_slice();
+                while !rest.is_empty() {
+                    let message: &[u8];
+                    (message, rest) = postcard::take_from_bytes(rest).map_err(|_| Broken)?;
+                    self.receive(peer, message, now);
                 }
             }
         }
@@ -252,7 +295,9 @@ impl<D: Disk> Device<D> {
         let is_alike =
             |end: &End| end.peer.is_some() && end.tunnel.far_key() == Some(&theirs) && end.tunnel.prober() == prober;
         let other = self.circuits.ends.iter().find(|(_, end)| is_alike(end)).map(|(leg, _)| *leg);
-        let is_needless = prober.is_none() && other.is_some();
+        let is_from_partition = |leg: Leg| self.circuits.ends[&leg].is_from_partition;
+        let joins_tree = other.is_some_and(is_from_partition) && !is_from_partition(leg);
+        let is_needless = prober.is_none() && other.is_some() && !joins_tree;
         let decides = self.cx.identity.address() < theirs.address();
         let has_direct_link = prober != Some(Side::Far) && self.peers().any(|key| *key == theirs);
         if decides && (is_needless || has_direct_link) {

@@ -1,6 +1,6 @@
-//! When a full node opens a circuit, and through which neighbour.
+//! When a full node opens a probe, and through which neighbour.
 //!
-//! It opens one along its route, if that starts at a light wallet. But a route is only hearsay, and any relay can stall a
+//! The circuit to its parent follows its route. But a route is only hearsay, and any relay can stall a
 //! circuit. So whatever links and circuits it has, a node that gets no evidence of [`Progress`] opens *probes*: circuits
 //! through each light neighbour in turn, each of which the relays send a different way. It keeps the probe that is open when
 //! the evidence comes. A probe takes the place of no other circuit, so a false alarm breaks nothing.
@@ -9,18 +9,16 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_light::Destination;
-use kestrel_light::circuit::{Leg, Salt};
+use kestrel_light::circuit::{Cell, Leg, Salt};
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::End;
 use super::progress::Progress;
 use crate::Device;
 use crate::role::AnyRole;
 
 #[derive(Default)]
 pub(super) struct Opener {
-    along_route: Attempts,
     probes: Attempts,
     /// The neighbour and the salt of the last probe.
     last_probe: Option<(Address, Salt)>,
@@ -32,16 +30,16 @@ pub(super) struct Opener {
 
 /// A series of circuits, of which only the last may be open.
 #[derive(Default)]
-struct Attempts {
-    last: Option<Leg>,
+pub(super) struct Attempts {
+    pub last: Option<Leg>,
     last_at: Duration,
     /// How many have been opened since one was last found to be of use.
-    count: u32,
-    next_at: Duration,
+    pub count: u32,
+    pub next_at: Duration,
 }
 
 impl Attempts {
-    fn push(&mut self, clock: &Clock, leg: Leg, longest_pause: Timer) {
+    pub fn push(&mut self, clock: &Clock, leg: Leg, longest_pause: Timer) {
         self.last = Some(leg);
         self.last_at = clock.now();
         self.next_at = clock.now() + Timer::Retry.backoff(longest_pause, self.count);
@@ -50,33 +48,6 @@ impl Attempts {
 }
 
 impl<D: Disk> Device<D> {
-    pub(super) fn open_along_route(&mut self) {
-        let (circuits, cx) = (&mut self.circuits, &self.cx);
-        let Some(next_hop) = cx.router.next_hop() else { return };
-        // The router chooses again only at the next flush, so this link may just have gone down.
-        let Some(route) = cx.router.heard(next_hop) else { return };
-        if !cx.is_light(next_hop) {
-            return;
-        }
-        let attempts = &mut circuits.opener.along_route;
-        let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
-        if circuits.ends.values().any(is_on_route) {
-            attempts.count = 0;
-            return;
-        }
-        let is_opening = attempts.last.and_then(|leg| circuits.ends.get(&leg)).is_some_and(|end| end.peer.is_none());
-        if is_opening || !cx.clock.reached(attempts.next_at) {
-            return;
-        }
-        // The last one leads somewhere else now. If it still works, a border between routes will open it again.
-        if let Some(old) = attempts.last {
-            self.close_circuit(old);
-        }
-        let leg = self.circuits.switch.open(&self.cx.clock, next_hop, None);
-        self.circuits.opener.along_route.push(&self.cx.clock, leg, Timer::LongestBackoff);
-        self.greet_far_end(leg, false);
-    }
-
     pub(super) fn probe(&mut self) {
         let relays = self.relays();
         self.watch_progress(!relays.is_empty());
@@ -96,11 +67,9 @@ impl<D: Disk> Device<D> {
             self.close_circuit(old);
         }
         let (peer, address, salt) = self.choose_probe(&relays);
-        let (circuits, clock) = (&mut self.circuits, &self.cx.clock);
-        let leg = circuits.switch.open(clock, peer, Some(salt));
-        circuits.opener.last_probe = Some((address, salt));
-        circuits.opener.probes.push(clock, leg, Timer::LongestProbePause);
-        self.greet_far_end(leg, true);
+        let leg = self.open_circuit(peer, Cell::Probe(u8::MAX, salt));
+        self.circuits.opener.last_probe = Some((address, salt));
+        self.circuits.opener.probes.push(&self.cx.clock, leg, Timer::LongestProbePause);
     }
 
     /// The light neighbours that are worth a probe, in order. There are none in a mesh that is cut off from the ledger, unless

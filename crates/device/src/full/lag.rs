@@ -91,10 +91,8 @@ impl<D: Disk> Full<D> {
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
         let is_offered = is_offered || watch.relinking.is_running(clock);
 
-        // In a busy mesh some checkpoint is always on its way, and over a circuit they come in batches.
-        let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| peer.is_circuit());
-        let usual_lag = if has_circuit { 2 * Timer::LongestBatch.period() } else { Timer::UsualLag.period() };
-        let is_recent = |at: Duration| !clock.reached(at + usual_lag);
+        // In a busy mesh some checkpoint is always on its way.
+        let is_recent = |at: Duration| !clock.expired(Timer::UsualLag, at);
         let keeps_up = || self.counted.1.is_some_and(is_recent);
         let is_overdue = watch.awaited.is_some_and(|(_, since)| !keeps_up() || !is_recent(since))
             || is_merging && signed > counted + BEHIND;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, LocalBody, Ref};
+use kestrel_lattice::{Address, BlockId, Ref};
 use kestrel_light::Item;
 use kestrel_proof::{Builder, Evidence, Forged, FullProver};
 use kestrel_store::Disk;
@@ -15,8 +15,6 @@ use crate::{Context, Offence};
 
 /// A witness asks for so many sources on behalf of one link's requests.
 const MOST_SOURCES: usize = 4096;
-/// So many receives go with a witnessed block that is passed on. The next node fetches any others.
-const MOST_RECEIVES: usize = 4;
 
 impl<D: Disk> Full<D> {
     /// Takes the blocks in a full node's request for a receipt. The gossip fetches whatever comes before them.
@@ -24,20 +22,9 @@ impl<D: Disk> Full<D> {
         if evidence.runs.iter().any(|run| run.account != cx.address_of(peer)) {
             return Err(Offence::NotItsOwn);
         }
-        self.take_witnessed(cx, peer, evidence).map(drop)
-    }
-
-    /// The same for the blocks of any accounts. Returns the last of each run.
-    pub fn take_witnessed(
-        &mut self,
-        cx: &mut Context<D>,
-        peer: Peer,
-        evidence: Evidence,
-    ) -> Result<Vec<BlockId>, Offence> {
         if !evidence.fits_message() {
             return Err(Forged::Size.into());
         }
-        let mut heads = Vec::new();
         for run in evidence.runs {
             let (sender, known) = (self.sender(cx, peer), self.lattice.len());
             if cx.storage_full || sender.allowance == 0 {
@@ -46,22 +33,9 @@ impl<D: Disk> Full<D> {
             let received = self.gossip.receive_run(&cx.clock, &mut self.lattice, sender, run);
             self.budgets.charge(cx.clock.now(), &self.lattice, cx.address_of(peer), known);
             self.lattice.update();
-            heads.push(received.map_err(gossip::Offence::Run)?);
+            received.map_err(gossip::Offence::Run)?;
         }
-        Ok(heads)
-    }
-
-    /// Each of these blocks with the receives just before it. Earlier sends have had witnesses of their own.
-    pub fn latest_runs(&self, heads: &[Ref]) -> Evidence {
-        let (lattice, prover) = (&self.lattice, FullProver::new(&self.lattice, None));
-        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
-        let is_new_receive =
-            |at: &Ref| !lattice.is_anchored(*at) && matches!(lattice.fields(*at).body, LocalBody::Receive { .. });
-        for &head in heads {
-            let receives = lattice.lineage(head).skip(1).take(MOST_RECEIVES).take_while(is_new_receive).count();
-            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&lattice.id(head), 1 + receives as u32));
-        }
-        builder.finish_message().for_full_node()
+        Ok(())
     }
 
     /// Asks the payer for the sends that a held payment's money comes from, so that the witness can pass on all that the

@@ -49,11 +49,6 @@ fn records<T: Serialize + DeserializeOwned>() -> String {
 }
 
 #[test]
-fn an_optional_message_has_the_same_bytes_in_every_version() {
-    assert_eq!(Message::Optional { kind: 300, body: vec![7, 8] }.encode(), [0, 0xac, 2, 2, 7, 8]);
-}
-
-#[test]
 fn fields_that_a_later_build_appends_are_ignored() {
     for (_, message) in samples::of_every_variant::<Message>() {
         assert_eq!(Message::decode(&[message.encode(), vec![1, 2, 3]].concat()), Some(message));

@@ -489,7 +489,7 @@ fn pay_in_a_burst_and_die(payments: usize, between: &[usize]) -> (Mesh, BlockId)
     (mesh, last)
 }
 
-/// Her link stays up, so the stall goes on leaving the run to her, although she is its witness.
+/// Her link stays up.
 fn pay_in_a_burst_and_hang(payments: usize) -> (Mesh, BlockId) {
     let (mut mesh, last) = pay_in_a_burst(payments, &[]);
     mesh.meddle(|from, _, message| if from == BUSY_PAYER { Vec::new() } else { vec![message] });
@@ -556,13 +556,13 @@ fn a_stall_waits_until_she_has_delivered_a_dead_payer_s_long_run_herself() {
 #[test]
 fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_is_called_delayed_within_60_s() {
     let (mut mesh, last) = pay_in_a_burst_and_hang(300);
-    mesh.throughout(10, |mesh| advice(mesh, &last) == Some(Advice::Wait));
     mesh.meddle(|from, to, message| match &message {
         _ if from == BUSY_PAYER => Vec::new(),
         Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 1000 => Vec::new(),
         Message::Light(Light::Offer(_) | Light::Supply(..)) if to == GATEWAY => Vec::new(),
         _ => vec![message],
     });
+    mesh.throughout(10, |mesh| advice(mesh, &last) == Some(Advice::Wait));
     mesh.throughout(50, |mesh| advice(mesh, &last) != Some(Advice::Accept));
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
 }
@@ -589,9 +589,7 @@ fn nor_is_one_accepted_whose_payer_has_died() {
     mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
 }
 
-/// It waits its turn behind the other payments, and ends after 127 s.
 #[test]
-#[should_panic(expected = "the check is still pending")]
 fn the_check_of_a_dead_payer_s_last_payment_ends_within_60_s() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));

@@ -1,13 +1,12 @@
-//! A block that a full node has witnessed does not wait for the batches of the circuits between that and the ledger.
+//! A block that a full node has witnessed crosses the circuits to the ledger before its payer, on an old disk, can sign over it.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
-use kestrel_light::{AccountFilter, Destination, Message as Light};
+use kestrel_light::Message as Light;
 use kestrel_store::MemoryDisk;
-use kestrel_sync::Peer;
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -20,7 +19,7 @@ const OTHER_GATEWAY: usize = 3;
 /// In the meshes whose witness is not on the trader's road.
 const FAR_TRADER: usize = 5;
 
-/// The witness is at the end of a road of these kinds of device, and trade has used up the early sessions of its circuits.
+/// The witness is at the end of a road of these kinds of device, whose circuits are busy with trade.
 fn busy_road(owner: char, road: &str) -> Mesh {
     let mut mesh = Mesh::new(&format!("LG{owner}FF{road}"));
     let road = (WITNESS + 1..).take(road.len());
@@ -60,16 +59,16 @@ fn a_payer_who_loses_her_disk_and_comes_back_elsewhere_does_not_sign_over_what_a
 }
 
 #[test]
-fn nothing_is_sent_for_that_among_full_nodes_alone_or_for_a_light_payer_whose_query_has_left() {
-    for (owner, road) in [('F', "FF"), ('l', "Fll")] {
+fn a_full_witness_whose_gossip_flows_sends_no_blocks_in_a_query() {
+    for (owner, road) in [('F', "FF"), ('l', "Fll"), ('F', "ll"), ('l', "ll")] {
         let (mut mesh, sent) = (busy_road(owner, road), Rc::new(Cell::new(0)));
-        let counter = sent.clone();
+        let (counter, witness) = (sent.clone(), mesh.address(WITNESS));
         mesh.meddle(move |_, _, message| {
-            let is_delivery = matches!(message, Message::Owner(kestrel_wallet::Message::Witnessed(_)));
+            let is_delivery = matches!(&message, Message::Light(Light::Query { query, .. })
+                if query.question.asker == witness && !query.evidence.is_empty());
             counter.set(counter.get() + u32::from(is_delivery));
             vec![message]
         });
-        // The payee is not behind the circuit, since its receive would be sent ahead.
         let paid = mesh.pay(OWNER, GATEWAY, 500);
         mesh.within(5, |mesh| mesh[LEDGER].lattice().find(&paid).is_some());
         mesh.throughout(10, |_| sent.get() == 0);
@@ -196,7 +195,7 @@ fn pay_beside_cut_off_witness(road: &str, payments: usize) -> (Mesh, MemoryDisk,
     (mesh, disk, paid)
 }
 
-/// Uses up the early sessions of the circuits on the trader's road. A batch has just left.
+/// Keeps the circuits on the trader's road busy for some minutes.
 fn trade(mesh: &mut Mesh) {
     let (mut last, nobody) = (None, mesh.town.heads.len() - 1);
     for _ in 0..80 {
@@ -253,7 +252,7 @@ fn nor_does_a_payer_whose_witness_is_still_opening_its_circuit() {
     assert_next_payment_follows(&mut mesh, paid);
 }
 
-/// The block has been sent ahead to a full node that then dies.
+/// The block has been gossiped to a full node that then dies.
 #[test]
 fn nor_does_a_payer_whose_witness_has_to_change_its_road() {
     const DOOMED: usize = FAR_TRADER + 3;
@@ -318,17 +317,14 @@ fn nor_does_a_payer_whose_cut_off_witness_has_255_other_payers() {
     pay_before_crowd_beside_cut_off_witness(255);
 }
 
-/// The witness remembers 256 accounts, so her block is neither sent ahead nor announced.
 #[test]
-#[should_panic(expected = "she has signed over her saved payment")]
-fn nor_does_one_whose_cut_off_witness_has_more() {
+fn a_payer_whose_cut_off_witness_has_256_other_payers_does_not_fork() {
     pay_before_crowd_beside_cut_off_witness(256);
 }
 
 /// Her gateway answers her itself, since it has passed on all the head queries that it may.
 #[test]
-#[should_panic(expected = "she has signed over her saved payment")]
-fn nor_does_a_payer_who_starts_with_many_others_at_another_gateway() {
+fn a_payer_who_starts_with_many_others_at_another_gateway_does_not_fork() {
     const STARTERS: usize = 24;
     let (mut mesh, mut crowd) = crowded_road('F', "ll", 200 + STARTERS);
     let starters = Vec::from_iter(crowd.by_ref().take(STARTERS));
@@ -344,59 +340,4 @@ fn nor_does_a_payer_who_starts_with_many_others_at_another_gateway() {
     (0..10).for_each(|_| mesh.step());
     mesh.join(OWNER, OTHER_GATEWAY);
     assert_next_payment_follows(&mut mesh, paid);
-}
-
-/// Runs until the owner may sign. Meanwhile a full node tells the gateway, for so many seconds, that these accounts' blocks wait.
-/// Returns the seconds that she has waited, and how many announcements have reached the ledger.
-fn start_beside_liar(accounts: &[u8], seconds: u64, is_wiped: bool) -> (u64, u64) {
-    let (mut mesh, announced) = (Mesh::new("LGlGF"), Rc::new(Cell::new(0)));
-    let counter = announced.clone();
-    mesh.meddle(move |_, to, message| {
-        counter.set(counter.get() + u64::from(to == LEDGER && matches!(message, Message::Optional { .. })));
-        vec![message]
-    });
-    mesh.chain(&[GATEWAY, LEDGER, OTHER_GATEWAY]);
-    let (link, key) = (Peer(1 << 20), mesh[WITNESS].identity().key.public());
-    mesh[GATEWAY].link_up(link, key);
-    mesh.wait(5);
-    if is_wiped {
-        mesh.lose_disk(OWNER);
-    } else {
-        mesh.cut_power(OWNER);
-    }
-    mesh.join(OWNER, OTHER_GATEWAY);
-    let lie = Message::Optional { kind: Message::WAITING_BLOCKS, body: accounts.to_vec() }.encode();
-    mesh.within(125, |mesh| {
-        if mesh.uptime(OWNER).as_secs() < seconds {
-            let now = mesh.uptime(GATEWAY);
-            mesh[GATEWAY].receive(link, &lie, now);
-        }
-        mesh[OWNER].may_sign()
-    });
-    assert_eq!(mesh.route(OWNER), Some((Destination::Ledger, 2)));
-    let paid = mesh.pay(OWNER, GATEWAY, 7);
-    let waited = mesh.uptime(OWNER).as_secs();
-    mesh.within(5, |mesh| mesh.is_final(OWNER, &paid));
-    (waited, announced.get())
-}
-
-#[test]
-fn a_false_announcement_of_waiting_blocks_holds_up_a_start_no_longer_than_any_hearsay() {
-    for is_wiped in [false, true] {
-        let (waited, announced) = start_beside_liar(&[0xff; 256], 1000, is_wiped);
-        assert_eq!(waited, 120);
-        assert!(announced <= 2 * (waited + 1), "{announced} announcements");
-    }
-}
-
-#[test]
-fn the_wait_ends_soon_after_the_announcements_and_is_only_for_the_accounts_in_them() {
-    let (waited, _) = start_beside_liar(&[0xff; 256], 5, false);
-    assert!((15..=26).contains(&waited), "{waited} s");
-
-    let mesh = Mesh::new("LGlGF");
-    let mut others = AccountFilter::default();
-    [GATEWAY, OTHER_GATEWAY, WITNESS].iter().for_each(|node| others.insert(&mesh.address(*node)));
-    assert_eq!(start_beside_liar(others.as_bytes(), 1000, false).0, 6);
-    assert_eq!(start_beside_liar(&[0xff; 7], 1000, false), (6, 0));
 }

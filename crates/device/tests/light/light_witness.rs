@@ -1,4 +1,4 @@
-//! While a light wallet with a route holds back a block that it has witnessed, the ledger's answer does not let its owner sign.
+//! A light wallet with a route delivers a block that it has witnessed before its owner, on an old disk, can sign over it.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -18,7 +18,7 @@ const WITNESS: usize = 4;
 const KIOSK: usize = 5;
 /// The first device of the road from the witness to the gateway.
 const RELAY: usize = 6;
-/// Too many payments for a witness to deliver at once.
+/// So many payments that any wallet but their witness leaves them to the payer.
 const LONG_RUN: usize = 50;
 
 /// The witness's links are no longer new. Returns the payer's disk too.
@@ -112,15 +112,19 @@ fn nor_over_a_long_run_that_her_witness_has_left_to_her() {
     }
 }
 
-/// On a congested route a witness waits longer before it first asks about a block.
-#[test]
-fn nor_over_a_block_that_her_witness_has_yet_to_ask_about() {
-    let (mut mesh, old) = village("l");
+/// Makes the gateway's answers so slow that the witness takes its route to be congested.
+fn congest(mesh: &mut Mesh) {
     mesh.delay(GATEWAY, RELAY, Duration::from_secs(3));
     for _ in 0..3 {
         let own = mesh.pay(WITNESS, GATEWAY, 1);
         mesh.within(30, |mesh| mesh.is_final(WITNESS, &own));
     }
+}
+
+#[test]
+fn nor_over_a_block_that_her_witness_has_yet_to_ask_about() {
+    let (mut mesh, old) = village("l");
+    congest(&mut mesh);
     drop_payer_s_queries(&mut mesh);
     let saved = pay(&mut mesh, GATEWAY, 1);
     come_back(&mut mesh, old);
@@ -170,12 +174,27 @@ fn so_it_does_on_any_road_and_either_disk() {
     }
 }
 
+/// A dead link takes 10 s to time out, and the payer waits only 6 s after her start.
 #[test]
-fn a_witness_leaves_a_long_run_to_its_owner_only_while_she_is_its_neighbour() {
+fn a_witness_delivers_its_blocks_while_the_link_of_their_dead_payer_lingers() {
+    for (payments, is_congested) in [(1, false), (LONG_RUN, false), (1, true), (LONG_RUN, true)] {
+        let (mut mesh, _) = village("l");
+        if is_congested {
+            congest(&mut mesh);
+            mesh.delay(GATEWAY, RELAY, Duration::ZERO);
+        }
+        drop_payer_s_queries(&mut mesh);
+        let saved = pay(&mut mesh, GATEWAY, payments);
+        mesh.meddle(|from, _, message| if from == PAYER { Vec::new() } else { vec![message] });
+        mesh.within(4, |mesh| mesh[LEDGER].lattice().find(&saved).is_some());
+    }
+}
+
+#[test]
+fn a_witness_delivers_a_long_run_as_soon_as_its_payer_has_gone() {
     let (mut mesh, _) = village("l");
     drop_payer_s_queries(&mut mesh);
     let saved = pay(&mut mesh, GATEWAY, LONG_RUN);
-    mesh.throughout(10, |mesh| mesh[GATEWAY].lattice().find(&saved).is_none());
     mesh.cut_off(PAYER);
     mesh.within(2, |mesh| mesh[GATEWAY].lattice().find(&saved).is_some());
 }
@@ -265,16 +284,32 @@ fn a_block_that_is_still_on_a_slow_road_stops_an_owner_who_started_over_two_minu
     assert_next_payment_follows(&mut mesh, saved);
 }
 
+/// The ledger has answered her, and she has waited 6 s for more neighbours.
 #[test]
-fn nothing_is_announced_while_payers_deliver_their_own_blocks_promptly() {
-    let ((mut mesh, _), announced) = (village("l"), Rc::new(Cell::new(0)));
-    let counter = announced.clone();
+#[should_panic(expected = "she has signed over her saved payment")]
+fn a_block_that_is_still_on_a_slow_road_stops_an_owner_who_has_just_started() {
+    let (mut mesh, old) = village("l");
+    let saved = pay_beside_kiosk(&mut mesh, 1);
+    mesh.delay(RELAY, GATEWAY, Duration::from_secs(30));
+    heal(&mut mesh, RELAY);
+    come_back(&mut mesh, old);
+    assert_next_payment_follows(&mut mesh, saved);
+}
+
+#[test]
+fn a_witness_sends_no_blocks_while_their_payer_delivers_them_promptly() {
+    let ((mut mesh, _), sent) = (village("l"), Rc::new(Cell::new(0)));
+    let (counter, witness) = (sent.clone(), mesh.address(WITNESS));
     mesh.meddle(move |_, _, message| {
-        counter.set(counter.get() + u32::from(matches!(message, Message::Optional { .. })));
+        if let Message::Light(Light::Query { query, .. }) = &message
+            && query.question.asker == witness
+        {
+            counter.set(counter.get() + query.evidence.runs.len());
+        }
         vec![message]
     });
-    for payee in [WITNESS, GATEWAY] {
-        pay(&mut mesh, payee, 1);
-        mesh.throughout(30, |_| announced.get() == 0);
+    for payments in [1, LONG_RUN] {
+        pay(&mut mesh, GATEWAY, payments);
+        mesh.throughout(30, |_| sent.get() == 0);
     }
 }

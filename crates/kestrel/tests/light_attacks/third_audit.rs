@@ -202,9 +202,9 @@ fn announce_new_ends(destination: Destination) {
         for wire in &mut wires {
             while let Some(message) = wire.take(|it| Some(it.clone())) {
                 let Message::Light(Light::Circuit(CircuitId { number, .. }, cell)) = message else { continue };
-                open += i32::from(matches!(cell, Cell::Open(_))) - i32::from(cell == Cell::Close);
+                open += i32::from(matches!(cell, Cell::Open(_) | Cell::Join(_))) - i32::from(cell == Cell::Close);
                 let cells = match cell {
-                    Cell::Open(_) => 8,
+                    Cell::Open(_) | Cell::Join(_) => 8,
                     Cell::Credit(_, bytes) => bytes as usize / (CELL + 64),
                     _ => 0,
                 };

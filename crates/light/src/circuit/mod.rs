@@ -1,9 +1,10 @@
 //! Circuits: byte streams between two full nodes that are joined only through light wallets, as in libp2p's circuit
-//! relay. The two then reconcile and exchange bundles as on any link.
+//! relay. The two then use it as they would any link.
 //!
 //! | Part | Runs on | Does |
 //! |---|---|---|
 //! | [`Switch`] | every device | opens circuits along routes, and passes their cells on with flow control at each hop |
+//! | `tree` | every device | leads a circuit towards the ledger to the nearest full node that already has one |
 //! | `probe` | every device | chooses the next hop of a circuit that is to get round a false route |
 //! | [`Splicer`] | light wallets | joins two full nodes that have no route to each other |
 //! | [`Tunnel`] | full nodes | authenticates the far end, and every message from it |
@@ -11,6 +12,7 @@
 mod probe;
 mod splice;
 mod switch;
+mod tree;
 mod tunnel;
 
 use kestrel_lattice::bounded::at_most;
@@ -18,6 +20,7 @@ pub use probe::Salt;
 use serde::{Deserialize, Serialize};
 pub use splice::Splicer;
 pub use switch::{Event, Leg, Switch};
+pub use tree::Join;
 pub use tunnel::{Broken, Heard, Side, Tunnel};
 
 /// The most bytes in a cell. A relay passes a cell on only once it has all of it, so they are small.
@@ -45,6 +48,15 @@ pub enum Cell {
     Close,
     /// As [`Cell::Open`], but extend it to the neighbour that this salt picks, whatever your route.
     Probe(u8, Salt),
+    /// As [`Cell::Open`], for a full node whose route leads to the ledger. If you relay such a circuit of a nearer full node,
+    /// extend this one to that node instead.
+    Join(Join),
+    /// Extend it backwards along the circuit that you have opened on this link under this number, to that circuit's opener.
+    Follow(u32),
+    /// The full node that opened this circuit can serve others.
+    Serving,
+    /// A full node that is nearer the ledger could serve you, so join again.
+    Rejoin,
 }
 
 /// Part of a message between a circuit's two ends.
@@ -60,10 +72,10 @@ pub struct Data {
 }
 
 /// A circuit has two ordered streams each way, so that a request does not wait behind the pieces of a bundle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stream {
     /// Questions and small answers.
     Control,
-    /// Whatever room is left.
+    /// Blocks and the pieces of bundles.
     Bulk,
 }

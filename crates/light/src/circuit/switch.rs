@@ -9,7 +9,8 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use super::{CELL_BYTES, Cell, CircuitId, Data, Salt, Stream, probe};
+use super::tree::Branch;
+use super::{CELL_BYTES, Cell, CircuitId, Data, Join, Salt, Stream, probe};
 use crate::{Message, Router};
 
 /// The window of each stream, in bytes. Control cells share a lane with queries, so theirs is smaller.
@@ -20,8 +21,9 @@ const CELL_COST: usize = 64;
 const MOST_CIRCUITS: usize = 64;
 /// A neighbour may open so many at once, and then one in a second.
 const OPENS: u32 = 64;
-/// The kilobytes that are relayed on the circuits that one key opens: at once, and then in a second.
-const RELAYED_KB: (u32, u32) = (256 << 10, 1);
+/// The kilobytes that are relayed on the circuits that one key opens: at once, and then in a second. The feed takes
+/// about 2.5 KB a second at the peak, and one neighbour may bring the circuits of several full nodes.
+const RELAYED_KB: (u32, u32) = (256 << 10, 8);
 
 /// A circuit's stretch over one of this device's links.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +37,10 @@ pub struct Leg {
 /// What happens on the circuits that end at this device.
 #[derive(Debug)]
 pub enum Event {
-    /// Another device has opened one.
-    Opened(Leg),
+    /// Another device has opened one, with this cell.
+    Opened(Leg, Cell),
+    /// A relay on one that this device has opened knows of a nearer full node.
+    Rejoin(Leg),
     /// Part of a message has come.
     Data(Leg, Data),
     /// Another device has closed one, or its link has gone down.
@@ -63,13 +67,10 @@ struct State {
     heard_at: Duration,
     /// Its salt, if it is a probe.
     salt: Option<Salt>,
-}
-
-/// What a cell that opens a circuit asks for.
-#[derive(Clone, Copy)]
-struct Request {
-    hops_left: u8,
-    salt: Option<Salt>,
+    /// Set on the leg by which a circuit has come, if that has been extended towards the ledger.
+    branch: Option<Branch>,
+    /// Whether [`Cell::Rejoin`] has been sent on it. No budget pays for that, so it goes only once.
+    has_sent_rejoin: bool,
 }
 
 /// One stream of one leg, in both directions.
@@ -101,8 +102,10 @@ impl Default for Switch {
 }
 
 impl State {
-    fn new(clock: &Clock, payer: Address, other: Option<Leg>, salt: Option<Salt>) -> Self {
-        Self { other, payer, streams: Default::default(), heard_at: clock.now(), salt }
+    fn new(clock: &Clock, payer: Address, other: Option<Leg>, opening: &Cell) -> Self {
+        let salt = if let Cell::Probe(_, salt) = opening { Some(*salt) } else { None };
+        let (streams, heard_at) = (Default::default(), clock.now());
+        Self { other, payer, streams, heard_at, salt, branch: None, has_sent_rejoin: false }
     }
 }
 
@@ -127,16 +130,21 @@ impl Switch {
         self.out.retain(|(to, _)| *to != peer);
     }
 
-    /// Opens a circuit that ends here, through a neighbour. With a salt it is a probe.
-    pub fn open(&mut self, clock: &Clock, peer: Peer, salt: Option<Salt>) -> Leg {
-        self.extend(clock, peer, Request { hops_left: u8::MAX, salt }, self.links[&peer], None)
+    /// Opens a circuit that ends here, by sending a neighbour a cell that opens one.
+    pub fn open(&mut self, clock: &Clock, peer: Peer, opening: Cell) -> Leg {
+        self.extend(clock, peer, opening, self.links[&peer], None)
+    }
+
+    /// Tells the relays on a circuit that this device has opened that they may lead other full nodes here.
+    pub fn offer_to_serve(&mut self, leg: Leg) {
+        self.out.push(leg.message(Cell::Serving));
     }
 
     /// Opens a circuit from the middle: along the routes of two neighbours. Returns one of its legs.
     pub(super) fn splice(&mut self, clock: &Clock, one: Peer, other: Peer) -> Leg {
-        let (payer, request) = (self.links[&other], Request { hops_left: u8::MAX, salt: None });
-        let first = self.extend(clock, one, request, payer, None);
-        self.extend(clock, other, request, payer, Some(first))
+        let payer = self.links[&other];
+        let first = self.extend(clock, one, Cell::Open(u8::MAX), payer, None);
+        self.extend(clock, other, Cell::Open(u8::MAX), payer, Some(first))
     }
 
     pub(super) fn has_link(&self, peer: Peer) -> bool {
@@ -169,10 +177,15 @@ impl Switch {
     pub fn hear(&mut self, clock: &Clock, router: &Router, peer: Peer, id: CircuitId, cell: Cell, can_end: bool) {
         let leg = Leg { peer, number: id.number, is_ours: !id.is_senders };
         match cell {
-            Cell::Open(hops_left) => self.hear_open(clock, router, leg, Request { hops_left, salt: None }, can_end),
-            Cell::Probe(hops_left, salt) => {
-                self.hear_open(clock, router, leg, Request { hops_left, salt: Some(salt) }, can_end)
+            Cell::Open(_) | Cell::Probe(..) | Cell::Join(_) | Cell::Follow(_) => {
+                self.hear_open(clock, router, leg, cell, can_end)
             }
+            Cell::Serving => self.hear_serving(leg),
+            Cell::Rejoin => match self.legs.get(&leg).map(|state| state.other) {
+                Some(Some(other)) => self.send_rejoin(other),
+                Some(None) => self.events.push(Event::Rejoin(leg)),
+                None => {}
+            },
             Cell::Data(data) => self.hear_data(clock, leg, data),
             Cell::Credit(stream, bytes) => {
                 if let Some(state) = self.legs.get_mut(&leg) {
@@ -206,31 +219,77 @@ impl Switch {
         std::mem::take(&mut self.out)
     }
 
-    fn hear_open(&mut self, clock: &Clock, router: &Router, leg: Leg, request: Request, can_end: bool) {
+    fn hear_open(&mut self, clock: &Clock, router: &Router, leg: Leg, opening: Cell, can_end: bool) {
         if leg.is_ours || self.is_open(&leg) {
             return;
         }
-        let (payer, next_hop) = (self.links[&leg.peer], self.next_hop(router, leg.peer, request));
-        if !can_end && next_hop.is_none() || !self.opens.take(clock.now(), payer) {
+        let payer = self.links[&leg.peer];
+        let onward = if can_end { None } else { self.next_hop(router, leg, &opening) };
+        if !can_end && onward.is_none() || !self.opens.take(clock.now(), payer) {
             return self.out.push(leg.message(Cell::Close));
         }
         self.make_room(leg.peer);
-        self.legs.insert(leg, State::new(clock, payer, None, request.salt));
-        match next_hop {
-            Some(peer) if !can_end => {
-                self.extend(clock, peer, Request { hops_left: request.hops_left - 1, ..request }, payer, Some(leg));
-            }
-            _ => self.events.push(Event::Opened(leg)),
+        let mut state = State::new(clock, payer, None, &opening);
+        if let (Cell::Join(join), Some((_, Cell::Join(_)))) = (&opening, &onward) {
+            state.branch = Some(Branch { leg, join: *join, is_serving: false });
+        }
+        self.legs.insert(leg, state);
+        match onward {
+            Some((peer, cell)) => _ = self.extend(clock, peer, cell, payer, Some(leg)),
+            None => self.events.push(Event::Opened(leg, opening)),
         }
     }
 
-    fn next_hop(&self, router: &Router, from: Peer, request: Request) -> Option<Peer> {
-        match request.salt {
-            _ if request.hops_left == 0 => None,
-            None => router.next_hop_for(from),
+    /// The link on which to extend a circuit that has come by this leg, and the cell to send there.
+    fn next_hop(&self, router: &Router, leg: Leg, opening: &Cell) -> Option<(Peer, Cell)> {
+        match *opening {
+            Cell::Open(hops_left) => Some((router.next_hop_for(leg.peer)?, Cell::Open(hops_left.checked_sub(1)?))),
             // The probe has gone round a loop.
-            Some(_) if self.legs.values().any(|state| state.salt == request.salt) => None,
-            Some(salt) => probe::next_hop(router, &self.links, self.links[&from], salt),
+            Cell::Probe(_, salt) if self.legs.values().any(|state| state.salt == Some(salt)) => None,
+            Cell::Probe(hops_left, salt) => {
+                let peer = probe::next_hop(router, &self.links, self.links[&leg.peer], salt)?;
+                Some((peer, Cell::Probe(hops_left.checked_sub(1)?, salt)))
+            }
+            Cell::Join(join) => {
+                if let Some(parent) = (Branch { leg, join, is_serving: false }).parent(self.branches()) {
+                    return Some((parent.leg.peer, Cell::Follow(parent.leg.number)));
+                }
+                let hops_left = join.hops_left.checked_sub(1)?;
+                Some((router.next_hop_for(leg.peer)?, Cell::Join(Join { hops_left, ..join })))
+            }
+            Cell::Follow(number) => {
+                let earlier = self.legs.get(&Leg { peer: leg.peer, number, is_ours: true })?.other?;
+                let branch = self.legs[&earlier].branch?;
+                Some((branch.leg.peer, Cell::Follow(branch.leg.number)))
+            }
+            _ => None,
+        }
+    }
+
+    fn branches(&self) -> impl Iterator<Item = Branch> {
+        self.legs.values().filter_map(|state| state.branch)
+    }
+
+    /// Passes the offer on, and tells the openers of the circuits that came too early to be led to that node.
+    fn hear_serving(&mut self, leg: Leg) {
+        let Some(State { branch: Some(branch), other: Some(onward), .. }) = self.legs.get_mut(&leg) else { return };
+        if branch.is_serving {
+            return;
+        }
+        branch.is_serving = true;
+        self.out.push(onward.message(Cell::Serving));
+        let server = *branch;
+        for further in Vec::from_iter(self.branches().filter(|other| server.can_serve(other))) {
+            self.send_rejoin(further.leg);
+        }
+    }
+
+    fn send_rejoin(&mut self, leg: Leg) {
+        if let Some(state) = self.legs.get_mut(&leg)
+            && !state.has_sent_rejoin
+        {
+            state.has_sent_rejoin = true;
+            self.out.push(leg.message(Cell::Rejoin));
         }
     }
 
@@ -251,17 +310,14 @@ impl Switch {
         }
     }
 
-    fn extend(&mut self, clock: &Clock, peer: Peer, request: Request, payer: Address, other: Option<Leg>) -> Leg {
+    fn extend(&mut self, clock: &Clock, peer: Peer, opening: Cell, payer: Address, other: Option<Leg>) -> Leg {
         self.next_number = self.next_number.wrapping_add(1);
         let leg = Leg { peer, number: self.next_number, is_ours: true };
-        self.legs.insert(leg, State::new(clock, payer, other, request.salt));
+        self.legs.insert(leg, State::new(clock, payer, other, &opening));
         if let Some(other) = other.and_then(|other| self.legs.get_mut(&other)) {
             other.other = Some(leg);
         }
-        self.out.push(leg.message(match request.salt {
-            Some(salt) => Cell::Probe(request.hops_left, salt),
-            None => Cell::Open(request.hops_left),
-        }));
+        self.out.push(leg.message(opening));
         leg
     }
 

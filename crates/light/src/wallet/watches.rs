@@ -46,8 +46,6 @@ pub(super) struct Watch {
     pub is_at_gateway: bool,
     /// When a node first said that it lacks it.
     pub lacked_at: Option<Duration>,
-    /// When the wallet became its witness, or zero.
-    pub witnessed_at: Duration,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_sent_unasked: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
@@ -119,7 +117,6 @@ impl Watches {
             confirmed_at: None,
             is_at_gateway: false,
             lacked_at: None,
-            witnessed_at: Duration::ZERO,
             is_sent_unasked,
             page_end: None,
             repeats: 0,

@@ -237,7 +237,7 @@ impl LightWallet {
             if self.open_entry(id).is_some() && self.is_left_to_owner(clock, id, watch) {
                 return Timer::StalledPayer.period() + self.queries.congestion();
             }
-            return Timer::LongestBatch.period();
+            return Timer::OthersDelivery.period();
         }
         if self.wants(clock, id, watch).is_empty() && !self.must_deliver(clock, id, watch) {
             // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
@@ -294,37 +294,40 @@ impl LightWallet {
     ///
     /// When a partition heals, a certified node that has confirmed it sends a whole village's blocks in a few bytes each. But if
     /// the wallet has come to a new neighbour since, it may have walked out of the partition itself. A witnessed block
-    /// is held back only while its owner is a neighbour. It is [announced](Self::waiting_accounts) meanwhile, since she may
-    /// have started elsewhere before her link is seen to be down.
+    /// is left to that node only while its owner is a neighbour. It is never left to her: her phone may have died, and her link
+    /// takes longer to time out than she waits after starting elsewhere.
     pub(super) fn is_being_delivered(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
         if self.is_witnessed_for_absent_owner(id) {
             return false;
         }
         let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
         let is_left_to_node = has_stayed && watch.is_lacking() && watch.repeats == 0;
-        is_left_to_node && !self.is_cheap_to_deliver_as_witness(id, watch) || self.is_left_to_owner(clock, id, watch)
+        if self.holdings.is_witnessed(id) {
+            return is_left_to_node && !self.is_cheap_to_deliver(id, watch);
+        }
+        is_left_to_node || self.is_left_to_owner(clock, id, watch)
     }
 
     /// Whether a witnessed block ends a short run that needs no money from other blocks which the node may lack.
-    /// Few wallets have witnessed it, and it costs about as much as its announcement.
-    fn is_cheap_to_deliver_as_witness(&self, id: &BlockId, watch: &Watch) -> bool {
+    /// Few wallets have witnessed it, so it costs the route little.
+    fn is_cheap_to_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
         let head = watch.standing.and_then(|standing| standing.head);
         let is_short = id.seq.saturating_sub(head.map_or(0, |head| head.seq)) <= SHORT_RUN;
         let is_known = |block: &BlockId| Some(*block) == head;
         let may_lack = |source: &BlockId| self.held().covered_since(source).is_none();
-        self.holdings.is_witnessed(id) && is_short && is_funded(self.held(), *id, is_known, may_lack)
+        is_short && is_funded(self.held(), *id, is_known, may_lack)
     }
 
-    /// Whether a block that the node lacks ends a long run of another account's. That is left to its owner for two batches,
-    /// while she makes progress, unless the wallet has come to a new neighbour.
+    /// Whether a block that the node lacks ends a long run of another account's. That is left to its owner for a while,
+    /// as long as she makes progress, unless the wallet has come to a new neighbour.
     pub(super) fn is_left_to_owner(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
         let (Some(standing), Some(linked_at)) = (watch.standing, self.reach.next_hop_since) else { return false };
         if watch.repeats > 0 || standing.judgement.is_some() {
             return false;
         }
-        let batch = Timer::LongestBatch.period();
+        let wait = Timer::OthersDelivery.period();
         let is_long = id.seq.saturating_sub(standing.head.map_or(0, |head| head.seq)) > SHORT_RUN;
-        let may_wait = watch.lacked_at.is_some_and(|at| linked_at + batch <= at && clock.now() < at + 2 * batch);
+        let may_wait = watch.lacked_at.is_some_and(|at| linked_at + wait <= at && clock.now() < at + 2 * wait);
         id.account != self.me && is_long && may_wait
     }
 }

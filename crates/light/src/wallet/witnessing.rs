@@ -1,16 +1,12 @@
-//! The blocks that a light wallet keeps as a witness: when it takes one on, when it announces one, and when it releases one.
+//! The blocks that a light wallet keeps as a witness: when it takes one on, when it asks about one, and when it releases one.
 
 use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_proof::Evidence;
 use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Keeping;
 
-use super::watches::Watch;
 use super::{LightWallet, Record};
-use crate::{AccountFilter, Destination, Route, Router};
-
-/// A block is no longer announced after so many answers in a row that change nothing, which take longer than its owner waits.
-const MOST_REPEATS: u32 = 9;
+use crate::{Route, Router};
 
 impl LightWallet {
     /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
@@ -28,38 +24,10 @@ impl LightWallet {
         self.holdings.add_witnessed(id, bytes);
         self.records.push(Record::Witnessed(id, bytes));
         self.watch(clock, id);
-        if let Some(mut watch) = self.watches.get(&id).copied() {
-            watch.witnessed_at = clock.now();
-            self.watches.update(id, watch);
-        }
+        // Congestion does not put this off, since its owner may be about to start elsewhere on an old disk.
+        self.watches.add(id, clock.now() + Timer::OthersBlock.period(), false);
         self.spreading.note_unconfirmed(clock, id.account);
         Keeping::Kept
-    }
-
-    /// The accounts of the witnessed blocks that are late in getting to the end of a route, for whatever reason. Their owners
-    /// may have lost them, and must not be told there that their chains end earlier.
-    pub fn waiting_accounts(&self, clock: &Clock, next_hop: Address) -> AccountFilter {
-        let mut accounts = AccountFilter::default();
-        // An owner who is on the route has asked this wallet herself.
-        for id in self.holdings.witnessed().filter(|id| id.account != next_hop) {
-            if self.watches.get(id).is_some_and(|watch| self.is_late(clock, id, watch)) {
-                accounts.insert(&id.account);
-            }
-        }
-        accounts
-    }
-
-    fn is_late(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> bool {
-        // A node that was cut off when it took the block may never reach the ledger.
-        let is_taken = watch.is_at_gateway || self.routed_to != Some(Destination::Ledger) && watch.theirs().is_some();
-        let is_given_up = watch.is_lacking() && watch.repeats >= MOST_REPEATS;
-        if is_taken && !watch.is_lacking() || is_given_up {
-            return false;
-        }
-        if self.is_being_delivered(clock, id, watch) || !self.queries.congestion().is_zero() {
-            return true;
-        }
-        clock.expired(Timer::LateBlock, watch.witnessed_at.max(self.route_changed_at))
     }
 
     /// Whether this is a witnessed block whose owner is not a neighbour. She may have lost it, and cannot ask this wallet.
@@ -67,7 +35,7 @@ impl LightWallet {
         self.holdings.is_witnessed(id) && !self.neighbours.contains(&id.account)
     }
 
-    /// A witnessed block that the node lacks is due as soon as its owner has gone.
+    /// A witnessed block that the node may lack is due as soon as its owner has gone.
     pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Router) {
         if router.neighbours().eq(&self.neighbours) {
             return;
@@ -75,7 +43,7 @@ impl LightWallet {
         let before = std::mem::replace(&mut self.neighbours, router.neighbours().copied().collect());
         for id in self.holdings.witnessed() {
             let has_gone = before.contains(&id.account) && !self.neighbours.contains(&id.account);
-            if has_gone && self.watches.get(id).is_some_and(|watch| watch.is_lacking() && watch.repeats == 0) {
+            if has_gone && self.watches.get(id).is_some_and(|watch| watch.theirs().is_none() && watch.repeats == 0) {
                 self.watches.add(*id, clock.now(), false);
             }
         }

@@ -3,8 +3,11 @@
 //! In a small mesh every peer is told of every block. In a wide one a block that was signed far away would reach a
 //! node later than its checkpoint does, and at twenty times the bytes. So while checkpoints flow there, such a block
 //! is announced only towards the ledger, and is *deferred* for the other peers. See `journal/thousand-phones.md`.
+//!
+//! Every relay on a circuit pays for what crosses it. So while checkpoints flow, circuits that lead away from the ledger have
+//! every block deferred, however small the mesh is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
@@ -45,7 +48,9 @@ struct Link {
     role: Role,
     /// The blocks that it has yet to be told of, with their hops.
     queue: BTreeMap<Ref, u8>,
-    /// Some of them are on their way to the ledger or to their payee, or show a fork.
+    /// On a circuit, the blocks that are left to the feed, each with its hops and the time at which it came. Oldest first.
+    left_to_feed: VecDeque<(Ref, u8, Duration)>,
+    /// Some of the queued blocks are on their way to the ledger or to their payee, or show a fork.
     is_urgent: bool,
     is_on_hold: bool,
     /// When it was last told of any, and how many checkpoints counted at the last poll.
@@ -68,8 +73,8 @@ impl Announcer {
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address, role: Role) {
-        let (queue, is_urgent, is_on_hold, told_at, counted) = Default::default();
-        self.links.insert(peer, Link { address, role, queue, is_urgent, is_on_hold, told_at, counted });
+        let (queue, left_to_feed, is_urgent, is_on_hold, told_at, counted) = Default::default();
+        self.links.insert(peer, Link { address, role, queue, left_to_feed, is_urgent, is_on_hold, told_at, counted });
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -107,10 +112,11 @@ impl Announcer {
         out: &mut Vec<(Peer, Message)>,
     ) {
         let most_far = if upstream.is_some() { MOST_FAR } else { usize::MAX };
-        let upstream = upstream.filter(|_| self.width.is_wide);
         for news in std::mem::take(&mut self.fresh) {
             self.route(clock, lattice, upstream, &news);
         }
+        self.links.values_mut().for_each(|link| link.release(clock, lattice, upstream.is_some()));
+        let upstream = upstream.filter(|_| self.width.is_wide);
         self.release(clock, lattice, upstream.is_some());
         self.width.judge(lattice.len());
 
@@ -136,7 +142,8 @@ impl Announcer {
         if !is_fork && !self.role.relays_blocks() {
             return;
         }
-        let is_deferred = !is_fork && news.hops > NEAR && upstream.is_some() && self.deferred.len() < BACKLOG;
+        let is_far = self.width.is_wide && news.hops > NEAR;
+        let is_deferred = !is_fork && is_far && upstream.is_some() && self.deferred.len() < BACKLOG;
         if is_deferred {
             self.deferred.insert(news.at, (news.hops, clock.now()));
         }
@@ -144,8 +151,14 @@ impl Announcer {
         for (peer, link) in self.links.iter_mut().filter(|(peer, _)| !news.holders.contains(peer)) {
             let is_upward = !link.role.relays_blocks() || Some(*peer) == upstream;
             let is_urgent = is_fork || is_upward || payee == Some(link.address);
-            if is_urgent || !is_deferred {
-                link.add(news.at, news.hops, is_urgent);
+            if is_urgent {
+                link.add(news.at, news.hops, true);
+            } else if is_deferred {
+                continue;
+            } else if !peer.is_circuit() || upstream.is_none() {
+                link.add(news.at, news.hops, false);
+            } else if link.left_to_feed.len() < BACKLOG {
+                link.left_to_feed.push_back((news.at, news.hops, clock.now()));
             }
         }
     }
@@ -169,6 +182,16 @@ impl Link {
         if self.queue.len() < BACKLOG {
             self.queue.insert(at, hops);
             self.is_urgent |= is_urgent;
+        }
+    }
+
+    /// Queues the blocks that the feed has not brought in time, or all that were left to it if checkpoints have stopped.
+    fn release(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, is_fed: bool) {
+        let is_due = |(.., since): &mut (Ref, u8, Duration)| !is_fed || clock.expired(Timer::DeferredAnnounce, *since);
+        while let Some((at, hops, _)) = self.left_to_feed.pop_front_if(is_due) {
+            if is_news(lattice, at) {
+                self.add(at, hops, true);
+            }
         }
     }
 

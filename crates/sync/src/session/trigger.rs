@@ -8,16 +8,15 @@ use std::time::Duration;
 use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Context;
-use super::batch::Batch;
 use super::message::Status;
-use crate::bundle::Admitted;
-use crate::{Clock, Role, Timer};
+use crate::{Clock, Peer, Role, Timer};
 
 /// A reconciliation of this many accounts takes about as long again as one of none.
 const ACCOUNTS_A_BACKOFF: u32 = 80_000;
 
 pub(super) struct Trigger {
     link: LinkKind,
+    finality: FinalityWatch,
     /// When both ends have the same reason, this one waits, so that they seldom start at once.
     yields: bool,
     /// We are catching up with the peer in bulk, until an answer is small enough to come in one message.
@@ -32,6 +31,8 @@ pub(super) struct Trigger {
     pub theirs: Option<Status>,
     /// Our last status, when it was sent, and how many checkpoints counted then.
     sent: Option<(Status, Duration, u64)>,
+    /// When our own digest last changed.
+    changed_at: Duration,
     /// The two digests, since when they have stood so unless a session has started since, and since when they have differed.
     digests: ([u8; 8], [u8; 8]),
     still_since: Option<Duration>,
@@ -43,29 +44,39 @@ pub(super) struct Trigger {
 }
 
 /// At a peak the digests never meet. Between phones, a session now and then is the only check. But the ledger has sixty
-/// links, and on an uplink there is a better sign: a block that the gossip has dropped does not become final.
+/// links, and a circuit may be a long road. On those there is a better sign: a block that the gossip has dropped does not
+/// become final.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum LinkKind {
     Mesh,
-    /// The oldest block that is not final yet and since when it has been that, and whether one has been overdue.
-    ToLedger {
-        from: u32,
-        since: Option<Duration>,
-        is_overdue: bool,
-    },
+    ToLedger,
     /// The ledger leaves differing digests to the gateway, which sees the same two.
     ToGateway,
-    /// Light wallets relay it, so the digests are not compared.
-    Relayed(Batch),
+    /// Between two phones, through light wallets.
+    Circuit,
+}
+
+/// Watches the oldest block that is not final yet.
+struct FinalityWatch {
+    from: u32,
+    /// Since when it has been the oldest.
+    since: Option<Duration>,
+    /// Whether one has been overdue since the last session started.
+    is_overdue: bool,
 }
 
 impl Trigger {
-    pub fn new(ours: Role, theirs: Role, yields: bool, blocks: u32) -> Self {
+    /// `roles` are ours and the peer's. `blocks` is the length of our log.
+    pub fn new(peer: Peer, roles: (Role, Role), yields: bool, blocks: u32) -> Self {
         Self {
-            link: match (ours, theirs) {
-                (Role::Mesh, Role::Ledger) => LinkKind::ToLedger { from: blocks, since: None, is_overdue: false },
+            link: match roles {
+                (Role::Mesh, Role::Ledger) => LinkKind::ToLedger,
                 (Role::Ledger, Role::Mesh) => LinkKind::ToGateway,
+                _ if peer.is_circuit() => LinkKind::Circuit,
                 _ => LinkKind::Mesh,
             },
+            finality: FinalityWatch { from: blocks, since: None, is_overdue: false },
+            changed_at: Duration::ZERO,
             yields,
             pause_gossip: true,
             is_owed: true,
@@ -82,33 +93,19 @@ impl Trigger {
         }
     }
 
-    /// Light wallets relay the link.
-    pub fn relayed(yields: bool) -> Self {
-        Self { link: LinkKind::Relayed(Batch::new()), ..Self::new(Role::Mesh, Role::Mesh, yields, 0) }
-    }
-
-    pub fn is_relayed(&self) -> bool {
-        matches!(self.link, LinkKind::Relayed(_))
-    }
-
-    /// The peer has brought this in a session.
-    pub fn note_brought(&mut self, admitted: Admitted) {
-        if let LinkKind::Relayed(batch) = &mut self.link {
-            batch.note_brought(admitted);
-        }
-    }
-
     pub fn is_to_ledger(&self) -> bool {
-        matches!(self.link, LinkKind::ToLedger { .. })
+        self.link == LinkKind::ToLedger
     }
 
     /// Compares the two statuses. `last_uplink` is when this device last reconciled with the ledger, on any link.
     pub fn observe<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8], last_uplink: Duration) {
-        if let LinkKind::Relayed(batch) = &mut self.link {
-            return batch.observe(cx.clock, cx.lattice);
+        if matches!(self.link, LinkKind::ToLedger | LinkKind::Circuit) {
+            self.finality.observe(cx.clock, cx.lattice);
         }
-        self.watch_finality(cx.clock, cx.lattice);
         let (Some(theirs), now) = (self.theirs, cx.clock.now()) else { return };
+        if self.digests.0 != digest {
+            self.changed_at = now;
+        }
         if self.digests != (digest, theirs.digest) {
             (self.digests, self.still_since) = ((digest, theirs.digest), Some(now));
         }
@@ -116,7 +113,7 @@ impl Trigger {
         // After a restart the ledger would have sixty first sessions. So on a new uplink whose ends are level, the first
         // is the periodic one. The gateway's timer for that outlives the link, or a flapping link would never have one.
         let is_level = digest == theirs.digest && theirs.caught_up && cx.health.vouches;
-        if is_level && self.started_at.is_none() && !matches!(self.link, LinkKind::Mesh) {
+        if is_level && self.started_at.is_none() && self.is_uplink() {
             let started_at = if self.is_to_ledger() { last_uplink } else { now };
             (self.pause_gossip, self.is_owed, self.started_at) = (false, false, Some(started_at));
         }
@@ -129,7 +126,7 @@ impl Trigger {
             self.due_since = None;
             return false;
         };
-        let differs = self.differs(cx.clock);
+        let differs = self.differs(cx);
         // A peer that has paused our gossip knows that it is behind, and will start a session when it is ready.
         let has_reason = self.pause_gossip
             || theirs.caught_up && !cx.health.caught_up
@@ -139,7 +136,7 @@ impl Trigger {
             self.due_since = None;
             return false;
         }
-        let is_mutual = differs && !self.is_relayed() || self.pause_gossip && theirs.pause_gossip;
+        let is_mutual = differs || self.pause_gossip && theirs.pause_gossip;
         let since = *self.due_since.get_or_insert(cx.clock.now());
         !self.yields || !is_mutual || cx.clock.expired(Timer::Yield, since)
     }
@@ -152,11 +149,7 @@ impl Trigger {
     pub fn started(&mut self, now: Duration) {
         (self.started_at, self.is_owed, self.digests_at_start) = (Some(now), false, self.digests);
         (self.due_since, self.still_since, self.apart_since) = (None, None, None);
-        match &mut self.link {
-            LinkKind::ToLedger { is_overdue, .. } => *is_overdue = false,
-            LinkKind::Relayed(batch) => batch.started(now),
-            LinkKind::Mesh | LinkKind::ToGateway => {}
-        }
+        self.finality.is_overdue = false;
     }
 
     /// A session has come to nothing. The gossip does what it can until the next.
@@ -171,8 +164,11 @@ impl Trigger {
         let counted = cx.lattice.last_checkpoint().0;
         let is_due = self.sent.is_none_or(|(last, at, counted_then)| match cx.health.is_fed {
             _ if (last.pause_gossip, last.busy) != (status.pause_gossip, busy) => true,
-            _ if self.is_relayed() => last.caught_up != status.caught_up,
-            _ if last == status => !matches!(self.link, LinkKind::Mesh) && cx.clock.expired(Timer::UplinkHeartbeat, at),
+            _ if last == status => self.is_uplink() && cx.clock.expired(Timer::UplinkHeartbeat, at),
+            // Every relay pays for a status, and a digest that keeps changing says nothing.
+            _ if self.link == LinkKind::Circuit && last.caught_up == status.caught_up => {
+                cx.clock.expired(Timer::FedStatus, self.changed_at)
+            }
             true if counted != counted_then => cx.clock.reached(at + Timer::Status.period() / 2),
             true => cx.clock.expired(Timer::FedStatus, at),
             false => cx.clock.expired(Timer::Status, at),
@@ -181,20 +177,24 @@ impl Trigger {
     }
 
     /// Whether the digests differ in a way that the gossip is not about to put right.
-    fn differs(&self, clock: &Clock) -> bool {
-        if let LinkKind::Relayed(batch) = &self.link {
-            return batch.is_due(clock);
-        }
-        let Some(apart_since) = self.apart_since else { return false };
+    fn differs<S: BlockStore>(&self, cx: &Context<S>) -> bool {
+        let (clock, Some(apart_since)) = (cx.clock, self.apart_since) else { return false };
         if self.has_withheld && self.digests == self.digests_at_start {
             return false;
         }
         let is_still = |timer| self.still_since.is_some_and(|since| clock.expired(timer, since));
         match self.link {
-            LinkKind::Mesh => is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since),
-            LinkKind::ToLedger { is_overdue, .. } => is_overdue || is_still(Timer::StillUplink),
-            LinkKind::ToGateway | LinkKind::Relayed(_) => false,
+            LinkKind::ToGateway => false,
+            LinkKind::ToLedger => self.finality.is_overdue || is_still(Timer::StillUplink),
+            LinkKind::Circuit if cx.health.is_fed => self.finality.is_overdue || is_still(Timer::StillUplink),
+            LinkKind::Mesh | LinkKind::Circuit => {
+                is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since)
+            }
         }
+    }
+
+    fn is_uplink(&self) -> bool {
+        matches!(self.link, LinkKind::ToLedger | LinkKind::ToGateway)
     }
 
     fn has_backed_off<S: BlockStore>(&self, cx: &Context<S>, failures: u32) -> bool {
@@ -202,9 +202,11 @@ impl Trigger {
         let backoff = Timer::LongestBackoff.period().min(least * (1 << failures.min(7)));
         self.started_at.is_none_or(|at| cx.clock.reached(at + backoff))
     }
+}
 
-    fn watch_finality<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>) {
-        let LinkKind::ToLedger { from, since, is_overdue } = &mut self.link else { return };
+impl FinalityWatch {
+    fn observe<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>) {
+        let Self { from, since, is_overdue } = self;
         let open = (*from..lattice.len()).find(|at| !lattice.status(Ref(*at)).is_final);
         if open != Some(*from) || since.is_none() {
             (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| clock.now()));

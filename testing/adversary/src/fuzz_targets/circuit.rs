@@ -1,6 +1,6 @@
 //! A neighbour that works circuits by hand, and is the far end of one.
 
-use kestrel_light::circuit::{Cell, CircuitId, Data, Stream, Tunnel};
+use kestrel_light::circuit::{Cell, CircuitId, Data, Join, Stream, Tunnel};
 use kestrel_node::Message;
 use kestrel_store::MemoryDisk;
 use serde::{Deserialize, Serialize};
@@ -68,14 +68,18 @@ fn send(pair: &mut Pair, stream: Stream, bytes: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut merge = Pair::new(MemoryDisk::default(), CHEAT);
     merge.run(6);
-    let mut seeds = Vec::new();
+    let (mut seeds, opener) = (Vec::new(), WORLD.people[CHEAT].key.public().address());
     for (message, number) in merge.heard.into_iter().chain(rare_messages().iter().map(Message::encode)).zip(0..) {
         let steps = vec![
             Step::Seal(Stream::Control, Vec::new()),
             Step::Wait,
-            Step::Seal(Stream::Bulk, message),
+            Step::Seal(Stream::Bulk, postcard::to_stdvec(&message).unwrap()),
             Step::Cell(ID, Cell::Credit(Stream::Control, number)),
             Step::Cell(CircuitId { number, ..ID }, Cell::Open(1)),
+            Step::Cell(CircuitId { number: number + 1, ..ID }, Cell::Join(Join::new(&opener, false))),
+            Step::Cell(CircuitId { number: number + 1, ..ID }, Cell::Serving),
+            Step::Cell(CircuitId { number: number + 2, ..ID }, Cell::Follow(number % 4)),
+            Step::Cell(ID, Cell::Rejoin),
             Step::Wait,
             if number % 3 == 0 { Step::Relink } else { Step::Cell(ID, Cell::Close) },
         ];
