@@ -209,7 +209,7 @@ describe("the wallet", { concurrency: 3 }, () => {
 
     await won.locator(".history li.in a").tap();
     await sees(won, ".banner.risky");
-    await sees(won, ".checks .care", "This payer has spent money twice");
+    await sees(won, ".checks .care", "This payer still owes money");
     await shot(won, "forked");
     assert.equal(await won.locator(".flip").count(), 0);
 
@@ -217,7 +217,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     const [side, account] = loser[0] ? ["east", 4] : ["west", 5];
     const last = await rig.open((account === 4 ? carrier : await rig.phone(account, { side, peers: stalls })).link);
     await last.locator(".history li.in a").tap();
-    await sees(last, ".checks .care", "This money came from someone who has spent money twice");
+    await sees(last, ".checks .care", "This money came from someone who still owes money");
     await sees(last, ".banner.risky");
     await shot(last, "from-a-cheat");
   });

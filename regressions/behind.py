@@ -59,7 +59,7 @@ def new_full_node_serves_its_owner_during_its_download(binary, is_control):
             rig.wait_for(has_caught_up, 240, "end of the download")
             account = lambda: phone.call(f"accounts/{addresses[OWNER]}") or {}
             rig.wait_for(lambda: account().get("final_balance") == GRANT + 13, 60, "right balance")
-            rule.require(not account()["cheat"], "she has forked")
+            rule.require(not account()["forked"] and not account()["cheat"], "she has forked")
             return True, "she paid, was paid, and saw both final"
         except rule.Wrong as wrong:
             return False, wrong

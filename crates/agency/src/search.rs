@@ -90,7 +90,7 @@ struct Cap {
 impl LossSearch {
     /// Finds the cheats, and the payers who have forfeited money or still may.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
-        let mut queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
+        let mut queued: BTreeSet<Address> = lattice.conflicted().map(|account| lattice.address(account)).collect();
         let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
         queued.extend(lattice.forfeits().map(|(send, _)| lattice.address(lattice.fields(send).account)));
         queued.extend(lattice.may_forfeit_more().map(|account| lattice.address(account)));
@@ -196,7 +196,7 @@ impl LossSearch {
             Verdict::Unfunded if status.is_final && self.walk.awaits_money => {
                 self.found.awaited.extend(self.walk.awaited.drain(..).map(|source| (source, account)));
                 // A cheat's missing source is most likely invented, and must not keep his payees from being compensated.
-                let step = if lattice.is_cheat(record.account) { Step::Unfunded } else { Step::Forced };
+                let step = if lattice.has_conflict(record.account) { Step::Unfunded } else { Step::Forced };
                 self.read_unfunded(lattice, at).map(step)
             }
             Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),

@@ -860,7 +860,7 @@ fn forced_send_of_a_cheat() -> (Town, BlockId, BlockId) {
     let late = claim_early(&mut town, 2, 1, 120);
     let missing = town.fixture.network.id(&Block::after(&town.heads[1], late));
     let forced = town.pay(2, 3, 120);
-    assert!(town.lattice.is_cheat(town.account(2)));
+    assert!(town.lattice.has_conflict(town.account(2)));
     (town, missing, forced)
 }
 

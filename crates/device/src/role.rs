@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
 use kestrel_light::{Ability, Arrival, Hello, Item, LightWallet, Query};
-use kestrel_proof::{Evidence, Span, StateRoot, Verified};
+use kestrel_proof::{AccountStanding, Evidence, Span, Standings, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
@@ -49,6 +49,12 @@ pub(crate) trait Role<D: Disk> {
     fn equivocation(&self) -> Option<u64>;
 
     fn proof_of_equivocation(&self) -> Vec<Checkpoint>;
+
+    /// The latest standing that it has heard of each account.
+    fn standings(&self) -> &Standings;
+
+    /// Takes an authentic standing, and says whether it was news.
+    fn add_standing(&mut self, standing: &AccountStanding) -> bool;
 
     // Its log.
 

@@ -7,8 +7,8 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Keyring, Lattice, LocalBody, Network, Successor, Verdict};
-use kestrel_light::{LightWallet, cheat_evidence};
-use kestrel_proof::{Builder, Evidence, FullProver, Sources, Verified};
+use kestrel_light::LightWallet;
+use kestrel_proof::{Builder, Conflict, ConflictingPair, Evidence, FullProver, Sources, Verified};
 use kestrel_store::{Disk, Error, Log};
 use kestrel_sync::Timer;
 use kestrel_wallet::full::{FullAccount, Warnings};
@@ -33,8 +33,8 @@ pub(crate) struct OtherRole {
     losses: BTreeMap<BlockId, Loss>,
     /// Its warnings, until this role has taken them.
     pub warnings: Warnings,
-    /// A lattice's proofs of its cheats, until the light wallet has taken them.
-    pub cheats: Vec<(Address, Evidence)>,
+    /// A lattice's proofs of its conflicts, until the light wallet has taken them.
+    pub conflicts: Vec<(Conflict, Evidence)>,
 }
 
 impl OtherRole {
@@ -150,7 +150,7 @@ pub(crate) fn check_light_log(
         tried: None,
         losses: losses(&wallet, &identity.address()),
         warnings: warnings::of_wallet(&wallet),
-        cheats: Vec::new(),
+        conflicts: Vec::new(),
         number: wallet.root().map_or(0, |root| root.number),
         successors: wallet.held().network().successors().to_vec(),
         finals: wallet.entries().filter(|(_, entry)| entry.judgement.is_final).map(|(send, _)| *send).collect(),
@@ -213,13 +213,14 @@ pub(crate) fn check_block_log(
             let lattice = Lattice::new(theirs, log);
             (other.number, other.successors) = (lattice.last_checkpoint().0, lattice.network().successors().to_vec());
             other.losses = lattice.account(&owner).map(|it| FullAccount::new(it).losses(&lattice)).unwrap_or_default();
-            other.cheats = cheat_proofs(&lattice);
+            other.conflicts = conflict_proofs(&lattice);
             unsettled_sends(&lattice, &owner)
         }
         Ok(_) | Err(Error::NoLog) => BTreeSet::new(),
         Err(error) => return Err(error),
     };
-    let mut known = Warnings { cheats: other.cheats.iter().map(|(cheat, _)| *cheat).collect(), ..Warnings::default() };
+    let mut known =
+        Warnings { conflicts: other.conflicts.iter().map(|(conflict, _)| *conflict).collect(), ..Warnings::default() };
     // A payment to her may be in a stand-in's log alone, and that may have shown more as final than the block log has.
     if let Some(stand_in) = open_wallet(disk, network, identity, &stand_in_log(&owner))? {
         let open = stand_in.open_entries().filter(|(_, entry)| !entry.judgement.is_final && entry.judgement.moved > 0);
@@ -242,10 +243,10 @@ pub(crate) fn check_block_log(
     Ok(other)
 }
 
-fn cheat_proofs(lattice: &Lattice<impl BlockStore>) -> Vec<(Address, Evidence)> {
+fn conflict_proofs(lattice: &Lattice<impl BlockStore>) -> Vec<(Conflict, Evidence)> {
     let prover = FullProver::new(lattice, None);
-    let proof = |cheat| prover.cheating(&cheat).map(|blocks| cheat_evidence(&prover, &blocks)).unwrap_or_default();
-    lattice.cheats().map(|cheat| lattice.address(cheat)).map(|cheat| (cheat, proof(cheat))).collect()
+    let gravest = |account| ConflictingPair::in_lattice(lattice, account);
+    lattice.conflicted().flat_map(gravest).map(|pair| (pair.conflict, pair.evidence(&prover))).collect()
 }
 
 fn unsettled_sends(lattice: &Lattice<impl BlockStore>, owner: &Address) -> BTreeSet<BlockId> {

@@ -1,5 +1,5 @@
 //! A change of role or of store never makes the advice on a payment less wary. The store that the owner leaves may know of
-//! cheats and of failed checks, and the other may be unable to hold the proof of those. So it takes its own device's word.
+//! conflicts and of failed checks, and the other may be unable to hold the proof of those. So it takes its own device's word.
 //!
 //! A light wallet's log stays in the folder, and is read at each start. What a store knew that is deleted, or is not read
 //! again, is kept in a file of its own.
@@ -8,6 +8,7 @@ use std::io;
 
 use kestrel_lattice::{Address, BlockId};
 use kestrel_light::LightWallet;
+use kestrel_proof::Conflict;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_wallet::full::Warnings;
 use kestrel_wallet::{Check, View};
@@ -16,9 +17,11 @@ use serde::{Deserialize, Serialize};
 /// See the fields of [`Warnings`].
 #[derive(Serialize, Deserialize)]
 enum Record {
+    /// A conflict as formats up to 8 wrote it, with only its account named.
     Cheat(Address),
     Failed(BlockId),
     Outdated(BlockId, u64),
+    Conflict(Conflict),
 }
 
 fn file_name(owner: &Address) -> String {
@@ -27,7 +30,7 @@ fn file_name(owner: &Address) -> String {
 
 /// What a light wallet or a stand-in knows against payments.
 pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
-    let mut warnings = Warnings { cheats: wallet.cheats().copied().collect(), ..Warnings::default() };
+    let mut warnings = Warnings { conflicts: wallet.conflicts().collect(), ..Warnings::default() };
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
         match wallet.view().trace(send).check {
@@ -45,7 +48,8 @@ pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
     let mut warnings = Warnings::default();
     for record in RecordLog::read(disk, &file_name(owner)).map(|records| records.sound).unwrap_or_default() {
         match record {
-            Record::Cheat(account) => _ = warnings.cheats.insert(account),
+            Record::Cheat(account) => _ = warnings.conflicts.insert(Conflict::somewhere_in(account)),
+            Record::Conflict(conflict) => _ = warnings.conflicts.insert(conflict),
             Record::Failed(send) => _ = warnings.failed.insert(send),
             Record::Outdated(send, number) => _ = warnings.outdated.insert(send, number),
         }
@@ -61,7 +65,7 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     if all == saved {
         return Ok(true);
     }
-    let mut records = Vec::from_iter(all.cheats.into_iter().map(Record::Cheat));
+    let mut records = Vec::from_iter(all.conflicts.into_iter().map(Record::Conflict));
     records.extend(all.failed.into_iter().map(Record::Failed));
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
     let Ok((mut log, _)) = RecordLog::open::<Record>(disk, file_name(owner)) else { return Ok(false) };

@@ -325,7 +325,7 @@ impl Mesh {
 
     #[track_caller]
     pub fn assert_nobody_cheated(&self) {
-        assert_eq!(self[LEDGER].lattice().cheats().len(), 0);
+        assert_eq!(self[LEDGER].lattice().conflicted().len(), 0);
     }
 }
 

@@ -193,7 +193,7 @@ fn a_node_drops_what_it_took_on_the_old_key_s_word_once_it_hears_of_the_handover
             if is_clean_stop { mesh[PHONE].close() } else { mesh[PHONE].sync() }.unwrap();
             mesh.cut_power(PHONE);
             assert!(mesh.is_final(PHONE, &forgery.id) && agree(&mut mesh, PHONE));
-            assert_eq!(mesh[PHONE].lattice().cheats().len(), 0);
+            assert_eq!(mesh[PHONE].lattice().conflicted().len(), 0);
         }
     }
 }

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Forcing, Hash, Lattice, Ref, Verdict};
+use kestrel_proof::{Flag, Flags};
 
 use crate::Settings;
 use crate::database::{Note, NoteCache};
@@ -36,7 +37,7 @@ pub(crate) struct Deadline {
     looked_at: Option<Duration>,
     /// The blocks that were held up at the last look, each with how long it had been.
     waits: BTreeMap<BlockId, Duration>,
-    /// The cheats among their accounts, each with how long this process has known that.
+    /// Those of their accounts that have a cheat's hour, each with how long this process has known that.
     exposed_for: BTreeMap<Address, Duration>,
     /// The held-up sends whose verdict was `waiting`.
     waiting: Vec<BlockId>,
@@ -74,6 +75,9 @@ impl Deadline {
         gap: Duration,
         time_counts: bool,
     ) {
+        // An account that has repaid since the last look must not be forced by the checkpoint that follows this one.
+        let flags = Flags::from_blocks(lattice);
+        self.exposed_for.retain(|address, _| lattice.account(address).is_some_and(|it| has_cheats_hour(&flags, it)));
         if self.looked_at.is_some_and(|at| now < at + gap) {
             return;
         }
@@ -103,14 +107,14 @@ impl Deadline {
         let exposed_before = std::mem::take(&mut self.exposed_for);
         for send in held_up {
             let id = lattice.id(send);
-            if is_cheat(lattice, send) {
+            if has_cheats_hour(&flags, lattice.fields(send).account) {
                 let time = exposed_before.get(&id.account).map_or(Duration::ZERO, |time| *time + elapsed);
                 self.exposed_for.insert(id.account, time);
             }
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
             let waited = waited.max(inherited.get(&send).copied().unwrap_or_default());
-            let step = self.own_limit(lattice, send).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
+            let step = self.own_limit(&id.account).map_or(SAVE_WITHOUT_DEADLINE, |limit| limit / SAVES_A_DEADLINE);
             if waited > saved + step {
                 cache.set(Note::Waiting(id), waited.as_millis() as u64);
             }
@@ -132,15 +136,15 @@ impl Deadline {
             Forcing::AtOnce
         } else if has_waited(self.limit) {
             Forcing::WithUpstream
-        } else if is_ordered || has_waited(self.own_limit(lattice, send)) {
+        } else if is_ordered || has_waited(self.own_limit(&id.account)) {
             Forcing::Alone
         } else {
             Forcing::NotYet
         }
     }
 
-    fn own_limit<S: BlockStore>(&self, lattice: &Lattice<S>, send: Ref) -> Option<Duration> {
-        if is_cheat(lattice, send) {
+    fn own_limit(&self, account: &Address) -> Option<Duration> {
+        if self.exposed_for.contains_key(account) {
             Some(self.cheat_limit.min(self.limit.unwrap_or(Duration::MAX)))
         } else {
             self.limit
@@ -155,8 +159,9 @@ impl Deadline {
     }
 }
 
-fn is_cheat<S: BlockStore>(lattice: &Lattice<S>, send: Ref) -> bool {
-    lattice.is_cheat(lattice.fields(send).account)
+/// A fork alone does not shorten an owner's wait for her money. Arrears, a second receive and a closing do.
+fn has_cheats_hour<S: BlockStore>(flags: &Flags<S>, account: Acct) -> bool {
+    flags.of(account) > Some(Flag::Conflict)
 }
 
 fn unanchored_fork_winners<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {

@@ -1,6 +1,6 @@
 //! Offers, wants and supplies between a light wallet and its neighbours, as in Bitcoin's `inv` and `getdata`.
 //!
-//! It is how blocks spread where no route reaches a certified node, how cheats' proofs reach everybody, and how a witness
+//! It is how blocks spread where no route reaches a certified node, how proofs of conflicts reach everybody, and how a witness
 //! fetches what it lacks. Nothing is supplied unasked, so each device decides what it spends its radio and its room on.
 //! Items of one kind are asked for in the order in which they were offered.
 
@@ -233,7 +233,7 @@ impl Link {
 
     fn take_offers(&mut self, clock: &Clock) -> Vec<Message> {
         let Some((first, ())) = self.offers.iter().next() else { return Vec::new() };
-        let is_urgent = matches!(first, Item::Cheat(_) | Item::Payment(_));
+        let is_urgent = matches!(first, Item::Conflict(_) | Item::Payment(_));
         if !is_urgent && self.offered_at.is_some_and(|at| !clock.expired(Timer::Offer, at)) {
             return Vec::new();
         }
@@ -268,7 +268,7 @@ impl Link {
             // A neighbour that offers an item and stalls must not hold up one that somebody waits for.
             let is_turn = match (item, awaited.get(item)) {
                 (_, None) | (Item::Payment(_), _) => true,
-                (Item::Cheat(_), Some(first)) => clock.expired(Timer::CheatRequest, *first),
+                (Item::Conflict(_), Some(first)) => clock.expired(Timer::ConflictRequest, *first),
                 (_, Some(_)) => fetch.is_needed,
             };
             if !host.wants(&self.address, item, fetch.is_needed) {

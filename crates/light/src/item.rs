@@ -1,7 +1,7 @@
 //! What one device can ask another to prove, directly or in a query.
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
-use kestrel_proof::{Builder, Evidence, Prover, Sources, TooLarge};
+use kestrel_proof::{Builder, Conflict, Evidence, Prover, Sources, TooLarge};
 use serde::{Deserialize, Serialize};
 
 /// The bytes that the evidence for one item may take by the builder's count, which leaves room for its error.
@@ -16,8 +16,8 @@ const SHOWN: usize = 16;
 /// Something that evidence can show. The more urgent kinds sort first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Item {
-    /// That this account's owner has cheated.
-    Cheat(Address),
+    /// That an account has this conflict.
+    Conflict(Conflict),
     /// The verdict on this send, by a proof of funds.
     Payment(BlockId),
     /// The last so many blocks up to this one, for their owner, who has lost them.
@@ -43,14 +43,15 @@ impl Item {
     /// Whose blocks it is about.
     pub fn account(&self) -> Address {
         match self {
-            Self::Cheat(account) | Self::NewerLeaf(account, _) => *account,
+            Self::Conflict(conflict) => conflict.account(),
+            Self::NewerLeaf(account, _) => *account,
             Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
         }
     }
 }
 
 impl Want {
-    /// The evidence for a neighbour's request of anything but a cheat's proof.
+    /// The evidence for a neighbour's request of anything but the proof of a conflict.
     pub fn evidence(&self, prover: &impl Prover, proof_bytes: usize) -> Evidence {
         let mut builder = Builder::new(prover, SUPPLY_BYTES);
         self.add_to(&mut builder, prover, proof_bytes);
@@ -68,14 +69,14 @@ impl Want {
         builder.finish_message()
     }
 
-    /// Adds the evidence for it, if that is held and fits. Cheats' proofs stand alone, and are not made here.
+    /// Adds the evidence for it, if that is held and fits. Proofs of conflicts stand alone, and are not made here.
     ///
     /// A proof of funds of over `proof_bytes` is left out, and the payer's own chain goes in its place.
     pub(crate) fn add_to<P: Prover>(&self, builder: &mut Builder<'_, P>, prover: &P, proof_bytes: usize) {
         let known = self.known;
         builder.skip(move |id| Some(*id) == known);
         _ = match self.item {
-            Item::Cheat(_) => Err(TooLarge),
+            Item::Conflict(_) => Err(TooLarge),
             Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
             Item::Tail(id, count) => builder.whole(PAGE_BYTES, |builder| builder.add_tail(&id, count.into())),
             Item::Leaf(BlockId { account, .. }) | Item::NewerLeaf(account, _) => {

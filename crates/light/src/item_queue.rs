@@ -30,7 +30,7 @@ impl<V: Default> ItemQueue<V> {
 
     fn push(&mut self, item: Item, turn: i64) -> &mut V {
         let kind = match item {
-            Item::Cheat(_) => 0,
+            Item::Conflict(_) => 0,
             Item::Payment(_) => 1,
             Item::Tail(..) => 2,
             Item::Leaf(_) | Item::NewerLeaf(..) => 3,

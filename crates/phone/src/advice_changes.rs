@@ -2,7 +2,7 @@
 //!
 //! The history knows when a payment's own state changes. Its advice also rests on other people's blocks, on checks and on the
 //! owner's limit, and is worked out only when somebody asks. So while a client follows the changes, it is worked out again.
-//! The same goes for a final payment that is claimed late, or whose payer cheats, and for a flip that could not be told when it happened.
+//! The same goes for a final payment that is claimed late, or whose payer's standing changes, and for a flip that could not be told when it happened.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};

@@ -35,6 +35,7 @@ pub use calls::overrule::LastKnownPayment;
 pub use calls::pay::{Order, Payment, hash_of_key, minute};
 pub use calls::payee::{PayeeCheck, PaymentToPayee, PaymentsToPayee};
 pub use calls::request::Request;
+pub use calls::standings::{FlaggedAccounts, Standing};
 pub use calls::till::{Arrival, OpenRequest};
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;

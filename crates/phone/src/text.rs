@@ -1,6 +1,7 @@
 //! How ids and enums are written in JSON. These names are part of the contract.
 
 use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_proof::Flag;
 use kestrel_wallet::history::{Advice, Direction, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Unsaved};
@@ -47,6 +48,16 @@ impl Text for Verdict {
     }
 }
 
+impl Text for Origin {
+    fn text(&self) -> String {
+        match self {
+            Self::Clean => "clean".into(),
+            Self::Untraced => "untraced".into(),
+            Self::Flagged(flag) => Flag::name_or_good(Some(*flag)).into(),
+        }
+    }
+}
+
 macro_rules! names {
     ($type:ty { $($variant:ident => $name:literal),* $(,)? }) => {
         impl Text for $type {
@@ -59,7 +70,6 @@ macro_rules! names {
 
 names!(Direction { Out => "out", In => "in", Mint => "mint" });
 names!(Advice { Accept => "accept", Wait => "wait", Risky => "risky", Refuse => "refuse" });
-names!(Origin { Clean => "clean", Untraced => "untraced", Cheat => "cheat" });
 names!(Unsaved { Alone => "alone", NoRoom => "no-room", Asking => "asking" });
 names!(Stage {
     Sending => "sending",

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_device::{Device, Lookup};
 use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_proof::Flag;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, History, Stage};
 use kestrel_wallet::page::{Limit, Page, Row};
@@ -61,6 +62,8 @@ pub struct Summary {
     pub unsaved: Option<Unsaved>,
     /// Whether the owner's own key has signed two blocks with one sequence number.
     pub forked: bool,
+    /// `good`, or why payees find the owner's provisional money risky: `conflict`, `arrears`, `cheat` or `closed`.
+    pub standing: &'static str,
     /// Links that are up.
     pub peers: usize,
     /// How many phones nearby are too old to link to this one.
@@ -144,12 +147,15 @@ pub struct HistoryEntry {
     /// Whether the wallet leaves this payment to the owner unclaimed, because it is risky. It is claimed once it is final
     /// or found to be safe, or by `POST /v1/history/{id}/claim`.
     pub withheld: bool,
-    /// Whether the payer is known to have signed two blocks with one sequence number, or two receives of one send, ever.
+    /// Whether `payer_standing` is anything but `good`.
     pub payer_forked: bool,
+    /// `good`, or why the payer's provisional money is risky now. `conflict`: her key was used on two phones, and is not cleared
+    /// yet. `arrears`: she owes money for a rejected payment. `cheat`: she has claimed one payment twice. `closed`: by the agency.
+    pub payer_standing: &'static str,
     /// For a payment to the owner, the cents of it that the payer's settled money covers, after her earlier payments.
     pub covered: Option<u64>,
-    /// For a payment to the owner, what is known of the rest: `clean`; `cheat` if it depends on money that has passed
-    /// through a known cheat; or `untraced`. The payments of one answer share a bound on that search, so if a list says
+    /// For a payment to the owner, what is known of the rest: `clean`; the standing of a flagged account on whose
+    /// provisional money it depends; or `untraced`. The payments of one answer share a bound on that search, so if a list says
     /// `untraced`, ask for the one payment.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
@@ -245,6 +251,7 @@ impl<'a> View<'a> {
             waiting: account.has_waiting_send,
             unsaved: account.unsaved,
             forked: account.is_forked,
+            standing: Flag::name_or_good(account.flag),
             peers: device.peers().len(),
             older_peers: device.incompatible_peers().older,
             newer_peers: device.incompatible_peers().newer,
@@ -287,7 +294,8 @@ impl<'a> View<'a> {
             saved: state.saved,
             claimed: state.claimed,
             withheld: is_withheld,
-            payer_forked: state.payer_cheated,
+            payer_forked: state.payer_flag.is_some(),
+            payer_standing: Flag::name_or_good(state.payer_flag),
             covered: trace.map(|trace| trace.funds.settled),
             origin: trace.map(|trace| trace.funds.origin),
             check: checked.map(|trace| trace.check),

@@ -313,7 +313,12 @@ impl<'a, P: Prover> Builder<'a, P> {
         if self.prover.proved_descendant(id).is_none() {
             return self.add_links(id);
         }
-        self.add_signed(id.seq, id)?;
+        self.add_alone_from(id.seq, id)
+    }
+
+    /// The same, with the blocks before it from sequence number `first` on.
+    pub(crate) fn add_alone_from(&mut self, first: u32, id: &BlockId) -> Result<(), TooLarge> {
+        self.add_signed(first, id)?;
         let has_open = self.prover.base((id.account, 0), &[], 0).is_some();
         let base = if has_open { (id.account, 0) } else { self.prover.newest(&id.account).ok_or(TooLarge)?.id() };
         self.add_base(base, &[], 0)

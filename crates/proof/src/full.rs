@@ -57,12 +57,6 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
     }
 
-    /// Two blocks that prove that an account's owner has cheated.
-    pub fn cheating(&self, account: &Address) -> Option<[BlockId; 2]> {
-        let account = self.lattice.account(account).filter(|account| self.lattice.is_cheat(*account))?;
-        Some(self.proof_of_cheating(account)?.map(|at| self.lattice.id(at)))
-    }
-
     /// How many of an account's blocks are anchored as of the root.
     pub fn anchored(&self, account: Acct) -> u32 {
         self.tree.map_or(self.lattice.anchored(account), |(state, _)| state.height(account))
@@ -144,19 +138,6 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         let first = first?;
         milestones.extend(passed.into_iter().map(|at| (at, first)));
         Some(first)
-    }
-
-    /// The lowest place where an account has two blocks, or else two of its receives that name one send.
-    fn proof_of_cheating(&self, account: Acct) -> Option<[Ref; 2]> {
-        let lattice = self.lattice;
-        if let Some(loser) = lattice.others(account).next() {
-            let mut rivals = [loser, lattice.winner(account, lattice.record(loser).seq)?];
-            rivals.sort_by_key(|at| lattice.record(*at).hash);
-            return Some(rivals);
-        }
-        let mut claims = BTreeMap::new();
-        let mut winners = (1..lattice.height(account)).rev().filter_map(|seq| lattice.winner(account, seq));
-        winners.find_map(|at| Some([at, claims.insert(lattice.block(at).source_id()?, at)?]))
     }
 }
 

@@ -262,11 +262,11 @@ pub struct Advice {
     pub can_flip: bool,
     /// Whether her own disk has it.
     pub saved: Option<bool>,
-    /// Whether the payer is a known cheat.
+    /// Whether the payer's standing is anything but good.
     pub payer_forked: bool,
     /// The cents that it moved.
     pub moved: Option<u64>,
-    /// `cheat` if the money passed through a known cheat.
+    /// `clean`, `untraced`, or the flag of an account that the money passed through.
     pub origin: Option<String>,
     /// Such as `accept` or `refuse`.
     pub advice: Option<String>,
@@ -368,7 +368,7 @@ pub struct Status {
 /// What only a light wallet tells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LightStatus {
-    /// How many cheats it holds proof of.
+    /// How many flagged accounts it knows of.
     pub cheats: usize,
 }
 

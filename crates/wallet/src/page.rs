@@ -36,6 +36,8 @@ pub struct Summary {
     pub unsaved: Option<Unsaved>,
     /// Whether her own key has signed two blocks with one sequence number.
     pub is_forked: bool,
+    /// Why payees find her provisional money risky, if they do.
+    pub flag: Option<kestrel_proof::Flag>,
     /// Whether the ledger has contradicted itself.
     pub is_disputed: bool,
     /// The number that the next payment will get.
@@ -87,6 +89,7 @@ impl<'a> Page<'a> {
             has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
             unsaved: self.owner.why_unsaved(),
             is_forked: self.view.is_forked(),
+            flag: self.view.own_flag(),
             is_disputed: self.view.is_disputed(),
             next_number: self.view.next_number(),
         }
@@ -121,7 +124,7 @@ impl<'a> Page<'a> {
         let payment = self.view.listed(number).expect("the history has just been reviewed");
         // The history stops following a payment that is final, and these two can change later.
         let claimed = state.claimed || state.moved > 0 && payment.claimed_at.is_some();
-        State { claimed, payer_cheated: payment.payer_cheated, ..state }
+        State { claimed, payer_flag: payment.payer_flag, ..state }
     }
 
     /// A payment in the history.

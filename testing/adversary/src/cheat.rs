@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredProof};
-use kestrel_light::{Hello, cheats_digest};
+use kestrel_light::{Hello, conflicts_digest};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
 use kestrel_proof::{Base, Evidence, FullProver, State};
@@ -37,7 +37,7 @@ pub fn minute() -> u32 {
 
 /// What a light wallet that knows of no cheats says first.
 pub fn hello() -> Message {
-    kestrel_light::Message::Hello(Hello { is_light: true, cheats: cheats_digest([]) }).into()
+    kestrel_light::Message::Hello(Hello { is_light: true, conflicts: conflicts_digest([]) }).into()
 }
 
 /// A request to witness a block, with this evidence.

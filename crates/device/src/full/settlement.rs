@@ -204,6 +204,13 @@ impl<D: Disk> Full<D> {
         })
     }
 
+    /// Until it signs checkpoints, it may lack the losers or the repayments that a standing would speak of. So it may while a
+    /// bundle is partly in.
+    pub(crate) fn may_sign_standings(&self) -> bool {
+        let is_signing = self.settlement().is_some_and(|report| report.state == SettlementState::Signing);
+        is_signing && self.next_network.is_none() && !self.lattice.is_changing_key() && !self.sessions.is_admitting()
+    }
+
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn can_claim_caught_up(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)

@@ -13,14 +13,17 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Signature, Verdict};
-use kestrel_light::{Destination, Exchange, Item, LightWallet, Want, cheat_evidence};
-use kestrel_proof::{Builder, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified};
+use kestrel_light::{Destination, Exchange, Item, LightWallet, Want};
+use kestrel_proof::{
+    Builder, ConflictingPair, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified,
+};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Clock, Peer, Timer, gossip};
 use kestrel_wallet::full::Warnings;
 use kestrel_wallet::{Identity, LogEntry, Loss, RunSource, View};
 
 use super::Full;
+use super::conflicts::{self, OpenConflicts};
 use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
@@ -36,8 +39,11 @@ pub(crate) struct StandIn<D: Disk> {
     /// Its links are to the full neighbours, whose stand-ins may have what neither lattice has. The lattice exchanges
     /// evidence with the light ones.
     exchange: Exchange,
-    /// The cheats that it has been shown from the lattice.
-    cheats: BTreeSet<Address>,
+    /// The conflicts of the lattice that it has been told of, and those of them whose blocks it has yet to be shown.
+    conflicts: OpenConflicts,
+    unshown_conflicts: Vec<ConflictingPair>,
+    /// The revision of the node's standings that it has been given.
+    standings_revision: u64,
     /// The owner's last block in the lattice that it has been shown, and when.
     shown_head: Option<(BlockId, Duration)>,
     /// When it may next be compared with the lattice.
@@ -138,8 +144,20 @@ impl<D: Disk> StandIn<D> {
         if let Some(checkpoint) = lattice.network().handover() {
             light.wallet.follow_key_rotation(&Clock::default(), checkpoint);
         }
-        let (is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state) = Default::default();
-        Ok(Box::new(Self { light, is_serving, pending, exchange, cheats, shown_head, compare_at, standing_state }))
+        let (is_serving, pending, exchange, shown_head, compare_at, standing_state) = Default::default();
+        let (conflicts, unshown_conflicts, standings_revision) = Default::default();
+        Ok(Box::new(Self {
+            light,
+            is_serving,
+            pending,
+            exchange,
+            conflicts,
+            unshown_conflicts,
+            standings_revision,
+            shown_head,
+            compare_at,
+            standing_state,
+        }))
     }
 
     /// Offers it a run of the owner's. Says whether it is done with that, or None if she does not wait for it.
@@ -233,6 +251,7 @@ impl<D: Disk> Full<D> {
 /// What the lattice tells the stand-in.
 impl<D: Disk> Full<D> {
     pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
+        self.standings.follow(self.next_network.as_ref().unwrap_or(self.lattice.network()));
         let Some(stand_in) = &mut self.stand_in else { return };
         let wallet = &mut stand_in.light.wallet;
         if let Some(checkpoint) = self.next_network.as_ref().unwrap_or(self.lattice.network()).handover()
@@ -258,7 +277,7 @@ impl<D: Disk> Full<D> {
         }
     }
 
-    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, cheats, refusals and payments to the owner.
+    /// Shows it what a light wallet would hear from its neighbours: the ledger's clock, standings, conflicts, refusals and payments to the owner.
     pub(super) fn inform_stand_in(&mut self, cx: &Context<D>) {
         self.share_ledger_key(&cx.clock);
         self.share_standing_leaf(cx);
@@ -276,17 +295,18 @@ impl<D: Disk> Full<D> {
         stand_in.light.wallet.set_refused(lattice.refused().map(|account| lattice.address(account)).collect());
         // Blocks have no proofs while a bundle is partly in.
         let has_proofs = !self.sessions.is_admitting();
-        if lattice.cheats().len() != stand_in.cheats.len() {
-            let prover = FullProver::new(lattice, None);
-            for cheat in lattice.cheats().map(|account| lattice.address(account)) {
-                // It holds the two blocks only if it holds their past. One of them may then beat a payment to her.
-                stand_in.light.wallet.note_known_cheat(cheat);
-                if has_proofs
-                    && stand_in.cheats.insert(cheat)
-                    && let Some(blocks) = prover.cheating(&cheat)
-                {
-                    stand_in.show(&cx.clock, cheat_evidence(&prover, &blocks));
-                }
+        if stand_in.standings_revision != self.standings.revision() {
+            stand_in.standings_revision = self.standings.revision();
+            self.standings.iter().for_each(|standing| _ = stand_in.light.wallet.add_standing(standing));
+        }
+        for pair in stand_in.conflicts.update(lattice, &self.standings) {
+            stand_in.light.wallet.add_conflict(pair.conflict, Evidence::default());
+            stand_in.unshown_conflicts.push(pair);
+        }
+        if has_proofs {
+            // It holds the two blocks only if it holds their past. One of them may then beat a payment to her.
+            for pair in std::mem::take(&mut stand_in.unshown_conflicts) {
+                stand_in.show(&cx.clock, pair.evidence(&FullProver::new(lattice, None)));
             }
         }
         if has_proofs && stand_in.is_serving && lattice.store().is_caught_up() && !self.roots.is_busy(lattice) {
@@ -613,7 +633,7 @@ impl<D: Disk> Device<D> {
             return Ok(());
         };
         let mut known = warnings::of_wallet(&stand_in.light.wallet);
-        known.cheats.retain(|cheat| !lattice.account(cheat).is_some_and(|cheat| lattice.is_cheat(cheat)));
+        known.conflicts.retain(|conflict| !conflicts::is_shown(lattice, conflict));
         if !warnings::save(&mut self.cx.disk, &self.cx.identity.address(), &known)? {
             return Ok(());
         }

@@ -766,7 +766,7 @@ fn a_compacted_log_does_not_put_a_node_s_earlier_word_after_its_warning() {
     for relinks in 1..=8 {
         let mut mesh = Mesh::new("LGll");
         mesh.meddle(|_, _, message| match message {
-            Message::Light(Light::Supply(kestrel_light::Item::Cheat(_), _)) => Vec::new(),
+            Message::Light(Light::Supply(kestrel_light::Item::Conflict(_), _)) => Vec::new(),
             _ => vec![message],
         });
         let earlier = mesh.town.send(CHEAT, GATEWAY, 5);

@@ -185,7 +185,7 @@ fn origin_of_a_new_cheat_s_payment(known_cheats: u32) -> Origin {
     log.append(&Vec::from_iter((0..known_cheats).map(cheat))).unwrap();
     log.sync().unwrap();
     mesh.start_from(STALL, disk);
-    assert_eq!(mesh[STALL].light_wallet().unwrap().cheats().len(), known_cheats as usize);
+    assert_eq!(mesh[STALL].light_wallet().unwrap().flagged().len(), known_cheats as usize);
 
     let spent = mesh.town.send(PAYER, STRANGER, 9000);
     mesh.town.fork(PAYER, &spent, false);
@@ -214,7 +214,7 @@ fn made_up_address(number: u32) -> Address {
 
 #[test]
 fn the_money_of_a_cheat_is_not_clean_though_65536_others_are_known() {
-    assert_eq!(origin_of_a_new_cheat_s_payment(65_535), Origin::Cheat, "the control");
+    assert_eq!(origin_of_a_new_cheat_s_payment(65_535), Origin::Flagged(kestrel_proof::Flag::Conflict), "the control");
     assert_ne!(origin_of_a_new_cheat_s_payment(65_536), Origin::Clean);
 }
 

@@ -59,7 +59,7 @@ fn the_owner_may_claim_it_anyway_but_only_once() {
         assert_eq!(mesh[HONEST].claim_anyway(send), Err(Refusal::NotClaimable));
         mesh.is_settling = true;
         mesh.within(3, |mesh| mesh[STALL].view().unwrap().balance().settled == BALANCE + cents);
-        assert_eq!(mesh[LEDGER].lattice().cheats().len(), 1);
+        assert_eq!(mesh[LEDGER].lattice().conflicted().len(), 1);
     }
 }
 

@@ -542,7 +542,7 @@ fn provisional_money_that_was_spent_at_the_kiosk_is_never_accepted_however_slow_
 /// Only the kiosk's reports can then warn the light stall.
 fn withhold_proofs_of_cheating(mesh: &mut Mesh) {
     mesh.meddle(|_, _, message| match message {
-        Message::Light(Light::Supply(Item::Cheat(_), _)) => Vec::new(),
+        Message::Light(Light::Supply(Item::Conflict(_), _)) => Vec::new(),
         _ => vec![message],
     });
 }
@@ -557,7 +557,7 @@ fn show_kiosk_a_fork(mesh: &mut Mesh, account: usize) {
     let id = network.id(&rival);
     let proof = StoredProof::Signed(mesh.town.keys[account].sign_block(&id));
     mesh[STALL].admit(|lattice| lattice.insert(&id, &rival, Some(&proof)));
-    assert_eq!(mesh[STALL].lattice().cheats().len(), 1);
+    assert_eq!(mesh[STALL].lattice().conflicted().len(), 1);
 }
 
 #[test]

@@ -269,7 +269,7 @@ fn losers_that_an_earlier_build_dropped_reach_the_ledger() {
         let (mut log, mut records) = RecordLog::open::<Record>(&mut disk, name).unwrap();
         records.retain(|record| match record {
             Record::Witnessed(..) | Record::Unrooted(..) => !is_dropped,
-            Record::Released(_) | Record::Cheat(..) => false,
+            Record::Released(_) | Record::Conflict(..) => false,
             _ => true,
         });
         assert!(log.replace(&mut disk, &records).is_ok());

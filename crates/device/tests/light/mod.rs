@@ -39,6 +39,7 @@ mod returned_claims;
 mod roles;
 mod routes;
 mod stand_in_attacks;
+mod standings;
 mod third_audit;
 mod tip_check;
 mod tree;

@@ -538,7 +538,7 @@ fn nor_if_only_a_certified_node_s_word_tells_her_of_that_block() {
     };
     let keep = |runs| Message::Owner(Owner::Keep(Keep { id, evidence: Evidence { runs, ..Evidence::default() } }));
     mesh[OWNER].link_up(peer, key);
-    tell(&mut mesh, Light::Hello(Hello { is_light: true, cheats: Hash::default() }).into());
+    tell(&mut mesh, Light::Hello(Hello { is_light: true, conflicts: Hash::default() }).into());
 
     let head = mesh[OWNER].view().unwrap().head().unwrap();
     let block = Block::after(&head, fixture::send(mesh.address(GATEWAY), 5));

@@ -103,7 +103,7 @@ fn stalls_that_were_paid_the_same_money_learn_of_it_when_they_meet_and_tell_the_
     mesh.join(4, 5);
     let (winner, loser) = (sends.iter().min().unwrap(), sends.iter().max().unwrap());
     mesh.within(3, |mesh| {
-        VILLAGE.iter().all(|wallet| mesh[*wallet].light_wallet().unwrap().cheats().eq([&winner.0.account]))
+        VILLAGE.iter().all(|wallet| mesh[*wallet].light_wallet().unwrap().flagged().iter().eq([&winner.0.account]))
             && mesh.verdict(loser.1, &loser.0) == Some(Verdict::Lost)
     });
     assert_eq!([winner.1, loser.1].map(|stall| mesh.balance(stall)), [2 * BALANCE, BALANCE]);

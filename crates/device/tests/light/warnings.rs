@@ -61,7 +61,7 @@ fn stall_that_knows_the_cheat() -> Mesh {
     let mut mesh = Mesh::new("LGlFGl");
     fork(&mut mesh, AWARE);
     mesh.join(AWARE, OWNER);
-    mesh.within(30, |mesh| mesh[OWNER].owners_wallet().unwrap().cheats().len() == 1);
+    mesh.within(30, |mesh| mesh[OWNER].owners_wallet().unwrap().flagged().len() == 1);
     mesh
 }
 
@@ -101,7 +101,7 @@ fn a_light_wallet_knows_the_cheats_of_the_block_log() {
     mesh.wait(5);
     change_role(&mut mesh);
     for _ in 0..2 {
-        assert_eq!(Vec::from_iter(mesh[OWNER].owners_wallet().unwrap().cheats().copied()), [mesh.address(CHEAT)]);
+        assert_eq!(Vec::from_iter(mesh[OWNER].owners_wallet().unwrap().flagged()), [mesh.address(CHEAT)]);
         mesh.cut_power(OWNER);
     }
 }
@@ -110,7 +110,9 @@ fn a_light_wallet_knows_the_cheats_of_the_block_log() {
 fn stall_with_a_failed_check() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGlFGl");
     mesh.meddle(|_, _, message| match message {
-        kestrel_device::Message::Light(kestrel_light::Message::Supply(kestrel_light::Item::Cheat(_), _)) => Vec::new(),
+        kestrel_device::Message::Light(kestrel_light::Message::Supply(kestrel_light::Item::Conflict(_), _)) => {
+            Vec::new()
+        }
         _ => vec![message],
     });
     fork(&mut mesh, AWARE);
@@ -118,7 +120,7 @@ fn stall_with_a_failed_check() -> (Mesh, BlockId) {
     let send = mesh.town.send(CHEAT, OWNER, 50);
     mesh.publish_to(AWARE);
     mesh.within(60, |mesh| mesh.is_applied(OWNER, &send) && mesh.check(OWNER, &send) == Check::Failed);
-    assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 0);
+    assert_eq!(mesh[OWNER].owners_wallet().unwrap().flagged().len(), 0);
     (mesh, send)
 }
 
@@ -172,7 +174,7 @@ fn a_stand_in_knows_the_cheats_of_the_light_log() {
     let mut mesh = stall_that_knows_the_cheat();
     change_role(&mut mesh);
     go_over_to_stand_in(&mut mesh);
-    assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 1);
+    assert_eq!(mesh[OWNER].owners_wallet().unwrap().flagged().len(), 1);
 }
 
 /// The cheat is planted in the stand-in's log, as a proof would leave him that the lattice cannot hold.
@@ -188,7 +190,7 @@ fn a_cheat_whom_only_a_stand_in_knows_is_kept_on_going_back() {
     records.push(kestrel_light::Record::Cheat(mesh.address(CHEAT), kestrel_proof::Evidence::default()));
     assert!(log.replace(&mut disk, &records).is_ok());
     mesh.start_from(OWNER, disk);
-    assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 1);
+    assert_eq!(mesh[OWNER].owners_wallet().unwrap().flagged().len(), 1);
 
     mesh.join(GATEWAY, OWNER);
     finish_download(&mut mesh);
@@ -209,7 +211,7 @@ fn a_stand_in_that_resumes_knows_the_cheats_of_the_light_log() {
     change_role(&mut mesh);
     fork(&mut mesh, AWARE);
     mesh.join(AWARE, OWNER);
-    mesh.within(30, |mesh| mesh[OWNER].owners_wallet().unwrap().cheats().len() == 1);
+    mesh.within(30, |mesh| mesh[OWNER].owners_wallet().unwrap().flagged().len() == 1);
     change_role(&mut mesh);
     assert!(mesh[OWNER].has_stand_in());
     let send = mesh.town.send(CHEAT, OWNER, 50);
@@ -253,7 +255,7 @@ fn a_stand_in_s_failed_check_stays_failed_on_a_light_wallet() {
     mesh.meddle(move |from, to, mut message| {
         match &mut message {
             _ if to != OWNER => {}
-            Message::Light(Light::Supply(Item::Cheat(_), _)) => return Vec::new(),
+            Message::Light(Light::Supply(Item::Conflict(_), _)) => return Vec::new(),
             Message::Light(Light::Supply(_, evidence)) => evidence.runs.retain(|run| run.account != hidden),
             Message::Light(Light::Report(_, report)) if from == GATEWAY => {
                 let Report { signed, .. } = (**report).clone();
@@ -282,7 +284,7 @@ fn a_stand_in_s_failed_check_stays_failed_on_a_light_wallet() {
     mesh.within(200, |mesh| mesh.verdict(OWNER, &send).is_some());
     mesh.within(200, |mesh| mesh.check(OWNER, &send) == Check::Failed);
     assert_eq!(mesh.verdict(OWNER, &send), Some(Verdict::Waiting));
-    assert_eq!(mesh[OWNER].owners_wallet().unwrap().cheats().len(), 0);
+    assert_eq!(mesh[OWNER].owners_wallet().unwrap().flagged().len(), 0);
 
     change_role(&mut mesh);
     mesh.stop_meddling();

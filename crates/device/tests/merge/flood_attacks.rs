@@ -267,7 +267,7 @@ fn a_fork_that_a_relay_has_refused_still_shows_behind_it() {
         mesh.join(0, 1, FAST);
         wait(&mut mesh, 120);
         let (lattice, cheat) = (mesh.phones[0].lattice(), account(&mesh, 0, CHEAT));
-        assert!(lattice.is_cheat(cheat) || lattice.is_refused(cheat), "with {claims} claims");
+        assert!(lattice.has_conflict(cheat) || lattice.is_refused(cheat), "with {claims} claims");
     }
 }
 
@@ -289,7 +289,7 @@ fn is_distrusted_behind_a_relay(branches: u8, claims: u32) -> bool {
     [(2, 1), (1, 4), (4, 0)].into_iter().for_each(|(a, b)| mesh.join(a, b, FAST));
     wait(&mut mesh, 180);
     let (lattice, cheat) = (mesh.phones[0].lattice(), account(&mesh, 0, CHEAT));
-    lattice.is_cheat(cheat) || lattice.is_refused(cheat)
+    lattice.has_conflict(cheat) || lattice.is_refused(cheat)
 }
 
 #[test]

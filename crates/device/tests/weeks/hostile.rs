@@ -21,8 +21,8 @@ pub const LINK: Peer = Peer(0);
 pub fn link_attacker(mesh: &mut Mesh, attacker: usize, wallet: usize) {
     let key = mesh.town.keys[attacker].public();
     mesh[wallet].link_up(LINK, key);
-    let cheats = mesh[wallet].light_wallet().map_or(Hash::default(), |wallet| wallet.hello().cheats);
-    say(mesh, wallet, Message::Light(Light::Hello(Hello { is_light: true, cheats })));
+    let conflicts = mesh[wallet].light_wallet().map_or(Hash::default(), |wallet| wallet.hello().conflicts);
+    say(mesh, wallet, Message::Light(Light::Hello(Hello { is_light: true, conflicts })));
 }
 
 pub fn say(mesh: &mut Mesh, wallet: usize, message: Message) {

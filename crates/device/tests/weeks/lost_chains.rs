@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::{Address, BlockId, Body, Hash, Proof, Run};
-use kestrel_light::{Distances, Errand, ErrandKind, Hello, Item, Message as Light, Room, Want, cheats_digest};
+use kestrel_light::{Distances, Errand, ErrandKind, Hello, Item, Message as Light, Room, Want, conflicts_digest};
 use kestrel_proof::{Base, Evidence, Span};
 use kestrel_sync::Config;
 
@@ -144,7 +144,7 @@ fn use_up_the_link(mesh: &mut Mesh) {
         let (key, network) = (mesh.town.fixture.key(account), mesh.town.fixture.network.clone());
         let bases = vec![Base::Open(Box::new(mesh.town.fixture.vouch(&key)))];
         mesh[BOB].link_up(LINK, key.public());
-        say(mesh, BOB, Message::Light(Light::Hello(Hello { is_light: true, cheats: cheats_digest([]) })));
+        say(mesh, BOB, Message::Light(Light::Hello(Hello { is_light: true, conflicts: conflicts_digest([]) })));
         let mut prev = network.open_id(key.public().address());
         for _ in 0..2 {
             let sources = (prev.seq..prev.seq + 1000).map(|number| made_up(mesh, 0, 99, number));

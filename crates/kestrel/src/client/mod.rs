@@ -1,4 +1,4 @@
-//! `kestrel pay`, `balance`, `history`, `claim`, `overrule`, `status` and `page`: a running node, from a terminal or a script.
+//! `kestrel pay`, `balance`, `history`, `claim`, `overrule`, `standing`, `status` and `page`: a running node, from a terminal or a script.
 
 pub mod api;
 pub mod words;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use api::{Api, Problem};
-use kestrel_lattice::{Amount, BlockId};
+use kestrel_lattice::{Address, Amount, BlockId};
 use kestrel_web::wallet::Request;
 use reqwest::Method;
 use reqwest::header::HeaderValue;
@@ -52,13 +52,20 @@ pub enum Command {
     /// Stop waiting for the ledger after a lost disk, or for a later block of yours that nobody gives back
     ///
     /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, your next
-    /// payment marks your account as a cheat's for good, and one of the two is rejected.
+    /// payment forks your account. One of the two is rejected, and stalls refuse your money until you have paid that again.
     Overrule {
         // Gains an overrule from a script; there is no gain to measure. Off because a wrong overrule forks the owner's
         // chain. Give it only when the owner has seen the last payment and confirmed it. See journal/b02-lost-chain.md.
         /// Do not ask first. Without a terminal, this is required
         #[arg(long, short)]
         yes: bool,
+        #[command(flatten)]
+        node: Target,
+    },
+    /// Show whether an account's payments are risky, as far as a running node knows
+    Standing {
+        /// The account. Without it, the node's own
+        address: Option<Address>,
         #[command(flatten)]
         node: Target,
     },
@@ -124,6 +131,7 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Overrule { yes, node } => node.show(|api| overrule(api, yes), words::overruled),
+        Command::Standing { address, node } => node.show(|api| standing(api, address), words::standing),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
         Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
         Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
@@ -233,7 +241,7 @@ fn overrule(api: &Api, yes: bool) -> Result<Value> {
             eprintln!("If you did not make it, keep waiting and tell the agency. Going on would make it yours.");
         }
     }
-    eprintln!("Warning: if you have paid or been paid since, going on can mark your account as a cheat's for good.");
+    eprintln!("Warning: if you have paid or been paid since, going on can get one of your payments rejected.");
     if !yes {
         ensure!(std::io::stdin().is_terminal(), "nothing was overruled: add --yes if you are sure");
         ensure!(agrees("Stop waiting?")?, "nothing was overruled");
@@ -246,6 +254,14 @@ fn agrees(question: &str) -> Result<bool> {
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
     Ok(matches!(answer.trim(), "y" | "Y" | "yes"))
+}
+
+fn standing(api: &Api, address: Option<Address>) -> Result<Value> {
+    let address = match address {
+        Some(address) => address.to_string(),
+        None => api.get("wallet")?["address"].as_str().context("the node did not say whose it is")?.to_owned(),
+    };
+    api.get(&format!("standings/{address}"))
 }
 
 fn balance(api: &Api) -> Result<Value> {

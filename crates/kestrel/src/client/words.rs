@@ -52,6 +52,27 @@ pub(super) fn balance(wallet: &Value) -> String {
     shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
 }
 
+/// What is wrong with an account that has this standing. It is empty if nothing is.
+fn flag(standing: &Value) -> &'static str {
+    match text(standing) {
+        "conflict" => "was used on two phones, and is not cleared yet",
+        "arrears" => "owes money for a rejected payment",
+        "cheat" => "has claimed one payment twice",
+        "closed" => "has been closed by the agency",
+        _ => "",
+    }
+}
+
+pub(super) fn standing(account: &Value) -> String {
+    match flag(&account["standing"]) {
+        "" if account["forked"] == true => "good: this account was used on two phones, and has been cleared".into(),
+        "" => "good: nothing is known here against this account".into(),
+        flag => {
+            format!("{}: this account {flag}. Its payments are risky until they are final", text(&account["standing"]))
+        }
+    }
+}
+
 pub(super) fn last_known(payment: &Value) -> String {
     format!("{}  -{} to {}", time(payment), amount(&payment["amount"]), text(&payment["with"]))
 }
@@ -67,7 +88,9 @@ pub(super) fn history(payments: &Value) -> String {
         let stage = match text(&payment["stage"]) {
             "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
             stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
-            stage if payment["origin"] == "cheat" => format!("{stage}, but its money comes from a known cheat"),
+            stage if !flag(&payment["origin"]).is_empty() => {
+                format!("{stage}, but its money comes from an account that {}", flag(&payment["origin"]))
+            }
             stage if payment["check"] == "failed" => format!("{stage}, but a certified node does not confirm it"),
             stage if payment["check"] == "delayed" => format!("{stage}, and a certified node cannot check it yet"),
             stage if payment["check"] == "maybe-claimed" => {

@@ -62,7 +62,7 @@ fn tail_one_sum_buys_goods_once_beside_a_gateway() {
     let (second, run) = with_tail(&cheat, &cluster, 4, Run::PAGE as usize - 1);
     cheat.wire(&stalls[2]).keep(second, after(&leaf, [run]));
     assert_ne!(first_advice(&stalls[2], &second)["advice"], "accept");
-    eventually("he is shown to have cheated", || account(&ledger, &second)["cheat"] == true);
+    eventually("he is shown to have cheated", || account(&ledger, &second)["standing"] == "arrears");
 }
 
 /// The stall is cut off, so nothing but her own disk has the payment. The cheat hangs as much on it as he can, has her
@@ -90,7 +90,7 @@ fn tail_an_accepted_payment_outlasts_compaction_and_exposes_the_cheat() {
     await_applied_for_good(&ledger, elsewhere);
     let stall = light(&cluster, STALL, &[GATEWAY]);
     eventually("the ledger has her payment", || payment(&ledger, id)["verdict"] == "lost");
-    assert_eq!(account(&ledger, &id)["cheat"], true);
+    assert_eq!(account(&ledger, &id)["standing"], "arrears");
     eventually("she is told", || page(&stall, &id)["advice"] == "refuse");
     await_signing(&stall);
     assert_eq!(stall.get("wallet").1["money"]["lost"], GRANT);

@@ -95,6 +95,7 @@ fn shadow<T: FnMut(&mut Wire)>(cluster: &Cluster, prepare: impl FnOnce(&[Process
     assert_eq!(page(&wallet, &id)["turn"], head.seq + 1, "she has signed a sequence number again");
     drop(wire);
     eventually("her claim is final", || account(ledger, &head)["final_balance"] == GRANT - 1);
+    assert_eq!(account(ledger, &head)["forked"], false);
     assert_eq!(account(ledger, &head)["cheat"], false);
 }
 

@@ -54,7 +54,8 @@ fn gaps_a_chain_too_long_for_a_link_cuts_no_wallet_off() {
     let rivals = [1, 2].map(|minute| cheat.sign(&end, vec![send(end.account, 1, minute)]).1);
     show_pages(&cheat, &mut cheat.wire(&gateway), trunk);
 
-    let (mut wire, item) = (cheat.wire(&wallets[0]), Item::Cheat(end.account));
+    let (mut wire, item) =
+        (cheat.wire(&wallets[0]), Item::Conflict(kestrel_proof::Conflict::somewhere_in(end.account)));
     wire.send(Light::Offer(vec![item]));
     wire.wait_for(|it| matches!(it, Message::Light(Light::Want(want)) if want.item == item).then_some(())).unwrap();
     wire.send(Light::Supply(item, cheat.bare(rivals.clone())));

@@ -162,7 +162,7 @@ fn burn_nor_do_they_make_a_restored_wallet_fork() {
         });
         wallet
     });
-    let is_branded = happens_within(40, || account(ledger, &head)["cheat"] == true);
+    let is_branded = happens_within(40, || account(ledger, &head)["standing"] == "arrears");
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 
@@ -401,6 +401,6 @@ fn latch_two_seconds_alone_with_a_restored_wallet_do_not_make_it_fork() {
     let _near = light(&cluster, NEAR, &[GATEWAY, STALL]);
     happens_within(60, || page(&wallet, &id)["claimed"] == true);
     drop(wire);
-    let is_branded = happens_within(30, || account(ledger, &head)["cheat"] == true);
+    let is_branded = happens_within(30, || account(ledger, &head)["standing"] == "arrears");
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }

@@ -131,7 +131,7 @@ fn flap_nor_does_it_make_a_restored_wallet_fork() {
         wallet
     });
     eventually("she claims the cent", || page(&wallet, &id)["claimed"] == true);
-    let is_branded = happens_within(20, || account(ledger, &head)["cheat"] == true);
+    let is_branded = happens_within(20, || account(ledger, &head)["standing"] == "arrears");
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 
@@ -399,7 +399,7 @@ fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork
         page(&wallet, &id)["claimed"] == true
     });
     drop(wire);
-    let is_branded = happens_within(30, || account(ledger, &head)["cheat"] == true);
+    let is_branded = happens_within(30, || account(ledger, &head)["standing"] == "arrears");
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 

@@ -67,6 +67,7 @@ fn encore(cents: usize) {
             await_applied_for_good(&ledger, paid);
         }
     }
+    assert_eq!(account(&ledger, &head)["forked"], false);
     assert_eq!(account(&ledger, &head)["cheat"], false);
 }
 
@@ -187,7 +188,7 @@ fn staggered_forks(village: Village, order: Order) -> Outcome {
             eventually("the ledger has the payment", || payment(&ledger, paid[*index])["verdict"] == "lost");
             eventually("her page has the loss", || stalls[*index].get("wallet").1["money"]["lost"] == PRICE);
         }
-        assert_eq!(account(&ledger, &head)["cheat"], true);
+        assert_eq!(account(&ledger, &head)["standing"], "arrears");
     }
     Outcome { accepted: accepted.len(), exposed_after }
 }

@@ -235,7 +235,7 @@ fn name_nor_does_it_make_a_restored_wallet_fork() {
         });
         wallet
     });
-    let is_branded = happens_within(40, || account(ledger, &head)["cheat"] == true);
+    let is_branded = happens_within(40, || account(ledger, &head)["standing"] == "arrears");
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 

@@ -136,6 +136,10 @@ fn the_description_is_true() {
         api.get(path, status);
     }
     api.get(&format!("accounts/{stall}"), 200);
+    assert_eq!(api.get(&format!("standings/{stall}"), 200)["standing"], "good");
+    assert_eq!(api.get("standings", 200)["flagged"], 0);
+    api.get("standings/x", 422);
+    api.get("standings?after=x", 422);
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let peer = silent.local_addr().unwrap();
     assert_eq!(api.check(api.request(&format!("put /v1/peers/{peer}")), 200)["peers"], json!([peer]));

@@ -254,7 +254,7 @@ fn money_that_has_passed_through_a_known_cheat_is_risky() {
     // The only full node in reach is the payer, whose word does not count.
     wait(&stall, &paid, json!({ "advice": "accept", "origin": "clean", "covered": 0, "check": "unchecked" }));
     let _other_side = village.full("net/b", 4, &["net/a"]);
-    wait(&stall, &paid, json!({ "advice": "risky", "origin": "cheat", "payer_forked": false }));
+    wait(&stall, &paid, json!({ "advice": "risky", "origin": "conflict", "payer_forked": false }));
 }
 
 #[test]

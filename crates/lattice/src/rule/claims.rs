@@ -26,7 +26,7 @@ pub(super) struct Claims {
     by_others: BTreeMap<(Ref, Acct), Ref>,
     /// Claims of ids that are neither held nor dead.
     of_missing: BTreeMap<(BlockId, Acct), Ref>,
-    /// The ids that an account named while they were dead and not held. No money can come of those: they are kept
+    /// The ids that an account's winners named while they were dead and not held. No money can come of those: they are kept
     /// only so that a second receive shows a cheat in any order of arrival.
     of_dead: BTreeSet<(BlockId, Acct)>,
     /// How many entries each account has in those two.
@@ -147,8 +147,11 @@ impl Claims {
                     self.unheld.add(account);
                 }
             }
-            // A receive stops winning only in a forked account, whose owner is a cheat anyway.
-            (Source::Dead(_), None) => {}
+            (Source::Dead(id), None) => {
+                if self.of_dead.remove(&(id, account)) {
+                    self.unheld.subtract(account);
+                }
+            }
         }
     }
 }
@@ -212,13 +215,15 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn add_claim(&mut self, at: Ref, record: &Record) {
         let Some(source) = self.source_of(at, &record.fields()) else { return };
         if self.claim_by(source, record.account).is_some() || self.was_named_while_dead(source, record.account) {
-            self.cheats.insert(record.account);
+            self.conflicted.insert(record.account);
+            self.repeaters.insert(record.account);
+            self.conflict_revision += 1;
         } else {
             self.claims.set(source, record.account, Some(at));
         }
     }
 
-    fn was_named_while_dead(&self, source: Source, account: Acct) -> bool {
+    pub(super) fn was_named_while_dead(&self, source: Source, account: Acct) -> bool {
         let id = match source {
             Source::Dead(id) => id,
             Source::Payment { send: held, .. } | Source::Other(held) if self.status(held).verdict == Verdict::Lost => {
@@ -231,10 +236,16 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Forgets a block that has stopped winning, if it was a claim.
     pub(super) fn remove_claim(&mut self, at: Ref, record: &Record) {
-        if let Some(source) = self.source_of(at, &record.fields())
-            && self.claim_by(source, record.account) == Some(at)
-        {
+        let Some(source) = self.source_of(at, &record.fields()) else { return };
+        if self.claim_by(source, record.account) == Some(at) {
             self.claims.set(source, record.account, None);
+        }
+        // Another winner of a cheat's may name the same id, so his entry stays.
+        if self.was_named_while_dead(source, record.account)
+            && !self.repeaters.contains(&record.account)
+            && let Some(id) = self.block(at).source_id()
+        {
+            self.claims.set(Source::Dead(id), record.account, None);
         }
     }
 

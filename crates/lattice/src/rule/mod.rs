@@ -10,6 +10,7 @@ mod claims;
 mod clamped_sum;
 mod closed;
 mod column;
+mod conflicts;
 mod counts;
 mod effect;
 mod evict;
@@ -36,6 +37,7 @@ pub use chain::Winners;
 use checkpoints::Checkpoints;
 pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
+pub use conflicts::second_receive_among;
 use counts::Counts;
 use lien::Lien;
 pub use outcome::Outcome;
@@ -92,9 +94,12 @@ pub struct Lattice<S> {
     /// Accounts whose `anchored` is short of their `chain`.
     unanchored: BTreeSet<Acct>,
     /// Accounts that have forked, or that have two winning receives of one id.
-    cheats: BTreeSet<Acct>,
     /// Each `close`, and each block that follows one.
     past_close: BTreeSet<(Acct, Ref)>,
+    conflicted: BTreeSet<Acct>,
+    /// Those that have had two such receives.
+    repeaters: BTreeSet<Acct>,
+    conflict_revision: u64,
     refusals: refusals::Refusals,
     succession: succession::Succession,
     write_off: WriteOff,
@@ -168,8 +173,10 @@ impl<S: BlockStore> Lattice<S> {
             withheld: BTreeMap::new(),
             rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
-            cheats: BTreeSet::new(),
             past_close: BTreeSet::new(),
+            conflicted: BTreeSet::new(),
+            repeaters: BTreeSet::new(),
+            conflict_revision: 0,
             refusals: Default::default(),
             succession: Default::default(),
             write_off: WriteOff::default(),
@@ -350,7 +357,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
-            self.cheats.insert(record.account);
+            self.conflicted.insert(record.account);
         }
         self.compete(at, record);
         self.index_source(at);

@@ -229,12 +229,6 @@ impl<S: BlockStore> Lattice<S> {
         self.of(account).forked
     }
 
-    /// Whether the blocks held prove that its owner cheated: by a fork, or by two winning receives that name
-    /// one id, whatever has become of that id.
-    pub fn is_cheat(&self, account: Acct) -> bool {
-        self.cheats.contains(&account)
-    }
-
     /// How many blocks are no winners.
     pub fn losers(&self) -> usize {
         self.others.len()
@@ -268,11 +262,6 @@ impl<S: BlockStore> Lattice<S> {
     /// The accounts that have claimed an id which is neither held nor dead.
     pub fn awaiting(&self, id: BlockId) -> impl Iterator<Item = Acct> {
         self.claims.awaiting(id)
-    }
-
-    /// The accounts for which [`Lattice::is_cheat`] holds.
-    pub fn cheats(&self) -> impl ExactSizeIterator<Item = Acct> {
-        self.cheats.iter().copied()
     }
 
     /// Whether one of an account's winning sends waits, as every later one then does.

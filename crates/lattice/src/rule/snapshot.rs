@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {
@@ -58,8 +58,10 @@ impl<S: BlockStore> Lattice<S> {
             withheld,
             rewound,
             unanchored: _,
-            cheats,
             past_close,
+            conflicted,
+            repeaters,
+            conflict_revision: _,
             refusals: _,
             succession,
             write_off: _,
@@ -75,7 +77,7 @@ impl<S: BlockStore> Lattice<S> {
         assert!(to_review.is_empty() && rewound.is_empty(), "a snapshot is of a lattice that is up to date");
         let mut out = Vec::new();
         put(&mut out, &(VERSION, store.checkpoints(), accounts.len()));
-        put(&mut out, &(others, orphans, unsettled_receives, cheats, minted));
+        put(&mut out, &(others, orphans, unsettled_receives, conflicted, repeaters, minted));
         put(&mut out, &(liens, withheld, settled_minted, past_close));
         put(&mut out, succession);
         statuses.encode(&mut out);
@@ -122,7 +124,7 @@ impl<S: BlockStore> Lattice<S> {
             account.chain = super::WinnerChain { refs: take_ascending(bytes, Ref)?, sparse, in_order };
             *accounts.get_mut(number.0 as usize)? = account;
         }
-        (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
+        (self.others, self.orphans, self.unsettled_receives, self.conflicted, self.repeaters, self.minted) = small;
         self.other_counts = self.others.keys().map(|(account, ..)| *account).collect();
         (self.liens, self.withheld, self.settled_minted, self.past_close) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;

@@ -133,6 +133,7 @@ impl<S: BlockStore> Lattice<S> {
     fn add_other(&mut self, at: Ref, record: &Record) {
         if self.others.insert((record.account, record.seq, record.hash), at).is_none() {
             self.other_counts.add(record.account);
+            self.conflict_revision += 1;
         }
     }
 

@@ -29,7 +29,7 @@ fn assert_same(lattice: &Lattice<MemoryStore>, whole: &Lattice<MemoryStore>) {
     assert_eq!(plain::said_and_due(lattice).0, plain::said_and_due(whole).0);
     assert_eq!((lattice.digest(), lattice.minted()), (whole.digest(), whole.minted()));
     assert!(lattice.waiting().eq(whole.waiting()));
-    assert!(lattice.cheats().eq(whole.cheats()));
+    assert!(lattice.conflicted().eq(whole.conflicted()));
     assert_eq!(lattice.settled_minted(), whole.settled_minted());
     assert!(lattice.missing_sources().eq(whole.missing_sources()));
     assert_eq!(lattice.propose(100).postings, whole.propose(100).postings);
@@ -124,7 +124,7 @@ fn an_old_send_s_claim_is_found_however_late_it_came_and_a_second_one_is_cheatin
         let receive = add(&mut lattice, 1, Body::Receive { source: sends[source] });
         lattice.update();
         assert_eq!(lattice.status(lattice.find(&receive).unwrap()).verdict, verdict);
-        assert_eq!(lattice.is_cheat(Acct(1)), source > 0);
+        assert_eq!(lattice.has_claimed_twice(Acct(1)), source > 0);
     }
     let rival = Block::after(&sends[20], send(opens[0].account, 5));
     let rival = lattice.insert(&id(&rival), &rival, None);

@@ -254,7 +254,7 @@ fn two_receives_of_a_dead_id_prove_a_cheat_whenever_it_died() {
         town.pay(AGENCY, FRIEND, 1);
         town.settle(Forcing::NotYet);
         (receives_before_it_died..2).for_each(|_| _ = town.add(CHEAT, Body::Receive { source }));
-        assert_eq!(town.lattice.cheats().len(), 1);
+        assert_eq!(town.lattice.conflicted().len(), 1);
     }
 }
 
@@ -278,9 +278,9 @@ fn sends_forced_alone_go_one_a_checkpoint_and_causes_first() {
 fn a_second_receive_of_one_send_brings_nothing_and_proves_a_cheat() {
     let mut town = Town::new(&[]);
     let source = town.pay(AGENCY, CHEAT, 10);
-    assert_eq!(town.lattice.cheats().len(), 0);
+    assert_eq!(town.lattice.conflicted().len(), 0);
     let again = town.add(CHEAT, Body::Receive { source });
-    assert_eq!((town.result(again), town.lattice.cheats().len()), ((Verdict::BadSource, 0, false), 1));
+    assert_eq!((town.result(again), town.lattice.conflicted().len()), ((Verdict::BadSource, 0, false), 1));
 }
 
 /// Three keys pass money round a ring, deliver one whole chain after another, and then the money that starts it.

@@ -233,7 +233,15 @@ fn check_postings(lattice: &Lattice<impl BlockStore>) -> Vec<(Ref, Posting)> {
 }
 
 fn cheats(lattice: &Lattice<MemoryStore>) -> BTreeSet<Address> {
-    lattice.cheats().map(|cheat| lattice.address(cheat)).collect()
+    lattice.conflicted().map(|cheat| lattice.address(cheat)).collect()
+}
+
+/// Whether a block of an account repeats the source of one before it on its branch.
+fn has_second_receive(lattice: &Lattice<MemoryStore>, account: kestrel_lattice::Acct) -> bool {
+    lattice.refs(0..lattice.len()).filter(|at| lattice.fields(*at).account == account).any(|at| {
+        let source = lattice.block(at).source_id();
+        source.is_some() && lattice.lineage(at).skip(1).any(|earlier| lattice.block(earlier).source_id() == source)
+    })
 }
 
 /// The accounts with two blocks for one sequence number, or with two winning receives that name one id.
@@ -296,6 +304,10 @@ fn check_any_order(seed: u64, choices: &[Forcing]) -> Result<(), TestCaseError> 
 
     check_postings(&shuffled);
     prop_assert_eq!(cheats(&shuffled), provable_cheats(&shuffled));
+    for (_, account) in shuffled.accounts_in(0..=u64::MAX) {
+        prop_assert_eq!(shuffled.has_claimed_twice(account), has_second_receive(&shuffled, account));
+        prop_assert_eq!(shuffled.second_receive(account).is_some(), shuffled.has_claimed_twice(account));
+    }
     let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
     for other in [&in_order, &restarted] {
         prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Body, Hash, Lattice, Ref};
-use kestrel_proof::{Base, Verified};
+use kestrel_proof::{Base, Conflict, Standings, Verified};
 
-/// So many blocks are remembered, which takes about 10 MB. The oldest go first.
+/// So many blocks are remembered, which takes about 25 MB. The oldest go first.
 const MOST_BLOCKS: usize = 1 << 16;
 /// The same for leaves.
 const MOST_LEAVES: usize = 1 << 14;
@@ -19,6 +19,7 @@ pub(super) struct Unrooted {
     hashes: BTreeMap<(Address, u32), Hash>,
     order: VecDeque<(Address, u32)>,
     forked: BTreeSet<Address>,
+    forks: Forks,
     /// The heads of leaves, each with the first block that the lattice took after it.
     leaves: BTreeMap<BlockId, Ref>,
     leaf_order: VecDeque<BlockId>,
@@ -26,15 +27,50 @@ pub(super) struct Unrooted {
     replays: BTreeMap<(Address, u32), Address>,
 }
 
+/// Where exactly the blocks fork. Only that tells a new fork from one that a good standing has cleared.
+#[derive(Default)]
+struct Forks {
+    first_children: BTreeMap<BlockId, Hash>,
+    order: VecDeque<BlockId>,
+    /// Each account's latest blocks that two blocks follow.
+    latest: BTreeMap<Address, BTreeSet<BlockId>>,
+}
+
+impl Forks {
+    /// Says whether this child of a block shows a new fork.
+    fn note(&mut self, parent: BlockId, child: Hash) -> bool {
+        let Some(first) = self.first_children.get(&parent) else {
+            self.first_children.insert(parent, child);
+            self.order.push_back(parent);
+            if self.order.len() > MOST_BLOCKS
+                && let Some(oldest) = self.order.pop_front()
+            {
+                self.first_children.remove(&oldest);
+            }
+            return false;
+        };
+        if *first == child {
+            return false;
+        }
+        let latest = self.latest.entry(parent.account).or_default();
+        let is_new = latest.insert(parent);
+        if latest.len() > Conflict::MOST_AN_ACCOUNT {
+            latest.pop_first();
+        }
+        is_new && latest.contains(&parent)
+    }
+}
+
 impl Unrooted {
     /// Takes note of what the lattice could not take of some evidence. Says whether that is the first to show some fork.
     pub fn note(&mut self, lattice: &Lattice<impl BlockStore>, evidence: &Verified) -> bool {
-        let forks = self.forked.len();
+        let (forks, mut has_new_fork) = (self.forked.len(), false);
         for run in evidence.runs().iter().filter(|run| run.run().proof.is_some()) {
             let Some(parent) = run.missing_parent(lattice) else { continue };
             self.note_block(lattice, &parent);
             for (id, block) in run.run().blocks(lattice.network()) {
                 let is_new = self.note_block(lattice, &id);
+                has_new_fork |= block.prev_id().is_some_and(|prev| self.forks.note(prev, id.hash));
                 if let Body::Send { to, .. } = block.body
                     && is_new
                     && self.leaves_beyond(lattice, &id).next().is_some()
@@ -48,7 +84,7 @@ impl Unrooted {
                 self.note_leaf(lattice, proof.leaf.head);
             }
         }
-        self.forked.len() > forks
+        has_new_fork || self.forked.len() > forks
     }
 
     /// The owner's signature covers this block. Says whether it is the first with its sequence number.
@@ -93,8 +129,12 @@ impl Unrooted {
         leaves.filter(move |(head, _)| *head != id && lattice.find(head).is_none()).map(|(_, next)| *next)
     }
 
-    /// Whether the owner of this block has forked, or has signed another in its place.
-    pub fn shows_fork(&self, id: &BlockId) -> bool {
+    /// Whether the owner of this block has a fork that is not cleared, or has signed another block in its place.
+    pub fn shows_fork(&self, id: &BlockId, standings: &Standings) -> bool {
+        if standings.finding(&id.account).is_some_and(|finding| finding.flag.is_none()) {
+            let mut forks = self.forks.latest.get(&id.account).into_iter().flatten();
+            return forks.any(|fork| !standings.clears(&Conflict::After(*fork)));
+        }
         self.forked.contains(&id.account) || self.hashes.get(&(id.account, id.seq)).is_some_and(|hash| *hash != id.hash)
     }
 

@@ -1,7 +1,7 @@
 //! What a full node says of one block that a query names. It warns only of what it holds, and never of what it lacks.
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
-use kestrel_proof::{Judgement, Prover};
+use kestrel_proof::{Flags, Judgement, Prover};
 use kestrel_wallet::provenance::Origin;
 
 use super::Answerer;
@@ -11,6 +11,7 @@ use crate::{Destination, Standing};
 /// `trace` finds the origin of a payment to the asker, which has the given verdict.
 pub(super) fn standing<S: BlockStore>(
     node: &Answerer<S>,
+    flags: &Flags<S>,
     unrooted: &Unrooted,
     asker: &Address,
     id: &BlockId,
@@ -19,7 +20,7 @@ pub(super) fn standing<S: BlockStore>(
     let lattice = node.lattice;
     // A block that came in a slice of a large bundle has no proof until a later slice.
     let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
-        let is_risky = is_signer_risky(lattice, unrooted, id) || unrooted.is_replay_to(lattice, id, asker);
+        let is_risky = is_signer_risky(node, flags, unrooted, id) || unrooted.is_replay_to(lattice, id, asker);
         return Standing { id: *id, judgement: None, is_risky, head: head(lattice, &id.account) };
     };
     let judgement = node.prover.judge(asker, id);
@@ -28,7 +29,7 @@ pub(super) fn standing<S: BlockStore>(
     if lattice.status(at).is_final {
         return plain;
     }
-    if is_signer_risky(lattice, unrooted, id) || unrooted.is_replay_to(lattice, id, asker) {
+    if is_signer_risky(node, flags, unrooted, id) || unrooted.is_replay_to(lattice, id, asker) {
         return Standing { is_risky: true, ..plain };
     }
 
@@ -54,10 +55,10 @@ pub(super) fn standing<S: BlockStore>(
     }
 }
 
-/// Whether a block's account has forked, or has blocks that the node has refused and that may be rivals.
-fn is_signer_risky(lattice: &Lattice<impl BlockStore>, unrooted: &Unrooted, id: &BlockId) -> bool {
-    let account = lattice.account(&id.account);
-    unrooted.shows_fork(id) || account.is_some_and(|account| lattice.is_cheat(account) || lattice.is_refused(account))
+/// Whether a block's account is flagged, or has blocks that the node has refused and that may be rivals.
+fn is_signer_risky<S: BlockStore>(node: &Answerer<S>, flags: &Flags<S>, unrooted: &Unrooted, id: &BlockId) -> bool {
+    let is_refused = node.lattice.account(&id.account).is_some_and(|account| node.lattice.is_refused(account));
+    is_refused || unrooted.shows_fork(id, node.standings) || flags.of_block(id).is_some()
 }
 
 /// An account's last winner.

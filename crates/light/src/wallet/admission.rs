@@ -124,8 +124,8 @@ impl LightWallet {
         evidence.runs.retain(|_| lasts.next().is_some_and(|last| self.held().holds(&last)));
         self.records.extend(Record::of_evidence(evidence));
 
-        for account in &changes.accounts {
-            self.note_cheating(*account);
+        for account in &changes.revised {
+            self.note_conflicts(*account);
         }
         self.payments.invalidate_changed(&self.holdings.held, &changes);
         self.review(clock, false);
@@ -177,8 +177,8 @@ impl LightWallet {
         self.payments.invalidate_all(&self.holdings.held);
         self.review(clock, is_starting);
         for account in Vec::from_iter(self.held().addresses()) {
-            self.note_cheating(account);
             self.note_settled_tips(account);
+            self.note_conflicts(account);
             self.watch_tips(clock, account);
             self.book_first_offer(clock, account);
         }

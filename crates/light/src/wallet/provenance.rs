@@ -8,8 +8,8 @@ use super::LightWallet;
 
 /// A light wallet's evidence, as a [`kestrel_wallet::provenance::Search`] reads it.
 ///
-/// Leaves of one account may be of different ages, so each base has a replay of its own. Only accounts that are not
-/// known to have forked are replayed, so each sequence number has one block.
+/// Leaves of one account may be of different ages, so each base has a replay of its own. An account that has been cleared
+/// may have dead branches here, so a replay takes only the winners that follow its own base.
 pub(super) struct LightChains<'a>(pub &'a LightWallet);
 
 impl LightChains<'_> {
@@ -51,8 +51,8 @@ impl Chains for LightChains<'_> {
         if judged.moved == 0 || judged.is_final {
             return Lookup::Known(Funds::settled(judged.moved));
         }
-        if self.0.cheats.contains(&send.account) || held.cheating(&send.account).is_some() {
-            return Lookup::Known(Funds::none(Origin::Cheat));
+        if let Some(flag) = self.0.flag_of(&send) {
+            return Lookup::Known(Funds::none(Origin::Flagged(flag)));
         }
         if self.0.refused.contains(&send.account) {
             return Lookup::Known(Funds::none(Origin::Untraced));
@@ -77,9 +77,15 @@ impl Chains for LightChains<'_> {
         Opening { next_seq: leaf.head.seq + 1, settled: leaf.balance, late: late.collect() }
     }
 
-    fn step(&self, (account, _): BaseId, seq: u32) -> Step<BlockId> {
+    fn step(&self, (account, number): BaseId, seq: u32) -> Step<BlockId> {
         let held = self.held();
-        let Some(id) = held.ids_at(&account, seq).next() else { return Step::Settled(0) };
+        let follows_base = |id: &BlockId| held.start_before(id).is_some_and(|start| start.number == number);
+        let rivals = held.ids_at(&account, seq);
+        let winner = match held.cheating(&account) {
+            None => rivals.last(),
+            Some(_) => rivals.filter(|id| !held.has_lost(id)).max_by_key(follows_base),
+        };
+        let Some(id) = winner else { return Step::Settled(0) };
         match held.block(&id).map(|block| block.body) {
             Some(Body::Send { .. }) => Step::Pay(id, held.judge_block(&id).moved),
             Some(Body::Receive { source }) if !held.is_void_receive(&id) => self.receive(&account, source, 0),

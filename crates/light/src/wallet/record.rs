@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Keyring, Network, PublicKey, Run};
-use kestrel_proof::{Evidence, Judgement, StateRoot};
+use kestrel_proof::{Conflict, Evidence, Judgement, StateRoot};
 use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ pub enum Record {
     Witnessed(BlockId, usize),
     /// It no longer keeps that block as a witness.
     Released(BlockId),
-    /// The proof of a cheat, whose two blocks need not be rooted. It is empty if there was no room for it.
+    /// A [`Record::Conflict`] as formats up to 8 wrote it, with only its account named.
     Cheat(Address, Evidence),
     /// A certified node's word on payments to the owner. It is judged by the leaves that come before it in the log.
     Confirmation(Box<SignedConfirmation>),
@@ -66,6 +66,8 @@ pub enum Record {
     OldClaims(Vec<(Address, u32)>),
     /// The accounts whose proofs a visitor's state root does not make outdated.
     Residents(Residents),
+    /// The proof of a conflict, whose blocks need not be rooted. It is empty if there was no room for it.
+    Conflict(Conflict, Evidence),
 }
 
 impl Record {
@@ -150,7 +152,7 @@ impl LightWallet {
         log.push(Record::Residents(self.proof_age.residents.clone()));
         log.extend(statements.early);
         log.extend(held);
-        log.extend(self.cheats.records());
+        log.extend(self.conflicts.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));
@@ -184,7 +186,8 @@ impl LightWallet {
             }
             Record::Witnessed(id, bytes) => self.holdings.add_witnessed(id, bytes),
             Record::Released(id) => self.holdings.release_witnessed(&id),
-            Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
+            Record::Cheat(account, proof) => self.conflicts.add_unnamed(self.holdings.held.network(), account, proof),
+            Record::Conflict(conflict, proof) => _ = self.conflicts.add(conflict, proof),
             Record::Confirmation(signed) => {
                 self.checks.hear(&signed, |_| true);
                 self.checks.note_bases(&signed, |send| base_of(&self.holdings.held, send));

@@ -90,7 +90,8 @@ fn cheat_on_old_blocks(lattice: &mut Lattice<impl BlockStore>, expected: &Expect
             let again = valley::insert(lattice, &Block::after(&head, Body::Receive { source: *id }));
             lattice.update();
             assert!(
-                lattice.status(lattice.find(&again).unwrap()).verdict == Verdict::BadSource && lattice.is_cheat(to)
+                lattice.status(lattice.find(&again).unwrap()).verdict == Verdict::BadSource
+                    && lattice.has_claimed_twice(to)
             );
         }
         count += 1;

@@ -46,7 +46,11 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("blocks", "Blocks held, checkpoints aside", i64::from(counts.blocks)),
             ("provisional_blocks", "Blocks that are not final", counts.provisional.into()),
             ("waiting_blocks", "Blocks that cannot be decided until more arrive", counts.waiting as i64),
-            ("known_cheats", "Accounts that are proved to have cheated", counts.cheats as i64),
+            (
+                "known_cheats",
+                "Accounts that have a bad standing, or a conflict that is not cleared",
+                counts.cheats as i64,
+            ),
             ("light", "1 on a light wallet", light.is_some().into()),
             ("state_root", "The number of the newest state root", device.state_root().map_or(0, |it| it.number as i64)),
             ("peers", "Links that are up", device.peers().len() as i64),

@@ -10,6 +10,7 @@ mod payments;
 mod peers;
 mod problem;
 mod reports;
+mod standings;
 mod token;
 
 use std::io;
@@ -67,6 +68,8 @@ pub(crate) fn of_node(phone: &Phone, peers: &Peers) -> Site {
     let peers = OpenApiRouter::new().routes(routes!(peers::add, peers::remove)).with_state(peers.clone());
     let calls = OpenApiRouter::new()
         .routes(routes!(reports::status))
+        .routes(routes!(standings::standing))
+        .routes(routes!(standings::flagged))
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
         .routes(routes!(payments::find_order))

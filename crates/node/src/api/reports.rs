@@ -109,7 +109,7 @@ struct Route {
 struct Light {
     /// How many payers' blocks it keeps as a witness.
     witnessed: usize,
-    /// How many cheats it knows of.
+    /// How many flagged accounts it knows of. `/v1/standings` lists them.
     cheats: usize,
 }
 
@@ -134,7 +134,7 @@ impl Counts {
     pub fn of(device: &Device<Folder>) -> Self {
         let Some(light) = device.light_wallet() else {
             let lattice = device.lattice();
-            let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
+            let (waiting, cheats) = (lattice.waiting().len(), device.flagged_accounts().len());
             let blocks = lattice.len() - lattice.void_blocks();
             return Self { blocks, provisional: lattice.provisional(), waiting, cheats };
         };
@@ -143,7 +143,7 @@ impl Counts {
             blocks: light.held().blocks() as u32,
             provisional: open().filter(|it| !it.is_final).count() as u32,
             waiting: open().filter(|it| it.verdict == Verdict::Waiting).count(),
-            cheats: light.cheats().len(),
+            cheats: light.flagged().len(),
         }
     }
 }

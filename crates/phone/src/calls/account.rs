@@ -1,6 +1,7 @@
 //! Any account's balance.
 
 use kestrel_lattice::{Address, Lattice};
+use kestrel_proof::Flag;
 use kestrel_store::{File, Log};
 use kestrel_wallet::View;
 use serde::Serialize;
@@ -17,8 +18,10 @@ pub struct Account {
     pub final_balance: u64,
     /// Whether it has signed two blocks with one sequence number.
     pub forked: bool,
-    /// Whether it has done that, or has signed two receives of one send.
+    /// Whether it has signed two receives of one send on one branch. A fork alone makes no cheat.
     pub cheat: bool,
+    /// `good`, or why its provisional money is risky: `conflict`, `arrears`, `cheat` or `closed`.
+    pub standing: &'static str,
 }
 
 impl Phone {
@@ -44,7 +47,7 @@ impl Phone {
             }
             match device.owners_wallet() {
                 Some(light) if is_owners || !device.has_stand_in() => own_account(&light.view(), is_owners),
-                _ => any_account(device.lattice(), &address),
+                _ => any_account(device.lattice(), &address, device.flag(&address)),
             }
         });
         account.await?
@@ -58,11 +61,16 @@ fn own_account(view: &dyn View, is_owners: bool) -> Result<Option<Account>, Erro
     if !is_owners {
         return Err(Error::NotOwnAccount);
     }
-    let (balance, forked) = (view.balance(), view.is_forked());
-    Ok(Some(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat: forked }))
+    let (balance, forked, flag) = (view.balance(), view.is_forked(), view.own_flag());
+    let (cheat, standing) = (flag == Some(Flag::Cheat), Flag::name_or_good(flag));
+    Ok(Some(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat, standing }))
 }
 
-fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Option<Account>, Error> {
+fn any_account(
+    lattice: &Lattice<Log<impl File>>,
+    address: &Address,
+    flag: Option<Flag>,
+) -> Result<Option<Account>, Error> {
     if !lattice.store().is_caught_up() {
         return Err(Error::NotCaughtUp);
     }
@@ -71,6 +79,7 @@ fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<O
         balance: lattice.balance(account),
         final_balance: lattice.final_balance(account),
         forked: lattice.is_forked(account),
-        cheat: lattice.is_cheat(account),
+        cheat: lattice.has_claimed_twice(account),
+        standing: Flag::name_or_good(flag),
     }))
 }

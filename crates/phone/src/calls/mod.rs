@@ -8,6 +8,7 @@ pub mod overrule;
 pub mod pay;
 pub mod payee;
 pub mod request;
+pub mod standings;
 pub mod till;
 
 use std::path::Path;

@@ -18,7 +18,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         require(is_paid, Promise::Advice, "which is not what was paid");
         let is_rejected = matches!(told.verdict, Verdict::Lost | Verdict::Unfunded);
         require((advice == Some("refuse")) == is_rejected, Promise::Advice, "but `refuse` must mean rejected");
-        let is_clean = !told.payer_forked && told.origin.as_deref() != Some("cheat");
+        let is_clean = !told.payer_forked && told.origin.as_deref().is_none_or(|origin| origin == "clean");
         let is_safe = told.verdict == Verdict::Applied && (!told.can_flip || told.saved == Some(true) && is_clean);
         require(advice != Some("accept") || is_safe, Promise::Advice, "though it was not safe");
     }

@@ -120,13 +120,13 @@ impl<F: File> Rewrite<F> {
         Row { fields, hash, attachments: (whole, proof), is_claim: is_claim(log, &fields) }
     }
 
-    /// A cheat keeps all his signatures, since they are the evidence against him.
+    /// An account with a conflict keeps all its signatures, since they are the proof of that.
     fn needs_proof(&self, lattice: &Lattice<Log<F>>, at: Ref, record: &Record) -> bool {
         if self.keeps_last_signatures && lattice.winners(record.account).last() == Some(at) {
             return true;
         }
-        if lattice.is_cheat(record.account) || self.footer.is_settled {
-            return lattice.is_cheat(record.account) || !lattice.is_anchored(at);
+        if lattice.has_conflict(record.account) || self.footer.is_settled {
+            return lattice.has_conflict(record.account) || !lattice.is_anchored(at);
         }
         // A bundle may have only so many blocks of an account under one proof.
         if lattice.height(record.account) > LONGEST_SEGMENT {

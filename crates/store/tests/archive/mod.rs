@@ -18,7 +18,8 @@ fn an_archive_gives_every_answer_before_and_after_a_restart() {
         assert!(lattice.evicted() > 400, "{}", lattice.evicted());
         let proofs = lattice.refs(0..lattice.evicted()).filter(|at| lattice.proof(*at).is_some());
         // A few were anchored only after their segment had settled.
-        let needless = proofs.filter(|at| lattice.is_anchored(*at) && !lattice.is_cheat(lattice.fields(*at).account));
+        let needless =
+            proofs.filter(|at| lattice.is_anchored(*at) && !lattice.has_conflict(lattice.fields(*at).account));
         assert!(needless.count() < 20);
 
         let (restarted, mut without_snapshot) = (open(&mut disk.copy(), &fixture), disk.copy());

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inbox::Inbox;
 use index::Index;
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
-use kestrel_proof::{FullProver, Judgement, Prover};
+use kestrel_proof::{Conflict, Flag, Flags, FullProver, Judgement, Prover, Standings};
 use kestrel_sync::cap;
 pub use lag::Lag;
 
@@ -33,8 +33,8 @@ pub struct FullAccount {
 /// What another store of the same device has known against payments, and a lattice may hold no proof of.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct Warnings {
-    /// The accounts whose owners have cheated.
-    pub cheats: BTreeSet<Address>,
+    /// Each of these counts until a good standing clears it.
+    pub conflicts: BTreeSet<Conflict>,
     /// The payments whose check has failed. That stands until they are final.
     pub failed: BTreeSet<BlockId>,
     /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
@@ -44,13 +44,13 @@ pub struct Warnings {
 impl Warnings {
     /// Adds another store's.
     pub fn extend(&mut self, other: Self) {
-        self.cheats.extend(other.cheats);
+        self.conflicts.extend(other.conflicts);
         self.failed.extend(other.failed);
         self.outdated.extend(other.outdated);
     }
 
     fn is_empty(&self) -> bool {
-        self.cheats.is_empty() && self.failed.is_empty() && self.outdated.is_empty()
+        self.conflicts.is_empty() && self.failed.is_empty() && self.outdated.is_empty()
     }
 
     fn check(&self, lattice: &Lattice<impl BlockStore>, send: &BlockId) -> Check {
@@ -92,9 +92,17 @@ impl FullAccount {
 
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
-        let search =
-            RefCell::new(Provenance::with_cheats(lattice, &self.warnings.cheats, Horizon::Checkpoint, TRACE_BUDGET));
+        let search = self.search(lattice, Standings::none());
         FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search }
+    }
+
+    fn search<'a, S: BlockStore>(
+        &'a self,
+        lattice: &'a Lattice<S>,
+        standings: &'a Standings,
+    ) -> RefCell<Provenance<'a, S>> {
+        let flags = Flags::new(lattice, standings).with_conflicts(&self.warnings.conflicts);
+        RefCell::new(Provenance::with_flags(flags, Horizon::Checkpoint, TRACE_BUDGET))
     }
 
     /// The sends to the account that have become worth claiming since the last call.
@@ -125,10 +133,19 @@ impl FullAccount {
     }
 }
 
-impl<S: BlockStore> FullView<'_, S> {
+impl<'a, S: BlockStore> FullView<'a, S> {
     /// The same on a node that may know that it is behind.
     pub fn with_lag(self, lag: Lag) -> Self {
         Self { lag, ..self }
+    }
+
+    /// The same on a node that has heard these standings.
+    pub fn with_standings(self, standings: &'a Standings) -> Self {
+        Self { search: self.account.search(self.lattice, standings), ..self }
+    }
+
+    fn flag(&self, account: Acct) -> Option<Flag> {
+        self.search.borrow().flags().of(account)
     }
 
     fn payment_at(&self, at: Ref) -> Option<Payment> {
@@ -142,15 +159,14 @@ impl<S: BlockStore> FullView<'_, S> {
         let claim =
             if claim.is_none() && payee == self.account.account { lattice.claim_while_dead(at, payee) } else { claim };
         let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
-        let payer = lattice.address(fields.account);
         Some(Payment {
-            payer,
+            payer: lattice.address(fields.account),
             payee: lattice.address(payee),
             amount,
             minute,
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
-            payer_cheated: lattice.is_cheat(fields.account) || self.account.warnings.cheats.contains(&payer),
+            payer_flag: self.flag(fields.account),
         })
     }
 }
@@ -273,8 +289,9 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn is_all_clean(&self) -> bool {
         let lattice = self.lattice;
-        let has_doubts =
-            lattice.cheats().len() > 0 || lattice.refused().next().is_some() || lattice.waiting().len() > 0;
+        let has_doubts = !self.search.borrow().flags().are_none()
+            || lattice.refused().next().is_some()
+            || lattice.waiting().len() > 0;
         !has_doubts && self.lag.waits_from.is_none() && self.account.warnings.is_empty()
     }
 
@@ -285,6 +302,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn is_forked(&self) -> bool {
         self.lattice.is_forked(self.account.account)
+    }
+
+    fn own_flag(&self) -> Option<Flag> {
+        self.flag(self.account.account)
     }
 
     fn is_disputed(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::provenance::Origin;
 /// The answer, for one payment to her.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Advice {
-    /// It is final; or it is saved, its money depends on no known cheat, and it is within her limit.
+    /// It is final; or it is saved, its money depends on no flagged account, and it is within her limit.
     Accept,
     /// This device cannot judge it yet.
     Wait,
@@ -47,7 +47,7 @@ impl AdviceContext {
         if stage == Stage::Final {
             return if self.may_have_claimed { Advice::Wait } else { Advice::Accept };
         }
-        if payment.payer_cheated || origin == Origin::Cheat || check == Check::Failed {
+        if payment.payer_flag.is_some() || matches!(origin, Origin::Flagged(_)) || check == Check::Failed {
             return Advice::Risky;
         }
         if stage == Stage::Sending || payment.status.verdict == Verdict::Waiting || !self.caught_up {

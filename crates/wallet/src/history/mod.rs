@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use advice::{Advice, AdviceContext};
 use kestrel_lattice::{Address, BlockStatus, Verdict};
+use kestrel_proof::Flag;
 pub(crate) use observe::observe;
 
 use crate::{Listing, View};
@@ -51,8 +52,8 @@ pub struct State {
     pub saved: Option<bool>,
     /// Whether what it moved is in the payee's balance.
     pub claimed: bool,
-    /// Whether the payer is known to have cheated, ever.
-    pub payer_cheated: bool,
+    /// Why the payer's provisional money is risky now, if it is.
+    pub payer_flag: Option<Flag>,
 }
 
 impl State {
@@ -160,7 +161,7 @@ impl History {
                 Some(_) => Direction::In,
             };
             let status = BlockStatus { verdict: payment.judgement.verdict, is_final: payment.judgement.is_final };
-            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
+            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_flag: None };
             let (cents, changed) = (payment.amount.cents(), self.version + 1);
             self.unsettled.push(number);
             self.order.insert((turn, number));

@@ -9,7 +9,7 @@ use crate::{Owner, Payment, View};
 /// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
 pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, is_durable: bool) -> Observation {
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
-    let Payment { judgement: Judgement { verdict, moved, is_final }, claimed_at, payer_cheated, .. } = payment;
+    let Payment { judgement: Judgement { verdict, moved, is_final }, claimed_at, payer_flag, .. } = payment;
     let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
     let saved = if entry.direction == Direction::In {
         // A block is on its payer's disk before it leaves there.
@@ -31,7 +31,7 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
             entry.state.saved
         }
     };
-    let state = State { status: BlockStatus { verdict, is_final }, moved, saved, claimed, payer_cheated };
+    let state = State { status: BlockStatus { verdict, is_final }, moved, saved, claimed, payer_flag };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
     if entry.direction != Direction::In {
         return observation;

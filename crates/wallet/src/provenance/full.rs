@@ -1,9 +1,9 @@
 //! The search in a full node's lattice.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 
-use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref, Verdict};
+use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref, Verdict};
+use kestrel_proof::{Flag, Flags};
 
 use super::{Chains, Funds, Lookup, Opening, Origin, Search, Step};
 
@@ -22,8 +22,7 @@ pub type Provenance<'a, S> = Search<FullChains<'a, S>>;
 /// A lattice, as a search reads it.
 pub struct FullChains<'a, S> {
     lattice: &'a Lattice<S>,
-    /// Those that are known beside the lattice's own.
-    cheats: &'a BTreeSet<Address>,
+    flags: Flags<'a, S>,
     horizon: Horizon,
     agency: Option<Acct>,
     all_is_clean: OnceCell<bool>,
@@ -32,14 +31,33 @@ pub struct FullChains<'a, S> {
 impl<'a, S: BlockStore> Provenance<'a, S> {
     /// A search that may take `budget` steps, each of which reads one block.
     pub fn new(lattice: &'a Lattice<S>, horizon: Horizon, budget: u32) -> Self {
-        static NONE: BTreeSet<Address> = BTreeSet::new();
-        Self::with_cheats(lattice, &NONE, horizon, budget)
+        Self::with_flags(Flags::from_blocks(lattice), horizon, budget)
     }
 
-    /// The same, given cheats of whom the lattice may hold no proof.
-    pub fn with_cheats(lattice: &'a Lattice<S>, cheats: &'a BTreeSet<Address>, horizon: Horizon, budget: u32) -> Self {
+    /// The same, given flags that the lattice's own blocks may not show.
+    pub fn with_flags(flags: Flags<'a, S>, horizon: Horizon, budget: u32) -> Self {
+        let lattice = flags.lattice();
         let agency = lattice.account(&lattice.network().agency().address());
-        Self::through(FullChains { lattice, cheats, horizon, agency, all_is_clean: OnceCell::new() }, budget)
+        Self::through(FullChains { lattice, flags, horizon, agency, all_is_clean: OnceCell::new() }, budget)
+    }
+
+    /// The flags that it goes by.
+    pub fn flags(&self) -> &Flags<'a, S> {
+        &self.chains.flags
+    }
+}
+
+impl<S: BlockStore> FullChains<'_, S> {
+    fn flag(&self, account: Acct) -> Option<Flag> {
+        match self.horizon {
+            Horizon::Checkpoint => self.flags.of(account),
+            Horizon::Agency if self.lattice.has_conflict(account) => Some(Flag::Conflict),
+            Horizon::Agency => None,
+        }
+    }
+
+    fn is_untraceable(&self, account: Acct) -> bool {
+        self.lattice.is_refused(account) || !can_pass_on(self.lattice, account)
     }
 }
 
@@ -53,9 +71,9 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         // Should the agency ever fork by accident, its final grants are still where all money starts.
         if moved == 0 || is_final && (self.horizon == Horizon::Checkpoint || Some(payer) == self.agency) {
             Lookup::Known(Funds::settled(moved))
-        } else if lattice.is_cheat(payer) || !self.cheats.is_empty() && self.cheats.contains(&lattice.address(payer)) {
-            Lookup::Known(Funds::none(Origin::Cheat))
-        } else if !is_final && (lattice.is_refused(payer) || !can_pass_on(lattice, payer)) {
+        } else if let Some(flag) = self.flag(payer) {
+            Lookup::Known(Funds::none(Origin::Flagged(flag)))
+        } else if !is_final && (self.is_untraceable(payer) || self.flags.debts().needs_finality(send)) {
             Lookup::Known(Funds::none(Origin::Untraced))
         } else if Some(payer) == self.agency {
             Lookup::Known(Funds::granted(moved))
@@ -104,10 +122,13 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         let is_clean = || {
             let is_busy = |account: &Acct| lattice.height(*account) > lattice.anchored(*account);
             let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
-            lattice.waiting().len() == 0
-                && !lattice.cheats().chain(lattice.refused()).any(|cheat| is_busy(&cheat))
-                && !self.cheats.iter().filter_map(|cheat| lattice.account(cheat)).any(|cheat| is_busy(&cheat))
-                && busy.all(|account| can_pass_on(lattice, account))
+            let needs_finality = |at: &Ref| self.flags.debts().needs_finality(*at);
+            let has_doubt = |account| {
+                self.flag(account).is_some()
+                    || self.is_untraceable(account)
+                    || lattice.unanchored(account).iter().any(needs_finality)
+            };
+            lattice.waiting().len() == 0 && !busy.any(has_doubt)
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)
     }

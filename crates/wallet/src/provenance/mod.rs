@@ -1,6 +1,6 @@
 //! Where a payment's money comes from.
 //!
-//! The question is what a send would still move if the known cheats' sends moved nothing. Money that merely lay in
+//! The question is what a send would still move if the flagged accounts' sends moved nothing. Money that merely lay in
 //! one account with a cheat's does not count against it: after three days of trade that is nearly all money.
 //!
 //! A send that needs a cheat's money can also be made to wait, and with it every later send of its account. So those
@@ -17,6 +17,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 pub use full::{FullChains, Horizon, Provenance};
+use kestrel_proof::Flag;
 
 /// The blocks that one search for an owner may read. `journal/provenance.md` has what trade needs.
 pub const TRACE_BUDGET: u32 = 200_000;
@@ -26,7 +27,7 @@ pub const TRACE_BUDGET: u32 = 200_000;
 pub struct Funds {
     /// The cents that the payer's settled money covers, after all her earlier sends.
     pub settled: u64,
-    /// The cents that are shown not to depend on a known cheat.
+    /// The cents that are shown not to depend on a flagged account.
     pub clean: u64,
     /// What holds for the rest.
     pub origin: Origin,
@@ -44,8 +45,8 @@ pub enum Origin {
     /// Some of it can be made to wait, could not be followed within the budget, or rests on blocks whose signature is
     /// not held yet.
     Untraced,
-    /// Some of it has passed through a known cheat.
-    Cheat,
+    /// Some of it is provisional money of an account that is flagged.
+    Flagged(Flag),
 }
 
 /// The blocks that a search reads: a full node's lattice, or a light wallet's evidence.

@@ -1,6 +1,7 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor, Verdict};
+use kestrel_proof::Flag;
 use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, View};
@@ -51,7 +52,7 @@ fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
         Advice::Wait
     );
     assert_eq!(
-        [Origin::Untraced, Origin::Cheat].map(|origin| CONTEXT.advise(&state, origin, Check::Passed)),
+        [Origin::Untraced, Origin::Flagged(Flag::Arrears)].map(|origin| CONTEXT.advise(&state, origin, Check::Passed)),
         [Advice::Risky; 2]
     );
 

@@ -1,6 +1,7 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, BlockId, Body, Verdict};
+use kestrel_proof::Flag;
 use kestrel_wallet::provenance::{Funds, Horizon, Origin, Provenance};
 use proptest::prelude::*;
 
@@ -21,7 +22,10 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
     town.fork(1, &first, false);
     assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, ..Funds::none(Origin::Untraced) });
     assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, ..Funds::none(Origin::Clean) });
-    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, ..Funds::none(Origin::Cheat) });
+    assert_eq!(
+        trace(&town, &mixed, 10_000),
+        Funds { settled: 5, clean: 5, ..Funds::none(Origin::Flagged(Flag::Arrears)) }
+    );
     town.anchor_only([1]);
     assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
 }
@@ -33,7 +37,7 @@ fn so_is_what_he_sent_before_he_forked() {
     town.pay(1, 2, 50);
     let (later, honest) = (town.send(1, 3, 10), town.send(2, 3, 50));
     town.fork(1, &later, false);
-    assert_eq!(trace(&town, &honest, 100).origin, Origin::Cheat);
+    assert_eq!(trace(&town, &honest, 100).origin, Origin::Flagged(Flag::Arrears));
     town.anchor_only([1]);
     assert_eq!(trace(&town, &honest, 100).origin, Origin::Clean);
 }
@@ -60,7 +64,7 @@ fn a_mule_cannot_hide_a_cheats_money_by_having_its_receive_anchored_first() {
     let paid = town.send(2, 3, 50);
     assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, ..Funds::none(Origin::Clean) });
     town.fork(1, &source, false);
-    assert_eq!(trace(&town, &paid, 100).origin, Origin::Cheat);
+    assert_eq!(trace(&town, &paid, 100).origin, Origin::Flagged(Flag::Arrears));
 }
 
 /// Account 3 claims these payments of account 1 before they are signed, and is forced to anchor a send of 30 cents with
@@ -88,7 +92,7 @@ fn late_money_is_clean_only_as_far_as_it_gets_past_the_lien() {
         assert_eq!(town.lattice.balance(town.account(3)), 70);
         let paid = town.send(3, 4, 40);
         let funds = trace(&town, &paid, 100);
-        assert_eq!((funds.clean, funds.origin), (clean, Origin::Cheat), "{late:?}");
+        assert_eq!((funds.clean, funds.origin), (clean, Origin::Flagged(Flag::Arrears)), "{late:?}");
     }
 }
 
@@ -106,7 +110,10 @@ fn the_lien_takes_clean_money_if_the_cheats_money_that_paid_it_flips() {
     let paid = town.send(3, 4, 30);
     town.fork(1, &from_a_cheat, false);
     let funds = trace(&town, &paid, 100);
-    assert_eq!((town.lattice.moved(town.at(&paid)), funds.clean, funds.origin), (30, 0, Origin::Cheat));
+    assert_eq!(
+        (town.lattice.moved(town.at(&paid)), funds.clean, funds.origin),
+        (30, 0, Origin::Flagged(Flag::Arrears))
+    );
     town.fork(1, &from_a_cheat, true);
     assert_eq!(town.lattice.moved(town.at(&paid)), 0);
 }
@@ -120,7 +127,10 @@ fn clean_money_behind_a_send_that_a_cheat_can_make_wait_is_not_clean() {
     town.pay(3, 2, 50);
     let paid = town.send(2, 4, 50);
     town.fork(1, &cent, false);
-    assert_eq!((town.lattice.moved(town.at(&paid)), trace(&town, &paid, 100).origin), (50, Origin::Cheat));
+    assert_eq!(
+        (town.lattice.moved(town.at(&paid)), trace(&town, &paid, 100).origin),
+        (50, Origin::Flagged(Flag::Arrears))
+    );
     town.fork(1, &cent, true);
     assert_eq!(town.lattice.status(town.at(&paid)).verdict, Verdict::Waiting);
 }
@@ -162,7 +172,7 @@ proptest! {
         let mut shared = Provenance::new(&town.lattice, Horizon::Checkpoint, 1000);
         for (send, moved) in expected.into_iter().rev() {
             let (funds, is_whole) = (shared.of(town.at(&send)), moved == town.lattice.moved(town.at(&send)));
-            prop_assert_eq!((funds.clean, funds.origin), (moved, if is_whole { Origin::Clean } else { Origin::Cheat }));
+            prop_assert_eq!((funds.clean, funds.origin), (moved, if is_whole { Origin::Clean } else { Origin::Flagged(Flag::Conflict) }));
             prop_assert_eq!(funds, trace(&town, &send, 1000));
         }
     }

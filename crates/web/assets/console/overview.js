@@ -5,6 +5,7 @@ import { h, show, svg } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, download, finality, person, state, table } from "./parts.js";
+import { standingsCard } from "./standings.js";
 
 const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", reserve: "agency" };
 
@@ -21,6 +22,7 @@ export function overview([skip], watch) {
   return [
     card("money", t("issued"), totals),
     h("div.pair", {}, card("spends", t("double-spends"), spends), card("gateways", t("gateways"), gateways)),
+    standingsCard(watch),
     card("forfeits", t("forfeits"), forfeits),
     exports(),
   ];

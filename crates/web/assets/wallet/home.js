@@ -96,7 +96,9 @@ function history(watch, left) {
 
 function row(payment) {
   const { id, direction, amount, moved, time, stage: name } = payment;
-  const doubt = direction === "in" && payment.can_flip && (payment.payer_forked ? "check-forked" : payment.origin === "cheat" && "check-origin-cheat");
+  const isOriginFlagged = !["clean", "untraced"].includes(payment.origin);
+  const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
+  const doubt = direction === "in" && payment.can_flip && flag;
   const why = doubt || (["failed", "maybe-claimed"].includes(payment.check) && `check-${payment.check}`);
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},

@@ -40,7 +40,7 @@ function notices() {
   return [
     wallet.equivocation && note("bad", "warning", t("notice-equivocation")),
     wallet.storage_full && note("bad", "warning", t("problem-storage-full")),
-    wallet.forked && note("care", "warning", t("notice-own-fork")),
+    wallet.standing !== "good" && note("care", "warning", t(`notice-${wallet.standing}`)),
     wallet.newer_peers > 0 && note("care", "warning", t("notice-too-old")),
     wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
     wallet.waiting && note("care", "wait", t("notice-waiting")),

@@ -80,7 +80,8 @@ function received(payment, request) {
 /** What is known against the payer, or against those whose money she is spending. */
 function origin(payment, isCaughtUp) {
   const warn = (text, picture = "warning") => h("li.care", {}, icon(picture), t(text));
-  if (payment.payer_forked) return warn("check-forked");
+  // Nothing that its payer does can undo a final payment.
+  if (payment.payer_forked) return payment.can_flip && warn(`check-payer-${payment.payer_standing}`);
   if (payment.origin !== "clean") return warn(`check-origin-${payment.origin}`);
   return isCaughtUp ? h("li.good", {}, icon("yes"), t("check-never-forked")) : warn("check-behind", "wait");
 }

@@ -1,14 +1,10 @@
 //! The page never advises accepting a payment for want of knowing better.
 
-use std::collections::BTreeSet;
-
-use kestrel_lattice::{Address, Verdict};
+use kestrel_lattice::Verdict;
 use kestrel_sync::Timer;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::{Limit, Row};
 
-use super::cheating::proven_cheats;
-use super::light::{ids, wallet};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
 
@@ -38,7 +34,7 @@ impl World {
             self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
         }
 
-        let (name, cheats) = (self.hosts[host].name.clone(), self.cheats_proved_on(host));
+        let name = self.hosts[host].name.clone();
         let is_accepted = |row: &&Row| row.advice.is_some_and(|(_, advice)| advice == Advice::Accept);
         let unclaimed = rows.iter().filter(is_accepted).filter(|row| !row.state.claimed && !row.state.status.is_final);
         let together: u64 = unclaimed.map(|row| row.cents).sum();
@@ -53,13 +49,13 @@ impl World {
                 self.coverage.note_if(row.state.status.verdict == Verdict::Applied, Event::NotAccepted);
                 continue;
             }
-            let checked = self.check_accepted(host, &row, limit, &cheats);
+            let checked = self.check_accepted(host, &row, limit);
             checked.map_err(|why| Violation(format!("{name} advises accepting {:?}, {why}", row.id)))?;
         }
         Ok(())
     }
 
-    fn check_accepted(&mut self, host: usize, row: &Row, limit: Limit, cheats: &BTreeSet<Address>) -> Checked {
+    fn check_accepted(&mut self, host: usize, row: &Row, limit: Limit) -> Checked {
         let (send, status, owner) = (row.id, row.state.status, self.hosts[host].address);
         ensure!(status.verdict == Verdict::Applied, "which is {}", status.verdict);
         let head = self.hosts[host].process().device.view().and_then(|view| view.head());
@@ -73,7 +69,7 @@ impl World {
 
         self.coverage.note(Event::Accepted);
         ensure!(self.is_durable_for_owner(host, &send.hash), "which a power cut would take from it");
-        ensure!(!cheats.contains(&send.account), "though it holds proof that the payer has cheated");
+        self.check_payer_is_cleared(host, &send)?;
         ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
         let now = self.hosts[host].clock(self.now);
         let observed = &self.hosts[host].process.as_ref().expect("it is running").observed;
@@ -87,16 +83,5 @@ impl World {
         let is_answered = !self.oracle.confirmations.standings(owner, &send).is_empty();
         ensure!(!is_early || is_answered, "while a certified node is in reach, and has not had time to answer");
         Ok(())
-    }
-
-    fn cheats_proved_on(&self, host: usize) -> BTreeSet<Address> {
-        let mut held = BTreeSet::new();
-        if self.reads_light_wallet(host) {
-            held.extend(ids(wallet(&self.hosts[host]).held()));
-        }
-        if !self.plan.is_light(host) {
-            held.extend(self.hosts[host].process.as_ref().expect("it is running").observed.index.keys());
-        }
-        proven_cheats(held.iter().map(|id| (id, &self.oracle.blocks[id].body)))
     }
 }

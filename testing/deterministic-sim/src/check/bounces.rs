@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
 
-use super::cheating::proven_cheats;
+use super::cheating::conflicted;
 use super::{Held, Observed};
 use crate::{Checked, Coverage, Event};
 
@@ -41,7 +41,7 @@ pub(super) fn check(observed: &Observed, coverage: &mut Coverage) -> Checked {
     }
     let mut world = Counterfactual {
         observed,
-        cheats: proven_cheats(observed.by_id().map(|held| (&held.id, &held.block.body))),
+        cheats: conflicted(observed.by_id().map(|held| (&held.id, &held.block.body))),
         would_give: BTreeMap::new(),
         claimed: BTreeSet::new(),
         failed: 0,

@@ -2,7 +2,7 @@
 //!
 //! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exceptions are the
 //! waiting sends whose deadline, if one is set, has passed, each after all the waiting sends upstream of it, and one send a checkpoint
-//! that the agency has named, or of a proven cheat whose shorter deadline has. And a send is rejected for want of
+//! that the agency has named, or of a cheat or an account in arrears whose shorter deadline has. And a send is rejected for want of
 //! money that has lost a fork only when that fork is anchored. Ten intervals after a cheat's deadline, neither that nor the
 //! limit of one holds for his sends.
 
@@ -13,7 +13,6 @@ use kestrel_lattice::{Address, BlockId, Body, Posting, Verdict};
 use kestrel_ledger::Entry;
 
 use super::Outcome;
-use super::cheating::proven_cheats;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -55,7 +54,7 @@ impl World {
         let mut cheats = BTreeSet::new();
         if outcomes.values().any(|outcome| outcome.verdict != Verdict::Applied) {
             let blocks: Vec<_> = lattice.refs(0..lattice.len()).map(|at| (lattice.id(at), lattice.block(at))).collect();
-            cheats = proven_cheats(blocks.iter().map(|(id, block)| (id, &block.body)));
+            cheats = self.oracle.accounts_with_cheats_hour(lattice);
             self.oracle.exposed.extend(blocks.iter().map(|(id, _)| *id));
         }
         let view = View { host, number: lattice.last_checkpoint().0 + 1, outcomes, cheats, time };

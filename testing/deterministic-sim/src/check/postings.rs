@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Address, BlockId, Body, Posting, Verdict};
 
 use super::Held;
-use super::cheating::proven_cheats;
+use super::cheating::conflicted;
 use crate::world::World;
 use crate::{Checked, Event, Violation};
 
@@ -32,7 +32,7 @@ impl World {
         let postings = self.replicas.database().postings(0, u32::MAX).map_err(|error| Violation(error.to_string()))?;
         let process = self.hosts[host].process.as_ref().expect("all are up");
         let (observed, oracle, coverage) = (&process.observed, &self.oracle, &mut self.coverage);
-        let cheats = proven_cheats(observed.by_id().map(|held| (&held.id, &held.block.body)));
+        let cheats = conflicted(observed.by_id().map(|held| (&held.id, &held.block.body)));
         let claims = observed.by_id().filter(|held| held.outcome.moved > 0);
         let claims: BTreeMap<BlockId, BlockId> =
             claims.filter_map(|held| Some((held.block.source_id()?, held.id))).collect();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Lattice, Verdict, plain};
 use kestrel_ledger::Tip;
 
-use super::cheating::proven_cheats;
+use super::cheating::conflicted;
 use super::{Kind, Oracle, Outcome, bounces};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
@@ -133,9 +133,9 @@ impl World {
 
         let process = self.hosts[host].process.as_ref().expect("it is running");
         let lattice = process.device.lattice();
-        let known: BTreeSet<_> = lattice.cheats().map(|cheat| lattice.address(cheat)).collect();
-        let proven = proven_cheats(process.observed.by_id().map(|held| (&held.id, &held.block.body)));
-        ensure!(known == proven, "{name} takes {known:?} for cheats, and its blocks prove {proven:?}");
+        let known: BTreeSet<_> = lattice.conflicted().map(|cheat| lattice.address(cheat)).collect();
+        let proven = conflicted(process.observed.by_id().map(|held| (&held.id, &held.block.body)));
+        ensure!(known == proven, "{name} finds conflicts in {known:?}, and its blocks prove {proven:?}");
         Ok(())
     }
 }

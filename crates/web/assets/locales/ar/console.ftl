@@ -33,6 +33,18 @@ forfeited-means = وصل بعد فوات الأوان لدفعة مرفوضة
 reserve = احتياطي الوكالة
 reserve-means = أُصدر، ولم يُصرف
 
+## Standings
+
+standings = حسابات عليها تحذير
+column-standing = السبب
+no-flagged-accounts = لا يُعرف أي حساب.
+standings-mean = ينتظر الباعة حتى تصبح دفعات الحساب الذي عليه تحذير نهائية. عليها تحذير: { $flagged }. سُوِّي وضعها: { $cleared }.
+standing-good = على وشك تسوية وضعه
+standing-conflict = استُخدم على هاتفين ولم يُسوَّ وضعه بعد
+standing-arrears = عليه مال عن دفعة مرفوضة
+standing-cheat = استلم دفعة واحدة مرتين
+standing-closed = أغلقته الوكالة
+
 ## Gateways
 
 gateways = البوابات

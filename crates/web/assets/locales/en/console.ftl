@@ -33,6 +33,18 @@ forfeited-means = Came too late for a rejected payment
 reserve = Agency’s reserve
 reserve-means = Minted, and not paid out
 
+## Standings
+
+standings = Flagged accounts
+column-standing = Why
+no-flagged-accounts = None is known.
+standings-mean = Stalls wait for a flagged account’s payments to be final. Flagged: { $flagged }. Cleared by the ledger: { $cleared }.
+standing-good = About to be cleared
+standing-conflict = Used on two phones, and not cleared yet
+standing-arrears = Owes money for a rejected payment
+standing-cheat = Claimed one payment twice
+standing-closed = Closed by the agency
+
 ## Gateways
 
 gateways = Gateways

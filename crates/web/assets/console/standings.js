@@ -1,0 +1,31 @@
+// The accounts whose provisional money stalls are warned of.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { count, t } from "../common/text.js";
+import { card, person, table } from "./parts.js";
+
+/** @typedef {{ address: string, standing: string }} Standing */
+
+/**
+ * @param {(refresh: () => Promise<void>) => void} watch Calls `refresh` whenever the console asks its node again.
+ * @returns {HTMLElement}
+ */
+export function standingsCard(watch) {
+  const list = h("div.stack");
+  watch(async () => show(list, flaggedAccounts(await call("standings"))));
+  return card("standings", t("standings"), list);
+}
+
+/**
+ * @param {{ flagged: number, cleared: number, accounts: Standing[] }} answer
+ * @returns {HTMLElement[]}
+ */
+function flaggedAccounts({ flagged, cleared, accounts }) {
+  const rows = accounts.map(({ address, standing }) => [person(address), h("span.code.soft", {}, address), t(`standing-${standing}`)]);
+  return [
+    flagged ? table(["account", "address", "standing"], rows) : note("good", "yes", t("no-flagged-accounts")),
+    h("p.soft", {}, t("standings-mean", { flagged: count(flagged), cleared: count(cleared) })),
+  ];
+}

@@ -1,0 +1,40 @@
+# Clearing an honest owner who has forked
+
+## The problem
+Any two blocks with one sequence number, or with one source, made an account a cheat for good. On real processes, a wiped stall that had never paid anybody became
+a cheat by being paid, and a month later her settled money was still Risky. In four runs of five days' travel with 48 restores or wipes, five honest owners ended as cheats.
+
+A fork cannot be prevented offline. Once a lost send is a debt that its payer repays, a fork that leaves no debt has harmed nobody. What remained was to tell every
+device so, without letting a cheat clear himself. [docs/standing.md](../docs/standing.md) describes the result.
+
+## Options
+**Who clears a conflict.** An executable model had already shown that the owner cannot, by showing both branches: a cheat who hides a tail shows the same blocks.
+So the ledger signs. Full nodes could have gone by that signature alone, but then a node would advise on the ledger's word where its own blocks know better. They use both, and the worse counts.
+
+**How standings travel.**
+
+| Option | Cost of a new link, with 20,000 standings and one that differs | Verdict |
+|---|---|---|
+| One digest, and an offer of every item if it differs, as proofs of conflicts travel | About 800 KB (computed) | Rejected. Cheats were few, but every restored phone may now earn a standing. That exchange also does not run between two full nodes. |
+| Inside proofs of funds, and fetched by errands | Nothing | Rejected. A cheat would leave his bad standing out, so flooding is needed anyway, and this would be a second mechanism. |
+| Range-based set reconciliation, with the owner's own sent first | Measured with 2,000 standings: under 400 bytes when equal, and under 4 KB with three differences | Chosen. |
+
+Standings have a file of their own, which both roles read. A record in the light wallet's log would have needed a transfer at each change of role.
+
+**When the ledger signs.** Keeping the standings in its database was the first idea. Comparing the lattice with the standings that it holds needs no table, and makes a restart, a restore
+and a new key one case. The price is that a restart begins the hour's grace for short arrears again.
+
+**Which conflicts a good standing clears.** The model counts a later pair with one sequence number if *either* block descends from the standing's head. That flags an honest owner whose dead
+branch is the longer at each new block that she signs, which the model never saw because it tests clearing only when all is anchored. Here both must descend from the head, which is the same as
+naming a conflict by the last block that its branches share. It also gives one name to all the pairs that one fork makes, so digests agree.
+
+The model also asks a proof to *show* that descent, and a cheat could then sign a chain too long for any proof. Here a fork beyond the head counts unless the standing lists it as dead. It lists up to three,
+and a wallet keeps the four latest conflicts of an account, so neither dead nor harmless forks can crowd out a live one. Keeping the *first* four was simpler, but four harmless forks would then have hidden a fifth.
+
+## A wrong guess
+The lattice's set of cheats looked as if it could simply stop counting forks. But it never forgot that an account had named a dead id, "since a forked account's owner is a cheat anyway". An honest owner
+who claimed one dead send on both branches would have become a cheat when the winner changed. That entry now goes when its receive stops winning.
+
+## What remains
+- A ledger that is restored, and has lost some but not all of an account's losers, may clear it until a gateway brings them back.
+- Rejections from before the upgrade are no debts, so an account that double spent before it is cleared.

@@ -1,0 +1,140 @@
+//! Standing: an unpaid purchase flags its payer, and no solvent honest owner stays flagged.
+//!
+//! The checks use their own plain lower bound on what an account owes, so they do not rest on the arithmetic of debts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Purpose, Verdict};
+
+use super::light::{ids, wallet};
+use super::{Held, Observed, Oracle};
+use crate::Checked;
+use crate::world::World;
+
+/// A payee, and the amount of an order.
+type Price = (Address, u64);
+
+impl Oracle {
+    /// Whether one of these blocks is a receive that repeats an earlier one of its own branch, which is among them too.
+    fn has_second_receive(&self, held: &BTreeSet<BlockId>) -> bool {
+        held.iter().any(|id| {
+            let source = self.blocks[id].source_id();
+            source.is_some()
+                && self.chain(id).skip(1).any(|(id, block)| block.source_id() == source && held.contains(id))
+        })
+    }
+
+    /// Whether some branch of an account has ordered more at one price than all its winners pay at that price.
+    fn has_unpaid_purchase(&self, observed: &Observed, account: Address) -> bool {
+        let (mut paid, mut losers) = (BTreeMap::<Price, u128>::new(), Vec::new());
+        for held in observed.of_account(account) {
+            let Body::Send { to, amount, .. } = held.block.body else { continue };
+            if held.outcome.verdict == Verdict::Lost {
+                losers.push(held.id);
+                continue;
+            }
+            let face = if let Some(Purpose::Repays { face, .. }) = held.block.body.purpose() { face } else { amount };
+            *paid.entry((to, face.cents())).or_default() += u128::from(amount.cents());
+        }
+        losers.iter().any(|loser| {
+            let mut ordered = BTreeMap::<Price, u128>::new();
+            for (_, block) in self.chain(loser) {
+                if let Body::Send { to, amount, purpose: None, .. } = block.body {
+                    *ordered.entry((to, amount.cents())).or_default() += u128::from(amount.cents());
+                }
+            }
+            ordered.iter().any(|(price, cents)| *cents > paid.get(price).copied().unwrap_or(0))
+        })
+    }
+
+    /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour.
+    pub(super) fn accounts_with_cheats_hour(&self, lattice: &Lattice<impl BlockStore>) -> BTreeSet<Address> {
+        let mut blocks = BTreeMap::<Address, BTreeSet<BlockId>>::new();
+        for id in lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at)).map(|at| lattice.id(at)) {
+            blocks.entry(id.account).or_default().insert(id);
+        }
+        let views = [Debts::new(lattice), Debts::settled(lattice)];
+        blocks.retain(|address, held| {
+            let account = lattice.account(address).expect("it has blocks");
+            views.iter().any(|debts| debts.is_in_arrears(account)) || self.has_second_receive(held)
+        });
+        blocks.into_keys().collect()
+    }
+}
+
+impl Observed {
+    fn of_account(&self, account: Address) -> impl Iterator<Item = &Held> {
+        let from_first = self.index.range(BlockId { account, ..BlockId::FIRST }..);
+        from_first.take_while(move |(id, _)| id.account == account).map(|(_, at)| &self.held[*at])
+    }
+}
+
+impl World {
+    /// A host advises accepting a provisional payment. Whatever conflicts of the payer's it holds must be harmless.
+    pub(super) fn check_payer_is_cleared(&mut self, host: usize, send: &BlockId) -> Checked {
+        let (process, payer) = (self.hosts[host].process.as_ref().expect("it is running"), send.account);
+        let mut held = BTreeSet::from_iter(process.observed.of_account(payer).map(|held| held.id));
+        if self.reads_light_wallet(host) {
+            held.extend(ids(wallet(&self.hosts[host]).held()).filter(|id| id.account == payer));
+        }
+        ensure!(!self.oracle.has_second_receive(&held), "though it holds two receives of one send on one branch");
+        if payer == self.fixture.network.agency_address() {
+            return Ok(());
+        }
+        let body = |id| (id, &self.oracle.blocks[id].body);
+        if super::cheating::conflicted(held.iter().map(body)).is_empty() {
+            return Ok(());
+        }
+        let alive = held.iter().filter(|id| !self.oracle.is_dead(id));
+        ensure!(super::cheating::conflicted(alive.map(body)).is_empty(), "though it holds a fork that is not decided");
+        if self.reads_light_wallet(host) {
+            let is_cleared = process.device.standings().finding(&payer).is_some_and(|finding| finding.flag.is_none());
+            ensure!(is_cleared, "though it holds a conflict of the payer's, and no good standing");
+        } else {
+            ensure!(
+                !self.oracle.has_unpaid_purchase(&process.observed, payer),
+                "though the payer owes for a lost send"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails until every honest device flags each payer of an unpaid purchase, and each account that has claimed twice.
+    pub(super) fn are_debtors_flagged(&self) -> Checked {
+        let observed = self.observed_at_ledger();
+        for account in super::cheating::conflicted(observed.by_id().map(|held| (&held.id, &held.block.body))) {
+            let is_agency = account == self.fixture.network.agency_address();
+            let has_claimed_twice =
+                self.oracle.has_second_receive(&observed.of_account(account).map(|it| it.id).collect());
+            if has_claimed_twice || !is_agency && self.oracle.has_unpaid_purchase(observed, account) {
+                for host in &self.hosts[..self.plan.honest()] {
+                    let flag = host.process.as_ref().expect("all are up").device.flag(&account);
+                    ensure!(
+                        flag.is_some(),
+                        "{} does not flag {account:?}, who has not paid or has claimed twice",
+                        host.name
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails while any honest device flags an honest owner who has money left, or has had no payment rejected.
+    pub(super) fn are_solvent_owners_cleared(&self) -> Checked {
+        let observed = self.observed_at_ledger();
+        for owner in &self.hosts[..self.plan.wallets] {
+            let is_rejected_send =
+                |held: &Held| matches!(held.block.body, Body::Send { .. }) && held.outcome.verdict != Verdict::Applied;
+            if observed.of_account(owner.address).any(is_rejected_send) {
+                continue;
+            }
+            for host in &self.hosts[..self.plan.honest()] {
+                let flag = host.process.as_ref().expect("all are up").device.flag(&owner.address);
+                ensure!(flag.is_none(), "{} flags {}'s solvent owner: {flag:?}", host.name, owner.name);
+            }
+        }
+        Ok(())
+    }
+}
