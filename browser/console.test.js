@@ -201,11 +201,13 @@ describe("the console", { concurrency: 3 }, () => {
     await until(async () => (await west.call("status")).provisional === 0);
     const page = await rig.open(ledger.link, DESK);
     await sees(page, ".spends", "None is known");
+    await sees(page, ".standings", "None is known");
     await rig.phone(3, { side: "east", peers: [ledger] });
     const agency = await rig.phone(0, { peers: [ledger] });
     await west.stop();
     await sees(page, ".gateways tr", "Cut off just now");
     await sees(page, ".spends .soft", /90\.00.? of that is final/);
+    await sees(page, ".standings", "Owes money for a rejected payment");
     await sees(page, ".tile.unclaimed output", /^40\.00$/);
     assert.match(await downloaded(page, "Postings"), /^checkpoint,account,seq,id,change,late,forfeited\n1,kes/);
     const losses = await downloaded(page, "Losses");

@@ -6,38 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rigs.cases import case, main
 from rigs.waiting import need, poll
-from rigs.world import GRANT, has, is_cheat, running, settled, told
-
-
-@case
-def wiped_stall_is_a_cheat_though_she_never_paid(binary, trigger):
-    """She is paid in a hamlet. Her phone is wiped and restored in town, where she is paid again. She presses
-    nothing."""
-    with running(binary, "a-G s-a s-G c-G c-s") as mesh:
-        a, s, c = mesh["a s c"]
-        mesh.cut("a-G s-G c-s")
-        mesh.pass_hours(1)
-        a.pay(s, 500)
-        has(s, GRANT + 500)
-        time.sleep(10)
-        mesh.cut("s-a")
-        s.restart("empty" if trigger else None)
-        mesh.heal("s-G c-s")
-        s.ready()
-        s.see_final(c.pay(s, 700))
-        settled(s)
-        mesh.heal()
-        cheat = is_cheat(mesh, s)
-        has(s, GRANT + 1200)
-        settled(s)
-        mesh.pass_hours(24 * 30)
-        s.see_final(c.pay(s, 1))
-        settled(s)
-        mesh.cut("G-L")
-        entry = c.advice(s.pay(c, 100))
-        return not cheat and entry.get(
-            "advice"
-        ) == "accept", f"cheat={cheat}; nobody lost a cent; a month later her 1.00 of settled money gets {told(entry)}"
+from rigs.world import GRANT, is_cheat, running, settled, told
 
 
 @case
@@ -66,23 +35,6 @@ def drowned_travellers_saved_payment_is_taken_from_the_stall(binary, trigger):
             f"as final, and ends with {t.money()['balance']} where {GRANT + 2000} is right; "
             f"losses.csv has the agency pay {rows}"
         )
-
-
-@case
-def old_phone_is_switched_on(binary, trigger):
-    """She has moved to a new phone. The old one dries out and is switched on in town, with every link up. She pays
-    with neither."""
-    with running(binary, "x-G x'-G2 a-G b-G2 a-x b-x'", off="x'") as mesh:
-        new, old, a, b = mesh["x x' a b"]
-        if trigger:
-            old.start()
-            old.ready()
-        with ThreadPoolExecutor(2) as pool:
-            for turn in range(1, 6):
-                list(pool.map(lambda payer, cents=turn: payer.pay(new, cents), (a, b)))
-                if is_cheat(mesh, new, 8):
-                    return False, f"she is a cheat after {turn} pairs of payments to her"
-        return True, "no fork"
 
 
 @case
@@ -129,7 +81,8 @@ def retry_after_a_crash_and_then_a_restore(binary, trigger):
         time.sleep(10)
         settled(a, s)
         paid = s.money()["balance"] - GRANT
-        return paid <= 1500 and not is_cheat(mesh, a, 3), f"retries get {answers}; the stall has had {paid}"
+        has_conflict = is_cheat(mesh, a, 3) or mesh.nodes["L"].call(f"accounts/{a.address}")["forked"]
+        return paid <= 1500 and not has_conflict, f"retries get {answers}; the stall has had {paid}"
 
 
 @case

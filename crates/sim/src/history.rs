@@ -335,6 +335,26 @@ pub struct Account {
     pub final_balance: i64,
     /// Whether two blocks are held for one sequence number.
     pub forked: bool,
+    /// Whether its provisional money is risky.
+    #[serde(default)]
+    pub standing: Standing,
+}
+
+/// See `docs/standing.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// Nothing is known against it.
+    #[default]
+    Good,
+    /// It has a conflict that is not cleared.
+    Conflict,
+    /// It owes money.
+    Arrears,
+    /// It has claimed one send twice.
+    Cheat,
+    /// The agency has closed it.
+    Closed,
 }
 
 /// A node's view of all that it holds.

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::client::sleep;
-use crate::history::Event;
+use crate::history::{Account, Event, Standing};
 use crate::mesh::Mesh;
 use crate::plan::Role;
 
@@ -58,7 +58,14 @@ impl Mesh {
         let views =
             |mesh: Arc<Self>, node| async move { (mesh.account(node, node).await, mesh.account(full, node).await) };
         for (node, (own, true_view)) in self.ask_each(self.plan.all(|node| node.light), views).await {
-            ensure!(own.is_some() && own == true_view, "{} shows {own:?}, and not {true_view:?}", self.name(node));
+            // Only after a fork does a light wallet hear of its standing within the hour.
+            let summary =
+                |it: Account| (it.balance, it.final_balance, it.forked, it.forked && it.standing == Standing::Good);
+            ensure!(
+                own.is_some() && own.map(summary) == true_view.map(summary),
+                "{} shows {own:?}, and not {true_view:?}",
+                self.name(node)
+            );
         }
         ensure!(self.agreed().await? == before, "blocks are still being signed");
         Ok(())

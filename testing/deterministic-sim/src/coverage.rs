@@ -171,6 +171,8 @@ kinds! {
     FalseReport: "reports made up by an uncertified node",
     Accepted: "provisional payments that a page advised accepting",
     NotAccepted: "applied payments that it did not",
+    OwnerCleared: "honest owners who forked, and ended in good standing",
+    DebtorFlagged: "accounts that ended flagged for an unpaid purchase",
     Outlived: "saved payments settled after the payer's disk lost them",
     ForkOnOldDisk: "allowed: forks on an old or damaged disk, while all who held the forgotten block were out of reach",
     ForkOnEmptyDisk: "allowed: forks on a wiped disk, of a block that the ledger lacked and whose holders were out of reach",

@@ -14,6 +14,7 @@ mod payments;
 pub mod record;
 mod rule;
 mod settlement;
+mod standing;
 #[cfg(test)]
 mod tests;
 
@@ -49,11 +50,13 @@ pub enum Promise {
     NoFork,
     /// The end reaches every phone.
     NobodyBehind,
+    /// Who is flagged in the end.
+    Standing,
     /// The run itself.
     Running,
 }
 
-const PROMISES: [(Promise, &str); 12] = [
+const PROMISES: [(Promise, &str); 13] = [
     (Promise::Saved, "A saved payment is on two devices, and is never lost"),
     (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
     (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
@@ -65,6 +68,7 @@ const PROMISES: [(Promise, &str); 12] = [
     (Promise::Advice, "A payee is told to hand over the goods only when that is safe"),
     (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
     (Promise::NobodyBehind, "Every phone ends with the final verdict on all its own payments, and its balance"),
+    (Promise::Standing, "An unpaid purchase flags its payer, and no solvent honest owner stays flagged"),
     (Promise::Running, "No process dies, and the healed mesh settles"),
 ];
 
@@ -111,6 +115,7 @@ pub fn check(record: &Record) -> Findings {
     left_behind::check(record, &mut findings);
     memory::check(record, &mut findings);
     advice::check(record, &mut findings);
+    standing::check(record, &mut findings);
     untainted.check_answers(record, &mut findings);
     if record.settled.is_some() {
         cheating::losses_are_bounded(record, &balances, &mut findings);

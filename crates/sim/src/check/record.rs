@@ -38,6 +38,8 @@ pub(crate) struct Block {
     pub moved: u64,
     /// A light wallet leaves it empty.
     pub forfeited: Option<u64>,
+    /// For a repayment, the amount of the order that it makes good.
+    pub face: Option<u64>,
 }
 
 /// All that the rule says of a block.

@@ -74,8 +74,8 @@ const HISTORY: &str = "\
 {'t':23,'node':'c1','event':'status','sent':22,'status':200,'told':{'provisional':0,'digest':'d','blocks':17}}
 {'t':23,'node':'c2','event':'status','sent':22,'status':200,'told':{'provisional':0,'digest':'d','blocks':17}}
 {'t':23,'node':'b','event':'account','address':'B','sent':22,'status':200,'told':{'forked':false,'balance':0,'final_balance':0}}
-{'t':23,'node':'c1','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0}}
-{'t':23,'node':'c2','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0}}
+{'t':23,'node':'c1','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0,'standing':'arrears'}}
+{'t':23,'node':'c2','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0,'standing':'arrears'}}
 {'t':24,'node':'a','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'B.3.a','verdict':'unfunded','can_flip':false,'moved':10},{'id':'C.2.f','verdict':'applied','can_flip':false,'moved':100}],'next':'3-2'}}
 {'t':24,'node':'a','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'A.2.a','can_flip':false,'verdict':'applied','moved':10},{'id':'G.2.a','verdict':'applied','can_flip':false,'moved':100}]}}
 {'t':24,'node':'b','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'A.2.a','verdict':'applied','can_flip':false,'moved':10},{'id':'C.2.a','verdict':'lost','can_flip':false,'moved':0},{'id':'B.3.a','verdict':'unfunded','can_flip':false,'moved':10}]}}
@@ -459,6 +459,19 @@ fn between_two_crashes_nothing_may_be_forgotten() {
 }
 
 #[test]
+fn a_debtor_must_end_flagged_and_a_solvent_honest_owner_must_not() {
+    let flag = |standing| [("history", "200,'forked':false", standing)];
+    breaks(
+        Promise::Standing,
+        &[
+            ("has not paid", &[("history", "'standing':'arrears'", "'standing':'good'")]),
+            ("honest and solvent", &flag("200,'forked':false,'standing':'conflict'")),
+            ("whose owner is honest", &[("history", "10,'forked':false", "10,'forked':false,'standing':'cheat'")]),
+        ],
+    );
+}
+
+#[test]
 fn a_payee_must_be_told_the_truth() {
     breaks(
         Promise::Advice,
@@ -470,6 +483,7 @@ fn a_payee_must_be_told_the_truth() {
             ("not safe", &[("history", "'applied','can_flip'", "'waiting','can_flip'")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':true")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':false,'origin':'cheat'")]),
+            ("not safe", &[("history", "'payer_forked':false", "'payer_forked':false,'origin':'conflict'")]),
             ("not safe", &[("history", "'can_flip':true,'saved':true", "'can_flip':true,'saved':false")]),
         ],
     );

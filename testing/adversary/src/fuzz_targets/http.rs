@@ -52,6 +52,8 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
     let gets = ["", "assets/wallet/main.js", "metrics", "v1/status", "v1/request?amount=5", "v1/wallet"];
     let looks = [
         format!("accounts/{to}"),
+        format!("standings/{to}"),
+        format!("standings?after={to}"),
         format!("payments/{id}"),
         format!("history/{id}"),
         format!("history?before=9&limit=5&stage=final&direction=in&with={to}"),

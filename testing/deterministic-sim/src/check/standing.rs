@@ -9,8 +9,8 @@ use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Purpose, Verd
 
 use super::light::{ids, wallet};
 use super::{Held, Observed, Oracle};
-use crate::Checked;
 use crate::world::World;
+use crate::{Checked, Event};
 
 /// A payee, and the amount of an order.
 type Price = (Address, u64);
@@ -72,7 +72,7 @@ impl Observed {
 
 impl World {
     /// A host advises accepting a provisional payment. Whatever conflicts of the payer's it holds must be harmless.
-    pub(super) fn check_payer_is_cleared(&mut self, host: usize, send: &BlockId) -> Checked {
+    pub(super) fn check_payer_is_cleared(&self, host: usize, send: &BlockId) -> Checked {
         let (process, payer) = (self.hosts[host].process.as_ref().expect("it is running"), send.account);
         let mut held = BTreeSet::from_iter(process.observed.of_account(payer).map(|held| held.id));
         if self.reads_light_wallet(host) {
@@ -119,6 +119,17 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Counts the accounts to which the two promises have applied.
+    pub(super) fn count_standings(&mut self) {
+        let ledger = self.hosts[self.plan.wallets].process.as_ref().expect("all are up");
+        for standing in ledger.device.standings().iter() {
+            let is_honest = self.hosts[..self.plan.wallets].iter().any(|host| host.address == standing.account());
+            self.coverage.note_if(is_honest && standing.finding.flag.is_none(), Event::OwnerCleared);
+            let is_debtor = self.oracle.has_unpaid_purchase(&ledger.observed, standing.account());
+            self.coverage.note_if(is_debtor && standing.finding.flag.is_some(), Event::DebtorFlagged);
+        }
     }
 
     /// Fails while any honest device flags an honest owner who has money left, or has had no payment rejected.
