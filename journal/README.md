@@ -41,6 +41,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
 | | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |
 | | [live-circuits](live-circuits.md) | Gossip goes up a tree of circuits, and the feed comes down. Nothing is batched. |
+| | [signed-freshness](signed-freshness.md) | A node speaks for the ledger only on a recent stamp, and a wallet that hears heartbeats accepts nothing unanswered. |
 | | [lane-shares](lane-shares.md) | No lane of a link can starve another. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |

@@ -35,7 +35,7 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
         // A view for each, since the traces through one share a budget.
         match wallet.view().trace(send).check {
             // The other store cannot tell when the node's delay ends, so it waits for finality.
-            Check::Failed | Check::Delayed => _ = warnings.failed.insert(*send),
+            Check::Failed | Check::Delayed | Check::Unanswered => _ = warnings.failed.insert(*send),
             Check::Outdated => _ = warnings.outdated.insert(*send, wallet.root().map_or(0, |root| root.number)),
             Check::Passed | Check::Pending | Check::Unchecked | Check::MaybeClaimed => {}
         }

@@ -83,6 +83,7 @@ names!(Check {
     Pending => "pending",
     Delayed => "delayed",
     Failed => "failed",
+    Unanswered => "unanswered",
     Unchecked => "unchecked",
     Outdated => "outdated",
     MaybeClaimed => "maybe-claimed",

@@ -81,7 +81,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// The first link of its route, if that is to a light wallet.
-    pub(super) fn light_next_hop(&self) -> Option<Peer> {
+    pub(crate) fn light_next_hop(&self) -> Option<Peer> {
         let next_hop = self.cx.router.next_hop()?;
         // The router chooses again only at the next flush, so this link may just have gone down.
         self.cx.router.heard(next_hop)?;
@@ -89,7 +89,7 @@ impl<D: Disk> Device<D> {
     }
 
     /// The circuits that lead towards the end of its route.
-    pub(super) fn upward_circuits(&self) -> impl Iterator<Item = Peer> {
+    pub(crate) fn upward_circuits(&self) -> impl Iterator<Item = Peer> {
         let upward = self.circuits.ends.iter().filter(|(leg, end)| self.leads_upward(**leg, end));
         upward.filter_map(|(_, end)| end.peer)
     }

@@ -17,6 +17,7 @@ mod final_payments;
 mod floor;
 mod floor_attacks;
 mod fourth_audit;
+mod freshness;
 mod gateways;
 mod history;
 mod late_blocks;

@@ -1,8 +1,9 @@
 //! The floor under routes: a way to the ledger that reads no route, so that a lie about one costs only a bounded delay.
 //!
-//! It has two parts, and a liar can only add to either.
+//! It has three parts, and a liar can only add to each.
 //!
 //! - [`Distances`] say whether the ledger, or a certified node, may be in reach.
+//! - A [`Heartbeat`] proves that the ledger is.
 //! - A [`FloodedQuery`] goes to every neighbour that has a finite distance, and its answer goes back to every neighbour that
 //!   sent it. A device keeps one for each asker and purpose, each asker has a budget, and the askers take turns on each
 //!   link. This is Perlman's robust flooding.
@@ -13,6 +14,7 @@
 mod backoff;
 mod distances;
 mod flooded_query;
+mod heartbeat;
 mod link;
 mod slot;
 
@@ -21,11 +23,13 @@ use std::time::Duration;
 
 pub use distances::Distances;
 pub use flooded_query::{FloodedQuery, Purpose, SMALL_BYTES, SlotKey};
+pub use heartbeat::Heartbeat;
 use kestrel_lattice::{Address, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::backoff::Backoff;
 use self::flooded_query::Age;
+use self::heartbeat::Heartbeats;
 use self::link::Link;
 use self::slot::Slot;
 use crate::{Destination, Errand, Message, Query, Question, Report};
@@ -65,6 +69,7 @@ pub struct Floor {
     /// By purpose.
     budgets: [Meter<(Address, Age)>; 3],
     backoffs: [Backoff; 3],
+    heartbeats: Heartbeats,
 }
 
 /// A flooded query that no enrolled asker signed, or that is too large. No honest device passes one on.
@@ -90,6 +95,7 @@ impl Floor {
             lost_chains: BTreeSet::new(),
             budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
             backoffs: Default::default(),
+            heartbeats: Heartbeats::default(),
         }
     }
 
@@ -103,6 +109,7 @@ impl Floor {
         let mut link = Link::new();
         self.lost_chains.iter().for_each(|key| link.wake(clock, *key));
         self.links.insert(peer, link);
+        self.heartbeats.link_up(peer);
     }
 
     /// A neighbour was told these distances before its link came up here. They are withdrawn if they are not true.
@@ -115,6 +122,7 @@ impl Floor {
     /// A link has gone down.
     pub fn link_down(&mut self, peer: Peer) {
         self.links.remove(&peer);
+        self.heartbeats.link_down(peer);
         self.slots.values_mut().for_each(|slot| slot.link_down(peer));
     }
 
@@ -130,6 +138,25 @@ impl Floor {
     /// The distances through its neighbours. No honest path of up to 64 links leads to a node that they leave out.
     pub fn distances(&self) -> Distances {
         self.links.values().fold(Distances::default(), |distances, link| distances.or_through(link.heard))
+    }
+
+    /// Takes a heartbeat from a neighbour.
+    pub fn hear_heartbeat(&mut self, clock: &Clock, network: &Network, peer: Peer, heartbeat: Heartbeat) {
+        self.heartbeats.hear(clock, network, self.minute, peer, heartbeat);
+    }
+
+    /// The ledger signs a heartbeat if one is due. Any other device sees whether its last still proves anything.
+    pub fn review_heartbeat(&mut self, clock: &Clock, network: &Network) {
+        if self.own == Some(Destination::Ledger) {
+            self.heartbeats.beat(clock, network, &self.key, self.minute);
+        } else {
+            self.heartbeats.review(clock, self.distances().reaches(Destination::Ledger));
+        }
+    }
+
+    /// Whether a heartbeat proves that the ledger is in reach.
+    pub fn hears_ledger(&self) -> bool {
+        self.heartbeats.is_live()
     }
 
     /// The best node that may be in reach, if that is better than this device itself.
@@ -158,6 +185,7 @@ impl Floor {
             out.extend(link.announcer.poll(clock, distances).map(|distances| (peer, Message::Distances(distances))));
             out.extend(link.poll(clock, peer, &mut self.slots).into_iter().map(|message| (peer, message)));
         }
+        out.extend(self.heartbeats.take_due().into_iter().map(|(peer, it)| (peer, Message::Heartbeat(it))));
         out
     }
 }

@@ -81,6 +81,16 @@ impl LightWallet {
         if self.checks.is_pending(send) {
             return Some(Check::Pending);
         }
+        match self.check_by_opinion(send, entry) {
+            // Only a gateway sees the payments of every village. Two kiosks could each pass one half of a double spend.
+            None | Some(Check::Passed) if self.checks.is_unanswered(send) && entry.claim.is_none() => {
+                Some(Check::Unanswered)
+            }
+            check => check,
+        }
+    }
+
+    fn check_by_opinion(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         let ours = entry.judgement.verdict;
         match self.opinion(send)? {
             Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),

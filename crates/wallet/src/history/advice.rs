@@ -59,7 +59,7 @@ impl AdviceContext {
         if matches!(check, Check::Pending | Check::Delayed) || self.may_have_claimed {
             return Advice::Wait;
         }
-        if origin == Origin::Untraced || check == Check::Outdated {
+        if origin == Origin::Untraced || check == Check::Outdated || check == Check::Unanswered {
             return Advice::Risky;
         }
         Advice::Accept

@@ -99,7 +99,7 @@ function row(payment) {
   const isOriginFlagged = !["clean", "untraced"].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
   const doubt = direction === "in" && payment.can_flip && flag;
-  const why = doubt || (["failed", "maybe-claimed"].includes(payment.check) && `check-${payment.check}`);
+  const why = doubt || (["failed", "unanswered", "maybe-claimed"].includes(payment.check) && `check-${payment.check}`);
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },

@@ -90,7 +90,7 @@ function origin(payment, isCaughtUp) {
 function replay({ check, proof_time: time, can_flip, verdict, payer_forked }) {
   const line = (tone, picture, text) => h(`li.${tone}.${check}`, {}, icon(picture), text);
   if (check === "pending" || check === "delayed") return line("plain", "wait", t(`check-${check}`));
-  if (check === "failed" || check === "maybe-claimed") return line("care", "warning", t(`check-${check}`));
+  if (["failed", "unanswered", "maybe-claimed"].includes(check)) return line("care", "warning", t(`check-${check}`));
   if (!check || !can_flip || verdict !== "applied" || payer_forked) return null;
   if (check === "passed") return line("good", "yes", t("check-passed"));
   const age = time === null ? t("check-proof-undated") : t("check-proof-age", { age: ago(time) });

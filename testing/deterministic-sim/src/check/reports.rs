@@ -98,7 +98,7 @@ impl World {
                     ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");
                     self.coverage.note(Event::CheckFailed);
                 }
-                Check::Pending | Check::Unchecked | Check::Outdated | Check::MaybeClaimed => {}
+                Check::Pending | Check::Unanswered | Check::Unchecked | Check::Outdated | Check::MaybeClaimed => {}
             }
         }
         Ok(())

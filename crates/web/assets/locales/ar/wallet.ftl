@@ -123,6 +123,7 @@ check-delayed = ما زال هاتف معتمد من الهيئة يجمع ما 
 check-unchecked = لم يتحقق أي هاتف معتمد من الهيئة من أن هذا المال لم يُصرف.
 check-proof-age = صدر إثباته { $age }.
 check-proof-undated = إثباته بلا تاريخ.
+check-unanswered = يمكن الوصول إلى الهيئة، لكن ردّها لا يصل
 check-outdated = إثباته قديم: ربما صُرف المال
 check-maybe-claimed = قد تكون هذه دفعة قديمة استلمتها من قبل
 check-covered = مغطّى بمال نهائي: { $covered }

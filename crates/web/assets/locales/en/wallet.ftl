@@ -120,6 +120,7 @@ check-delayed = An agency-approved phone is still getting what it needs to check
 check-unchecked = No agency-approved phone has checked that this money is still unspent.
 check-proof-age = Its proof is from { $age }.
 check-proof-undated = Its proof has no date.
+check-unanswered = The agency is in reach, but its answer is not getting through
 check-outdated = Its proof is old: the money may be gone
 check-maybe-claimed = This may be an old payment that you have had already
 check-covered = Backed by final money: { $covered }

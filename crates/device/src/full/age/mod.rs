@@ -1,0 +1,115 @@
+//! A certified node's *age*: how long ago the ledger last answered it. It speaks for the ledger only while that is short.
+//!
+//! It challenges the next full node towards the ledger. That merges the challenges that it has got into its own next one, and so
+//! on, until the ledger signs a *stamp* on a gateway's. The stamp comes back with the hashes that lead to it, as in Roughtime.
+//! So one signature serves a whole tree, and no node on the way is trusted. See `journal/signed-freshness.md`.
+
+mod message;
+mod rounds;
+
+use std::time::Duration;
+
+use kestrel_light::Destination;
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, Timer};
+
+pub use self::message::AgeMessage;
+use self::message::{Challenge, Response};
+pub(super) use self::message::{Heads, MOST_ACCOUNTS};
+pub(super) use self::rounds::Age;
+use super::Full;
+use crate::role::AnyRole;
+use crate::{Context, Device, Message};
+
+impl<D: Disk> Device<D> {
+    /// How long ago this full node last held all that the ledger had anchored. None if it has had no proof of that.
+    pub fn age(&self, now: Duration) -> Option<Duration> {
+        self.full()?.age.get(now)
+    }
+
+    pub(crate) fn hear_age_message(&mut self, peer: Peer, message: AgeMessage) {
+        let AnyRole::Full(full) = &mut self.role else { return };
+        match message {
+            AgeMessage::Challenge(challenge) => full.age.hear_challenge(peer, challenge),
+            AgeMessage::Response(response) => full.hear_response(&mut self.cx, peer, *response),
+        }
+    }
+
+    /// The ledger stamps the challenges that have come. Any other full node sends its own, if that is due.
+    pub(crate) fn poll_challenges(&mut self) {
+        let upstream = self.next_full_node_to_ledger();
+        let AnyRole::Full(full) = &mut self.role else { return };
+        if full.is_serving_ledger() {
+            full.stamp_challenges(&mut self.cx);
+        } else if let Some(upstream) = upstream {
+            full.challenge(&mut self.cx, upstream);
+        }
+    }
+
+    fn next_full_node_to_ledger(&self) -> Option<Peer> {
+        if self.route()?.destination != Destination::Ledger {
+            None
+        } else if self.light_next_hop().is_some() {
+            self.upward_circuits().next()
+        } else {
+            self.cx.router.next_hop().filter(|peer| self.cx.neighbours.contains_key(peer))
+        }
+    }
+}
+
+impl<D: Disk> Full<D> {
+    fn challenge(&mut self, cx: &mut Context<D>, upstream: Peer) {
+        let is_uplink = cx.neighbours.get(&upstream).is_some_and(|it| it.key == *self.lattice.network().ledger());
+        let asks_for_heads = is_uplink && self.serving.head_queries.wants_challenge(upstream);
+        let pause = if asks_for_heads || self.age.has_children_waiting() {
+            Timer::ChallengeGap
+        } else if self.has_certificate() && (is_uplink || self.is_asked_by_wallets(&cx.clock)) {
+            Timer::Challenge
+        } else {
+            return;
+        };
+        if !self.age.is_due(&cx.clock, upstream, pause) {
+            return;
+        }
+        let askers =
+            if asks_for_heads { self.serving.head_queries.challenge(upstream, cx.clock.now()) } else { Vec::new() };
+        let accounts = askers.into_iter().map(|asker| (asker, self.provable_head(&asker).map_or(0, |head| head.seq)));
+        let accounts = accounts.collect();
+        let challenge = self.age.challenge(&cx.clock, upstream, accounts);
+        cx.send(upstream, Message::Age(AgeMessage::Challenge(challenge)));
+        cx.clock.wake_after(pause);
+    }
+
+    fn hear_response(&mut self, cx: &mut Context<D>, peer: Peer, response: Response) {
+        let Some(answered) = self.age.hear_response(self.lattice.network(), peer, response) else { return };
+        if let Heads::Later(heads) = &answered.heads {
+            heads.iter().for_each(|head| self.gossip.fetch(peer, *head));
+        }
+        self.serving.head_queries.hear(answered.sent_at, &answered.heads);
+        for (child, response) in answered.for_children {
+            if cx.neighbours.contains_key(&child) {
+                cx.send(child, Message::Age(AgeMessage::Response(Box::new(response))));
+            }
+        }
+    }
+
+    fn stamp_challenges(&mut self, cx: &mut Context<D>) {
+        for (peer, challenge) in self.age.take_challenges(usize::MAX) {
+            let heads = self.later_heads(cx, &challenge);
+            if heads == Heads::Unknown && !challenge.accounts.is_empty() {
+                self.serving.head_queries.note_refusal(&cx.clock);
+            }
+            let checkpoint = self.lattice.last_checkpoint().0;
+            let response = Response::sign(self.lattice.network(), &cx.identity.key, &challenge, checkpoint, heads);
+            cx.send(peer, Message::Age(AgeMessage::Response(Box::new(response))));
+        }
+    }
+
+    fn later_heads(&self, cx: &Context<D>, challenge: &Challenge) -> Heads {
+        if !self.can_answer_head_queries(&cx.clock) {
+            return Heads::Unknown;
+        }
+        let later = |(account, held): &(_, u32)| self.provable_head(account).filter(|head| head.seq > *held);
+        Heads::Later(challenge.accounts.iter().filter_map(later).collect())
+    }
+}
