@@ -37,8 +37,14 @@ Wallets' queries still cost the road 5 to 6 KB outward for each payment, which i
 - A node that was told of a nearer parent tried once, while routes were still changing, and then kept to its route for good. It now tries five times, and keeps its old parent meanwhile.
 
 ## What the filter covered
-The filter also held an owner back, for up to 120 s after her start, while her block was on a slow road. Any key could set it, and so hold up every start. Nothing does that now: she waits 6 s, and a witness does not hold a block back for her.
-So she can fork on an old disk if the road takes longer than that. That is a [known issue](../docs/known-issues.md), which used to begin only after 120 s. It includes a block that waits at a full node which is not its witness, or has restarted, while that node's circuit opens.
+The filter also held an owner back, for up to 120 s after her start, while her block waited behind other queries. It could overtake those since it was small. Any key could set it, and so hold up every start.
+
+The block itself now overtakes them. Once its owner has gone, a light witness whose query is slow sends up to 8 KB in the urgent lane (`light/src/wallet/hurrying.rs`). That is evidence, so it stops her however long ago she started.
+
+A road that delays every lane by over 6 s would have delayed the filter too. But these cases were covered within 120 s of a start, and are now part of the [known issue](../docs/known-issues.md):
+- The road is congested, and the chain is over 8 KB, or others have used up the urgent budget.
+- The road is congested, and the witness is a full node. Gossip crosses it three times, where the filter did once.
+- The block waits at a full node that is not its witness, or has restarted, while that node's circuit opens.
 
 ## Tests that were changed
 | Test | Change | Why it is as strict |

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_device::Message;
+use kestrel_device::{Lane, Message};
 use kestrel_lattice::BlockId;
 use kestrel_light::{Destination, Message as Light};
 use kestrel_store::MemoryDisk;
@@ -129,6 +129,29 @@ fn nor_over_a_block_that_her_witness_has_yet_to_ask_about() {
     let saved = pay(&mut mesh, GATEWAY, 1);
     come_back(&mut mesh, old);
     assert_next_payment_follows(&mut mesh, saved);
+}
+
+/// Only the urgent lane moves.
+fn jam_road(mesh: &mut Mesh) {
+    mesh.meddle(|from, to, message| {
+        let is_stuck = to == GATEWAY && from != LEDGER && message.lane() != Lane::Urgent;
+        if is_stuck { Vec::new() } else { vec![message] }
+    });
+}
+
+#[test]
+fn nor_over_a_block_that_is_stuck_behind_other_queries_on_her_witness_s_road() {
+    for (road, payments) in [("l", 1), ("llll", 1), ("llll", LONG_RUN)] {
+        for is_old in [false, true] {
+            println!("{payments} payments behind {road}, old disk: {is_old}");
+            let (mut mesh, old) = village(road);
+            jam_road(&mut mesh);
+            let saved = pay(&mut mesh, GATEWAY, payments);
+            come_back(&mut mesh, if is_old { old } else { MemoryDisk::default() });
+            jam_road(&mut mesh);
+            assert_next_payment_follows(&mut mesh, saved);
+        }
+    }
 }
 
 /// The payer has finished her start when the road heals, and pays 10 s after that.
@@ -272,7 +295,6 @@ fn nor_does_any_of_a_crowd_whose_blocks_that_gateway_has_lost() {
 
 /// Her one wait for hearsay is over, so only the block itself can stop her.
 #[test]
-#[should_panic(expected = "she has signed over her saved payment")]
 fn a_block_that_is_still_on_a_slow_road_stops_an_owner_who_started_over_two_minutes_ago() {
     let (mut mesh, old) = village("l");
     let saved = pay_beside_kiosk(&mut mesh, 1);
