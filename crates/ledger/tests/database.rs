@@ -221,6 +221,22 @@ fn a_database_of_format_3_is_read_as_it_is_and_relabelled_by_its_first_write() {
     }
 }
 
+/// SQLite cannot open a database that has a write-ahead log without making files beside it.
+#[test]
+fn reading_a_backup_makes_no_file_so_it_may_be_on_a_read_only_disk() {
+    let (mut economy, saved) = (Economy::new(1), tempfile::tempdir().unwrap());
+    let mut source = in_memory(&economy.fixture.network);
+    for _backup in 0..2 {
+        let process = settle(&mut economy, &mut source);
+        back_up(&mut source, saved.path()).unwrap();
+        let before = fs::read(saved.path().join("ledger.sqlite")).unwrap();
+        let mut backup = Sqlite::in_folder(saved.path()).unwrap();
+        audit(&mut backup, &process.lattice);
+        assert_eq!(saved.path().read_dir().unwrap().count(), 1);
+        assert!(fs::read(saved.path().join("ledger.sqlite")).unwrap() == before);
+    }
+}
+
 #[test]
 fn a_backup_is_restored_into_any_kind_of_database() {
     let mut economy = Economy::new(1);

@@ -51,9 +51,30 @@ fn set_standby(url: &str, name: &str) {
 
 #[test]
 fn a_commit_that_no_standby_has_is_never_released() {
+    refuses_unconfirmed_commits("notice");
+}
+
+#[test]
+fn a_commit_that_no_standby_has_is_never_released_even_if_the_server_hides_warnings() {
+    refuses_unconfirmed_commits("error");
+}
+
+#[test]
+fn a_role_that_cannot_see_the_standbys_is_told_what_to_grant() {
     let _turn = TURN.lock();
     let Some(schema) = Schema::new() else { return };
-    let (url, economy) = (&schema.url, Economy::new(0));
+    Postgres::create(&schema.url, &Economy::new(0).fixture.network).unwrap();
+    let _standby = AbsentStandby::new(&schema.url);
+    let as_plain_reader = format!("{}%20-crole%3Dpg_read_all_data", schema.url);
+    assert_eq!(Postgres::open(&as_plain_reader, Replication::Required).err(), Some(DatabaseError::StandbysHidden));
+}
+
+#[allow(clippy::unwrap_used)]
+fn refuses_unconfirmed_commits(client_min_messages: &str) {
+    let _turn = TURN.lock();
+    let Some(schema) = Schema::new() else { return };
+    let url = &format!("{}%20-cclient_min_messages%3D{client_min_messages}", schema.url);
+    let economy = Economy::new(0);
     let network = &economy.fixture.network;
     assert!(matches!(Postgres::open(url, Replication::Waived), Err(DatabaseError::Missing(_))));
     Postgres::create(url, network).unwrap();

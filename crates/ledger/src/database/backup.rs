@@ -33,6 +33,7 @@ pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseE
     }
     backup.write_notes(&rewrite(&notes))?;
     copy(database, &mut backup, start, end)?;
+    backup.close_as_one_file()?;
     Ok(end)
 }
 

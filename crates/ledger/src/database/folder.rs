@@ -81,6 +81,7 @@ pub(super) fn open_copy(dir: &Path, network: &Network) -> Result<Sqlite, Databas
     if tip.number > 0 && database.entry(tip.number)?.tip(network) != tip {
         return Err(DatabaseError::Corrupt(format!("checkpoint {} is filed under the wrong hash", tip.number)));
     }
+    database.use_write_ahead_log()?;
     Ok(database)
 }
 

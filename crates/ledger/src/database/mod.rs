@@ -17,6 +17,7 @@ pub(crate) use notes::{NoteCache, awaited_version, gateway_list, is_given_up};
 pub use postgres::{Postgres, Replication};
 use serde::{Deserialize, Serialize};
 pub use sqlite::Sqlite;
+pub(crate) use sqlite::sync_write_ahead_log;
 
 use crate::Entry;
 
@@ -162,6 +163,12 @@ pub enum DatabaseError {
     /// A commit would be on one machine only.
     #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
     Unreplicated,
+    /// The role may not read `pg_stat_replication`, so no commit could be confirmed.
+    #[error(
+        "the ledger may not see how far PostgreSQL's standbys have got; as a superuser, run \
+         `GRANT pg_read_all_stats TO kestrel`, with the name of the ledger's role"
+    )]
+    StandbysHidden,
     /// The database's URL cannot be read.
     #[error("not a PostgreSQL URL such as postgres://USER@HOST1,HOST2/NAME")]
     BadUrl,

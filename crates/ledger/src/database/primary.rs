@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::error::Error;
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -26,13 +24,24 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 const SETTINGS: &str = "SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '5s';
     SET lock_timeout = '8s'; SET default_transaction_isolation = 'read committed'; SET jit = off";
 
+/// The position of the log that is given, or else the present one, and whether the synchronous standbys have flushed it.
+/// The setting begins with how many must, as in `ANY 2 (a, b, c)`, unless that is one.
+const STANDBYS_HAVE_FLUSHED: &str = r"
+    SELECT wanted::text,
+           (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= wanted)
+           >= coalesce(substring(current_setting('synchronous_standby_names')
+                                 FROM '(?i)^\s*(?:any|first)?\s*(\d+)\s*\(')::bigint, 1)
+    FROM coalesce($1::text::pg_lsn, pg_current_wal_flush_lsn()) AS wanted";
+/// The standby normally has a commit when that returns. But the position may include another session's later writes.
+const FLUSHED_WITHIN: Duration = Duration::from_secs(3);
+const ASK_STANDBY_AGAIN: Duration = Duration::from_millis(5);
+
 /// The servers that a URL names.
 pub struct Servers(Vec<Config>);
 
 /// A session on the primary. Dropping it closes the socket, even if the server never answers again.
 pub struct Primary {
     pub client: Client,
-    warned: Arc<AtomicBool>,
     driver: AbortHandle,
     /// When the present work began, or last finished a piece.
     progress_at: Cell<Instant>,
@@ -103,19 +112,16 @@ impl Primary {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
         T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let warned = Arc::new(AtomicBool::new(false));
-        let flag = warned.clone();
         let driver = tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
                 if let AsyncMessage::Notice(notice) = message
                     && notice.parsed_severity() == Some(Severity::Warning)
                 {
                     tracing::warn!("PostgreSQL says: {notice}");
-                    flag.store(true, SeqCst);
                 }
             }
         });
-        Self { client, warned, driver: driver.abort_handle(), progress_at: Cell::new(Instant::now()) }
+        Self { client, driver: driver.abort_handle(), progress_at: Cell::new(Instant::now()) }
     }
 
     /// Runs `work`, and gives it up once it has not called [`Primary::note_progress`] for the time `within`.
@@ -138,26 +144,43 @@ impl Primary {
         self.progress_at.set(Instant::now());
     }
 
-    /// Whether commits wait for a standby.
+    /// Whether commits wait for a standby. If they do, this role must be allowed to see how far that has got.
     pub async fn is_replicated(&self) -> Result<bool, DatabaseError> {
-        let row = self.client.query_one("SELECT current_setting('synchronous_standby_names') <> ''", &[]).await?;
-        Ok(row.try_get(0)?)
+        let select =
+            "SELECT current_setting('synchronous_standby_names') <> '', pg_has_role('pg_read_all_stats', 'USAGE')";
+        let row = self.client.query_one(select, &[]).await?;
+        match (row.try_get(0)?, row.try_get(1)?) {
+            (true, false) => Err(DatabaseError::StandbysHidden),
+            (is_replicated, _) => Ok(is_replicated),
+        }
     }
 
-    /// Commits, and succeeds only if a standby confirmed it, where one is `required`.
+    /// Commits. If commits wait for a standby, as they must where one is `required`, it succeeds only once that has it.
     pub async fn commit(&self, required: bool) -> Result<(), DatabaseError> {
-        if required && !self.is_replicated().await? {
+        let is_replicated = self.is_replicated().await?;
+        if required && !is_replicated {
             return Err(DatabaseError::Unreplicated);
         }
-        self.warned.store(false, SeqCst);
         self.client.batch_execute("COMMIT").await?;
-        // A wait for the standby that is cancelled ends in success with a mere warning. One that is switched off
-        // ends in plain success. Asking again catches the second, and lets the driver deliver the first.
-        let is_replicated = self.is_replicated().await?;
-        if self.warned.load(SeqCst) {
-            return Err(DatabaseError::Failed("no standby confirmed the commit".into()));
+        if is_replicated { self.confirm_from_standbys().await } else { Ok(()) }
+    }
+
+    /// COMMIT also succeeds if its wait for the standby is cancelled or switched off. So only the standby's own position
+    /// proves that it has the commit.
+    async fn confirm_from_standbys(&self) -> Result<(), DatabaseError> {
+        self.note_progress();
+        let (deadline, mut position) = (Instant::now() + FLUSHED_WITHIN, None::<String>);
+        loop {
+            let row = self.client.query_one(STANDBYS_HAVE_FLUSHED, &[&position]).await?;
+            if row.try_get(1)? {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(DatabaseError::Failed("no standby confirmed the commit".into()));
+            }
+            position = row.try_get(0)?;
+            tokio::time::sleep(ASK_STANDBY_AGAIN).await;
         }
-        if required && !is_replicated { Err(DatabaseError::Unreplicated) } else { Ok(()) }
     }
 }
 

@@ -1,6 +1,8 @@
 //! The database in one SQLite file.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
@@ -14,7 +16,7 @@ use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large
 /// commits, so that the balances, which each of them rewrites, are copied out of it less often.
-const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+const SETTINGS: &str = "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
     PRAGMA foreign_keys = ON; PRAGMA cache_size = -131072; PRAGMA temp_store = MEMORY;
     PRAGMA wal_autocheckpoint = 16384;";
 
@@ -33,6 +35,7 @@ impl Sqlite {
     /// The same, with notes that it is never without.
     pub(super) fn create_with(file: &Path, network: &Network, notes: &Notes) -> Result<Self, DatabaseError> {
         let mut connection = Connection::open(file)?;
+        connection.pragma_update(None, "journal_mode", "WAL")?;
         connection.execute_batch(SETTINGS)?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if transaction.table_exists(None, "network")? {
@@ -68,8 +71,22 @@ impl Sqlite {
             decode_network(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)
         })?;
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
-        connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+        sync_write_ahead_log(&connection)?;
         Ok(Self { connection, network })
+    }
+
+    /// Prepares for many writes, which readers do not hold up.
+    pub(super) fn use_write_ahead_log(&self) -> Result<(), DatabaseError> {
+        Ok(self.connection.pragma_update(None, "journal_mode", "WAL")?)
+    }
+
+    /// Leaves the database in one file, which SQLite can then read from a read-only disk. It stays as it is if
+    /// another process has it open.
+    pub(super) fn close_as_one_file(self) -> Result<(), DatabaseError> {
+        match self.connection.pragma_update(None, "journal_mode", "DELETE") {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(()),
+            changed => Ok(changed?),
+        }
     }
 
     /// Reads every page and every entry.
@@ -164,7 +181,8 @@ impl Database for Sqlite {
     ) -> Result<(), DatabaseError> {
         self.connection.execute_batch("PRAGMA synchronous = NORMAL")?;
         let appended = (&mut entries).try_for_each(|entry| self.append(&entry?));
-        self.connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_checkpoint(FULL)")?;
+        self.connection.execute_batch("PRAGMA synchronous = FULL")?;
+        sync_write_ahead_log(&self.connection)?;
         appended
     }
 
@@ -199,6 +217,16 @@ impl Database for Sqlite {
         let transaction = begin_write(&mut self.connection)?;
         write_notes(&transaction, changes)?;
         Ok(transaction.commit()?)
+    }
+}
+
+/// Makes every commit durable. SQLite's own checkpoint would too, but it gives up while another connection is busy.
+pub(crate) fn sync_write_ahead_log(connection: &Connection) -> std::io::Result<()> {
+    let Some(file) = connection.path().filter(|path| !path.is_empty()) else { return Ok(()) };
+    match File::open(format!("{file}-wal")) {
+        Ok(log) => log.sync_all().and_then(|()| File::open(Path::new(file).with_file_name(""))?.sync_all()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

@@ -7,7 +7,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::NotaryStore;
 use crate::DatabaseError;
-use crate::database::FORMAT;
+use crate::database::{FORMAT, sync_write_ahead_log};
 
 const FILE: &str = "notary.sqlite";
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;";
@@ -35,7 +35,7 @@ impl SqliteStore {
             connection.execute_batch(&format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT"))?;
         }
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
-        connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+        sync_write_ahead_log(&connection)?;
         Ok(Self(connection))
     }
 }
