@@ -40,7 +40,7 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     client.transport_config(transport(ack_delay));
 
     // The same key after a restart lets us answer a stale packet with a reset that its sender believes.
-    let secret = digest::digest(&digest::SHA256, &gate.prove(&[0; 32]));
+    let secret = digest::digest(&digest::SHA256, &[&gate.prove(&[0; 32]), gate.reset_salt()].concat());
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
     // The bit tells QUIC from probes.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use crate::rig::*;
-use kestrel_link::{Lane, MAX_MESSAGE, Route, Versions};
+use kestrel_link::{Gate, Hub, Lane, MAX_MESSAGE, Route, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -184,6 +184,39 @@ fn a_restarted_peer_is_found_again_even_by_an_idle_link() {
         let found = |rig: &Rig| rig.is_up() && rig.sides[1 - side].ups == 2 && rig.sides[1 - side].downs == 1;
         assert!(rig.until(4.5, found).is_some());
         assert!(time_to_talk(&mut rig) < 1.0);
+    }
+}
+
+#[test]
+fn an_endpoint_with_the_same_key_and_another_salt_cannot_reset_a_link() {
+    struct Salted(Badge, &'static [u8]);
+
+    impl Gate for Salted {
+        type Peer = u8;
+
+        fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
+            self.0.prove(link_key)
+        }
+
+        fn reset_salt(&self) -> &[u8] {
+            self.1
+        }
+
+        fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<u8> {
+            self.0.check(link_key, proof)
+        }
+
+        fn versions(&self) -> Versions {
+            self.0.versions()
+        }
+    }
+
+    for (salt, resets) in [(&b""[..], 1), (b"another", 0)] {
+        let mut rig = Rig::connected(CLEAN, 0);
+        rig.run(20.0);
+        rig.sides[1].hub = Hub::new(&Salted(Badge(1, FIRST), salt)).unwrap();
+        rig.run(4.5);
+        assert_eq!(rig.sides[0].downs, resets);
     }
 }
 

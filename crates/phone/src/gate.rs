@@ -9,6 +9,9 @@ use crate::restore::Returning;
 /// The versions of the protocol that this build speaks.
 pub const VERSIONS: Versions = versions(&kestrel_sync::Config::DEFAULT);
 
+/// A device whose key runs elsewhere too has its [`kestrel_link::Gate::reset_salt`] in this file of its data folder.
+pub const RESET_SALT_FILE: &str = "reset-salt";
+
 pub const fn versions(config: &kestrel_sync::Config) -> Versions {
     Versions { oldest: config.oldest_version, newest: config.newest_version }
 }
@@ -18,6 +21,7 @@ pub struct Enrolled {
     pub identity: Identity,
     pub returning: Returning,
     pub versions: Versions,
+    pub reset_salt: Vec<u8>,
 }
 
 impl kestrel_link::Gate for Enrolled {
@@ -25,6 +29,10 @@ impl kestrel_link::Gate for Enrolled {
 
     fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
         postcard::to_stdvec(&self.identity.credential(&self.network, link_key)).expect("plain data always serialises")
+    }
+
+    fn reset_salt(&self) -> &[u8] {
+        &self.reset_salt
     }
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {

@@ -39,7 +39,7 @@ pub use calls::standings::{FlaggedAccounts, Standing};
 pub use calls::till::{Arrival, OpenRequest};
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;
-pub use gate::VERSIONS;
+pub use gate::{RESET_SALT_FILE, VERSIONS};
 pub use kestrel_lattice::{Address, Amount, BlockId, Enrolment, Network, SecretKey, Verdict};
 pub use kestrel_link::{Alarm, Clock, PeerAddress, Radio, RadioId, Socket, SystemClock, Transports};
 pub use kestrel_wallet::history::{Advice, Direction, Stage};

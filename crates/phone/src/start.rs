@@ -105,7 +105,8 @@ impl Recovered {
         let Self { device, config: Config { network, identity, data, sizes, clock, .. } } = self;
         let owner = identity.address();
         let (returning, look_ups) = Returning::new();
-        let gate = gate::Enrolled { network, identity, returning, versions: gate::versions(&sizes) };
+        let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
+        let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
         let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
         let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone())?;
         tokio::spawn(look_ups.run(handle.clone()));

@@ -156,6 +156,9 @@ pub fn run(args: Args) -> Result<()> {
         );
         tracing::warn!("the ledger has no notaries (--notaries FILE): after every start it waits for all its gateways");
     }
+    if database.is_shared() {
+        make_reset_salt(&config.data).with_context(|| config.data.display().to_string())?;
+    }
     let seconds = |seconds: u32| Duration::from_secs(seconds.into());
     let settings =
         Settings { deadline: deadline.map(seconds), cheat_deadline: seconds(cheat_deadline), ..Settings::DEFAULT };
@@ -164,6 +167,15 @@ pub fn run(args: Args) -> Result<()> {
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))
     };
     Ok(kestrel_ledger::run(&config, database, settings, roster, console)?)
+}
+
+/// Two processes that share a database have one key. The salt is kept, so that gateways notice a restart at once.
+fn make_reset_salt(data: &Path) -> Result<()> {
+    let (_lock, file) = (Folder::create(data)?, data.join(kestrel_node::RESET_SALT_FILE));
+    if !file.exists() {
+        files::replace(&file, 0o600, &rand::random::<[u8; 16]>())?;
+    }
+    Ok(())
 }
 
 fn open_database(url: &str, replication: Replication, network: &Network) -> Result<Box<dyn Database + Send>> {

@@ -167,8 +167,12 @@ impl Client {
     }
 
     fn dial(&self, member: &Member, forward: mpsc::Sender<(Member, Event<()>)>) -> Result<Dial, kestrel_link::Error> {
-        let gate =
-            LedgerGate { network: self.network.clone(), identity: self.identity.clone(), notary: member.clone() };
+        let gate = LedgerGate {
+            network: self.network.clone(),
+            identity: self.identity.clone(),
+            notary: member.clone(),
+            reset_salt: rand::random(),
+        };
         let (links, mut events) = Links::start((self.local_ip, 0).into(), gate)?;
         links.dial(member.host.clone());
         let member = member.clone();
@@ -186,6 +190,7 @@ struct LedgerGate {
     network: Network,
     identity: Identity,
     notary: Member,
+    reset_salt: [u8; 16],
 }
 
 impl Gate for LedgerGate {
@@ -193,6 +198,10 @@ impl Gate for LedgerGate {
 
     fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
         postcard::to_stdvec(&self.identity.credential(&self.network, link_key)).expect("plain data always serialises")
+    }
+
+    fn reset_salt(&self) -> &[u8] {
+        &self.reset_salt
     }
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<()> {
