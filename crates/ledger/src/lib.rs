@@ -35,7 +35,8 @@ pub use kestrel_node::SettlementState as State;
 pub use notary::net::client::RosterFile;
 pub use notary::net::server::{ServeError, serve_notary};
 pub use notary::{
-    Member, Notary, NotaryAnswer, NotaryError, NotaryRequest, NotaryStore, Proposer, Roster, RosterError, SqliteStore,
+    Member, Notary, NotaryAnswer, NotaryError, NotaryHistory, NotaryRequest, NotaryStore, Proposer, Roster,
+    RosterError, SqliteStore,
 };
 pub use request::{Request, Response, catch_up, check_log};
 pub use settings::Settings;

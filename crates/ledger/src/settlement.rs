@@ -386,8 +386,9 @@ impl Settlement {
         let counted = lattice.last_checkpoint().0;
         let contradicted = if tip.is_contradicted_by(lattice) { Some(tip.number) } else { self.contradicted };
         let by_notaries = self.witnesses.notaries.as_ref().and_then(Proposer::contradicted);
-        let has_listened = self.witnesses.has_paused(self.settings.listen, now)
-            && self.witnesses.have_answered(&self.notes, tip.number);
+        // The ledger knows all its notaries, but a gateway that it has forgotten needs time to link.
+        let has_waited = !self.witnesses.include_gateways() || self.witnesses.has_paused(self.settings.listen, now);
+        let has_listened = has_waited && self.witnesses.have_answered(&self.notes, tip.number);
         if let Some(number) = lattice.equivocation().or(contradicted).or(by_notaries) {
             State::Equivocation(number)
         } else if tip.number < self.shown_at_read {

@@ -77,10 +77,9 @@ impl Witnesses {
         self.listening.is_some()
     }
 
-    /// Begins to listen afresh. Only gateways need time to link, since the ledger may not know them all.
+    /// Begins to listen afresh.
     pub fn listen(&mut self, now: Duration) {
-        let since = if self.include_gateways() { now } else { self.started };
-        self.listening = Some(Listening { since, gateway_claims: BTreeMap::new() });
+        self.listening = Some(Listening { since: now, gateway_claims: BTreeMap::new() });
     }
 
     pub fn stop_listening(&mut self) {
@@ -89,6 +88,9 @@ impl Witnesses {
 
     /// Whether every gateway in reach has had this much time to link, even one that the database does not list.
     pub fn has_paused(&self, pause: Duration, now: Duration) -> bool {
+        if !self.include_gateways() {
+            return now - self.started >= pause;
+        }
         self.listening.as_ref().is_none_or(|listening| now - listening.since >= pause)
     }
 

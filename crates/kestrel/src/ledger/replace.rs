@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Address, BlockId, Lattice, Network, Ref, SecretKey};
-use kestrel_ledger::{Change, Database, DatabaseError, HandoverPlan, Note, NoteChanges, Postgres, Settings};
+use kestrel_ledger::{
+    Change, Database, DatabaseError, HandoverPlan, Notary, NotaryHistory, Note, NoteChanges, Postgres, Settings,
+    SqliteStore,
+};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::Identity;
@@ -24,7 +27,7 @@ type Stored = Lattice<Log<<Folder as Disk>::File>>;
 pub struct Args {
     /// An empty or missing folder, for the new key and its ledger
     dir: PathBuf,
-    /// The data folder of a stopped gateway or ledger. Give one for each side; where they conflict, the earlier wins
+    /// The data folder of a stopped gateway, ledger or notary. Give one for each side; where they conflict, the earlier wins
     #[arg(long, value_name = "DIR", required = true)]
     side: Vec<PathBuf>,
     /// The PostgreSQL database of the old ledger. It is read together with each side that is a ledger's folder
@@ -161,6 +164,10 @@ impl Sides {
         postgres: &mut Option<Box<dyn Database>>,
     ) -> Result<()> {
         let mut folder = Folder::lock(data)?;
+        if SqliteStore::is_in(data) {
+            let notary = Notary::open(network, SqliteStore::open(data)?)?;
+            return self.add_database(args, &mut NotaryHistory(notary), network);
+        }
         let mut own = match super::read(Some(data), None) {
             Ok(database) => Some(database),
             Err(DatabaseError::Missing(_)) => None,

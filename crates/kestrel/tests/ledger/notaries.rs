@@ -1,5 +1,6 @@
 //! A ledger with four notaries, all real processes.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::{Value, json};
@@ -144,6 +145,32 @@ fn notaries_are_replaced_while_the_ledger_runs_and_a_backup_with_the_old_roster_
     settled(&[&valley.ledger(FLAGS), &valley.gateway(5)]);
     let after = valley.postings("net/ledger");
     assert!(after.starts_with(&before) && after.lines().count() == before.lines().count() + 8);
+}
+
+#[test]
+fn a_new_ledger_key_starts_from_a_notary_and_the_notaries_then_refuse_the_old_key() {
+    let valley = Valley::forge();
+    let [first, _second, _third, _fourth] = valley.four_notaries();
+    let ledger = valley.ledger(FLAGS);
+    let last = settled(&[&ledger, &valley.gateway(1)]);
+    valley.wait_until_notaries_are(&ledger, &[0, 1, 2, 3]);
+    drop((ledger, first));
+    valley.output(&format!("replace-ledger new {AS_AGENCY} --side notary0")).unwrap();
+    // Within a checkpoint, the new key may post accounts in another order.
+    let rows = |data| BTreeSet::from_iter(valley.postings(data).lines().map(String::from));
+    assert_eq!(rows("new/ledger"), rows("net/ledger"));
+
+    fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+    let (new, _first) = (valley.start(&format!("ledger {FLAGS}"), "new", "new/ledger", 9000), valley.notary(0));
+    settled(&[&new, &valley.gateway(2)]);
+    valley.wait_until_notaries_are(&new, &[0, 1, 2, 3]);
+    drop(new);
+
+    // This gateway has not heard of the new key.
+    let (old, _unaware) = (valley.ledger(FLAGS), valley.gateway(3));
+    PATIENCE.until(|| old.status().is_some_and(|status| status["provisional"] != 0));
+    wait_for_halt(&old, json!("awaits-notaries"));
+    assert_eq!(old.status().unwrap()["checkpoint"], last);
 }
 
 #[test]

@@ -121,23 +121,30 @@ impl<S: NotaryStore> Notary<S> {
         Ok(NotaryAnswer { state: self.record.state.clone(), last_gap, missing, proposal, entries })
     }
 
-    /// A batch of consecutive released entries. One that the disk has damaged counts as missing from now on.
-    pub fn entries_from(&mut self, first: u64) -> Result<Vec<Entry>, NotaryError> {
-        let (mut entries, mut blocks, mut number) = (Vec::new(), 0, first);
-        while blocks < BATCH_BLOCKS && self.record.held.contains(&number) {
-            let stored = self.store.entry(self.network.ledger().address(), number);
-            match stored.and_then(|bytes| Entry::decode(&bytes, number, &self.network)) {
-                Ok(entry) => {
-                    blocks += entry.weight();
-                    number += 1;
-                    entries.push(entry);
-                }
-                Err(DatabaseError::Corrupt(why)) => {
-                    tracing::error!(number, "an entry is damaged ({why}); the ledger will send it again");
-                    self.record.held.remove(number..number + 1);
-                }
-                Err(error) => return Err(error.into()),
+    /// A released entry. One that the disk has damaged counts as missing from now on.
+    pub(super) fn entry(&mut self, number: u64) -> Result<Option<Entry>, DatabaseError> {
+        if !self.record.held.contains(&number) {
+            return Ok(None);
+        }
+        let stored = self.store.entry(self.network.ledger().address(), number);
+        match stored.and_then(|bytes| Entry::decode(&bytes, number, &self.network)) {
+            Err(DatabaseError::Corrupt(why)) => {
+                tracing::error!(number, "an entry is damaged ({why}); the ledger will send it again");
+                self.record.held.remove(number..number + 1);
+                Ok(None)
             }
+            entry => entry.map(Some),
+        }
+    }
+
+    /// A batch of consecutive released entries.
+    fn entries_from(&mut self, first: u64) -> Result<Vec<Entry>, DatabaseError> {
+        let (mut entries, mut blocks) = (Vec::new(), 0);
+        while blocks < BATCH_BLOCKS
+            && let Some(entry) = self.entry(first + entries.len() as u64)?
+        {
+            blocks += entry.weight();
+            entries.push(entry);
         }
         Ok(entries)
     }

@@ -13,12 +13,13 @@
 //! |---|---|
 //! | `roster` | the agency's list of notaries |
 //! | `message` | what the ledger and a notary say to each other |
-//! | `acceptor` | a notary's logic |
+//! | `acceptor`, `history` | a notary's logic, and reading a stopped one |
 //! | `proposer`, `contact` | the ledger's logic, and its exchange with one notary |
 //! | `store`, `net` | the only IO: a notary's disk, and the links |
 
 mod acceptor;
 mod contact;
+mod history;
 mod message;
 pub(crate) mod net;
 mod proposer;
@@ -26,6 +27,7 @@ mod roster;
 mod store;
 
 pub use acceptor::{Notary, NotaryError, NotaryStore};
+pub use history::NotaryHistory;
 pub use message::{NotaryAnswer, NotaryRequest};
 pub(crate) use proposer::LedgerView;
 pub use proposer::Proposer;
