@@ -39,3 +39,32 @@ It finds all nine planted mistakes.
 - A wrong guess: that a ledger must learn the tip together with the new roster. The model found that safe, since three new notaries have stored the tip and refuse an older one. It breaks only if they have not stored it either.
 
 Two rosters that two ledgers begin in one epoch can split the notaries two and two. That is safe, and ends only with a new ledger key. It needs the agency to give two different new rosters to two ledgers within milliseconds.
+
+With two ballots for two checkpoints it is safe too, in 32,000 to 43,000 states. Three ballots for two checkpoints were not searched to the end.
+
+## The simulation
+`sweep --notaries` runs the real settlement and notaries message by message, without devices. A memory image is the list of a process's inputs, replayed, so it can be resumed beside its original in the middle of a ballot.
+
+It caught ten of eleven planted bugs at once. A roster that takes over without the outgoing notaries got through 600 seeds, because chance seldom gave each ledger just the quorum that it needed.
+A directed fault now does: each ledger is cut off from one notary, and has its own clone of the forgetful one. Seed 0 then catches that bug. The rarest of the others, a ledger that skips the first phase, falls at seed 147.
+
+The first 13 failures were the simulation's own: a resumed image waited for ever on links that a real one drops after 10 s.
+
+## Real processes
+All of this is from a debug build, on 32 cores that other work kept at a load of 30 to 120. The times are from the fault until a new payment was final, at 230 payments a second.
+
+| Scenario | Seconds |
+|---|---|
+| `notaries`: three snapshots and three lost databases, with 60 crashing gateways, and the old pause of 6 s after a start | 7.3, 7.4, 7.5, 9.1, 8.9, 7.3 |
+| The same seed without that pause, which only unknown gateways need | 5.2, 5.5, 7.0, 6.8, 6.6, 7.1 |
+| `two-ledgers`: a paused ledger wakes as its rival dies | 4.5, 3.8, 3.4 |
+| `failover-process`: one of two processes on PostgreSQL is killed or frozen | 2.1, 2.2, 1.4, 3.0 |
+
+Two runs of `notaries` with the pause missed its limit of 15 s, with up to 65 s and 29 s. Both ran beside other heavy runs, at a load of over 100, and the first broke no other promise.
+In the starts whose logs were read, the ledger was signing after 7 s, and the gateways and phones were the ones behind. The second's seed is the one in the table, and the first's took 8 to 9 s for its three snapshots when it ran alone.
+
+## What is left
+- A ledger with no notaries still stops for good if it loses every disk when a gateway has its newest root and not that checkpoint. Holding each root back until a gateway has counted its checkpoint would cure it.
+  That would add a satellite round trip to every light wallet's finality, and would stop it behind a gateway with a backlog, so it was not built.
+- A resumed memory image cannot know how old its notaries' last answers are. For up to 5 s it may tell a wallet where its chain ends from an old state, if a gateway links to it and no notary does.
+- A lost database with no backup is fetched whole before the ledger signs. That was measured only for 50,000 blocks.

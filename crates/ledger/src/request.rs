@@ -34,8 +34,10 @@ pub(crate) enum Task {
 }
 
 /// What came of a request. Every checkpoint in it is safe in the database.
+#[derive(Clone)]
 pub struct Response(pub(crate) Result<Outcome, DatabaseError>);
 
+#[derive(Clone)]
 pub(crate) struct Outcome {
     pub written: NoteChanges,
     pub done: Done,
@@ -45,11 +47,13 @@ pub(crate) struct Outcome {
 
 /// Every request reads at least the gateways, since the operator may have given one up at another process while it is
 /// linked to this one. It must then be listed again. A send may have been forced there too.
+#[derive(Clone)]
 pub(crate) enum StoredNotes {
     All(Notes),
     Operator(Notes),
 }
 
+#[derive(Clone)]
 pub(crate) enum Done {
     Committed(Box<Entry>),
     Appended,

@@ -18,7 +18,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "story" "steady" "flood" "walker" "chaos" "chaos-far"
     "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy" "stale-valleys"
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
-    "failover-margin"
+    "failover-margin" "failover-process" "notaries" "two-ledgers"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
     "light" "light-chaos" "light-disks" "light-village" "road" "sleepy" "long-outage"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"

@@ -1,4 +1,5 @@
 //! The crate's integration tests. They are one binary, so that the crate's generic code is compiled and linked once.
 #![allow(clippy::unwrap_used)]
 
+mod notaries;
 mod seeds;
