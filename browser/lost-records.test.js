@@ -5,7 +5,7 @@ import { cpSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AT_ONCE, PHONE, Rig, sees, shot, tap, until } from "./rig.js";
+import { AT_ONCE, PHONE, Rig, codeOn, sees, shot, tap, until } from "./rig.js";
 
 const NOW = Math.floor(Date.now() / 1000);
 const GRANTS = [1, 2, 3].map((account) => `${NOW - 3 * 3600},all,0,${account},5000,1`);
@@ -160,8 +160,7 @@ describe("lost records", { concurrency: AT_ONCE }, () => {
       const hasCome = () => until(async () => (await stall.call("wallet")).money.balance === 5500);
       if (order === "before") await till.route("**/v1/requests/*", (route) => hasCome().then(() => route.continue()), { times: 1 });
       await ask(till, "5");
-      if (order === "after") await till.locator(".qr").waitFor();
-      await resident.pay(stall, 500);
+      await (order === "after" ? resident.payCode(await codeOn(till)) : resident.pay(stall, 500));
       await hasCome();
       await sees(till, order === "after" ? ".banner.accept" : "main a .note", "5.00");
       assert.doesNotMatch(await till.locator("main").innerText(), /Not paid yet/);
@@ -209,10 +208,7 @@ describe("lost records", { concurrency: AT_ONCE }, () => {
       await rig.phone(1, { side: "east", peers: [stall] });
       await until(async () => (await stall.call("wallet")).money.balance === 5500);
       await sleep(2000);
-      const check = async () => assert.notEqual(await headline(till), "Hand it over", "an old payment answered the request");
-      // An open bug, which is expected to fail: see journal/b09-one-payment-two-requests.md.
-      if (storage === "lost") await sees(till, ".banner.accept").then(() => assert.rejects(check, /an old payment answered/));
-      else await check();
+      assert.notEqual(await headline(till), "Hand it over", "an old payment answered the request");
     });
   }
 });

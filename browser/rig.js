@@ -134,6 +134,13 @@ export class Node {
     return until(() => this.call("payments", { to: payee.address, amount }, key));
   }
 
+  /** Pays the text of a request's code, or with `cents` another amount towards it. */
+  async payCode(text, cents) {
+    const key = { "Idempotency-Key": randomUUID() };
+    const { to, amount, request } = await until(() => this.call("request/read", { text }));
+    return until(() => this.call("payments", { to, amount: cents ?? amount, request }, key));
+  }
+
   /** Its owner stops waiting for the ledger. For a wallet that is being set up from a bare key. */
   async overrule() {
     await this.call("wallet/overrule", { confirm: true });
@@ -167,6 +174,9 @@ export async function until(ask) {
 
 /** Taps the button or the link with this name. */
 export const tap = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).tap();
+
+/** The text of the code that a till shows. */
+export const codeOn = (till) => till.locator(".request").innerText();
 
 /** Waits until such an element has this text. */
 export const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();

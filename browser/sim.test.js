@@ -16,7 +16,7 @@ const counts = (page, selector, number) => until(async () => (await page.locator
 const look = (page) => page.evaluate(async () => (await import("/assets/common/api.js")).call("mesh"));
 /** How many nodes outside the ledger judge one of the two payments: full nodes, the cheat's phones and its payee. */
 const judges = ({ nodes, spend }, side, valley) =>
-  nodes.filter((node, at) => node.valley && (!valley || node.valley === valley) && (!node.light || node.role === "cheat" || at === spend.payments[side].payee)).length;
+  nodes.filter((node, at) => node.valley && (!valley || node.valley === valley) && (!node.light || node.address === nodes[spend.payments[side].phone].address || at === spend.payments[side].payee)).length;
 /** Waits until each valley believes its own payment of a new double spend. */
 async function seesTheSplit(page) {
   await until(async () => (await look(page)).spend.stage === "staged");
@@ -24,9 +24,9 @@ async function seesTheSplit(page) {
   await counts(page, ".node.side-a:not(.is-final)", judges(mesh, 0, 1));
   await counts(page, ".node.side-b:not(.is-final)", judges(mesh, 1, 2));
 }
-/** Eleven accounts were granted 50.00 each. */
+/** Twelve accounts were granted 50.00 each. */
 const showsTheConsole = async (page) => {
-  await sees(page, "body", "550.00");
+  await sees(page, "body", "600.00");
   assert.equal(await page.title(), "Kestrel console");
 };
 
@@ -47,14 +47,14 @@ test("the story leaves a mesh to play with", async (t) => {
     printed += `${line}\n`;
     if (line.startsWith("Ctrl-C")) break;
   }
-  assert.match(printed, /12 of 12 devices hold proof[^]*The check[^]*The map/, printed + complaints);
+  assert.match(printed, /14 of 14 devices hold proof[^]*The check[^]*The map/, printed + complaints);
   const [map, ...others] = printed.match(/http:\S+/g);
   const page = await rig.open(map, DESK);
 
   await t.test("the map shows every node, and is locked without its token", async () => {
     await sees(page, "#agreement", "All 5 running full nodes agree");
-    await counts(page, ".node", 13);
-    await counts(page, ".node.light", 8);
+    await counts(page, ".node", 15);
+    await counts(page, ".node.light", 10);
     await shot(page, "sim-calm");
     assert.equal((await fetch(new URL("/v1/double-spend", map), { method: "POST" })).status, 401);
     await sees(await rig.open(new URL("/", map).href, DESK), "#notices", "This page is locked");
@@ -62,6 +62,7 @@ test("the story leaves a mesh to play with", async (t) => {
 
   await t.test("the printed links open two wallets and the console", async () => {
     assert.equal(others.length, 3);
+    assert.match(printed, /The ledger's console +http/);
     for (const link of others.slice(0, 2)) await (await rig.open(link)).getByRole("link", { name: "Get paid" }).waitFor();
     await showsTheConsole(await rig.open(others[2], DESK));
   });
@@ -89,6 +90,11 @@ test("the story leaves a mesh to play with", async (t) => {
     const victim = nodes.find(
       ({ role, valley }, node) => role === "phone" && valley === nodes[loser].valley && node !== loser && !onRidge.includes(node),
     );
+    // Nobody knows this cheat yet, so the payee who will lose is told to hand over the goods.
+    const stall = await rig.open(nodes[loser].page);
+    await stall.locator(`.history a[href$="${spend.payments[1 - lower].id}"]`).tap();
+    await sees(stall, ".banner.accept", "Hand it over");
+    await stall.close();
     await button(page, victim.person).click();
     await button(page, "Kill").click();
     await counts(page, ".node.down", 1);
@@ -109,6 +115,7 @@ test("the story leaves a mesh to play with", async (t) => {
     await button(page, "Heal the uplinks").click();
     await counts(page, `${winners}.is-final`, judges({ nodes, spend }, lower) + 1);
     await sees(page, "#agreement", "All 5 running full nodes agree");
+    await sees(page, "#spend", `never judge it: ${nodes.length - judges({ nodes, spend }, lower) - 1}`);
     await shot(page, "sim-final");
 
     const wallet = await visit(page, nodes[loser].person);
@@ -119,6 +126,8 @@ test("the story leaves a mesh to play with", async (t) => {
   await t.test("the ledger's console opens from the map", async () => {
     const console = await visit(page, "Ledger");
     await showsTheConsole(console);
+    const code = await page.locator(".node", { hasText: "Victor" }).locator(".kind").first().textContent();
+    await sees(console, ".person", code);
     await console.close();
   });
 
@@ -127,6 +136,7 @@ test("the story leaves a mesh to play with", async (t) => {
     await small.locator("#spend button").tap();
     await counts(small, ".node.is-final", 0);
     await seesTheSplit(small);
+    await sees(small, "#spend .note", "انكشف");
     await shot(small, "sim-arabic");
   });
 

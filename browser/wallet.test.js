@@ -7,7 +7,7 @@ import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
+import { PHONE, Rig, codeOn, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 const GRANTS = [1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`);
@@ -127,12 +127,13 @@ describe("the wallet", { concurrency: 3 }, () => {
     await till.getByLabel("Most provisional money to hold").fill("60");
     await tap(till, "Save");
     await sees(till, ".gauge.good", /52\.00.* of .*60\.00/);
-    for (const [amount, cents, advice] of [["8", 800, "accept"], ["0,01", 1, "risky"]]) {
-      await tap(till, "Next customer");
+    await tap(till, "Back");
+    for (const [amount, advice] of [["8", "accept"], ["0,01", "risky"]]) {
+      await tap(till, /Get paid|Next customer/);
       await till.getByLabel("How much?").fill(amount);
       await tap(till, "Show my code");
       await till.locator(".qr").waitFor();
-      await resident.pay(stall, cents);
+      await resident.payCode(await codeOn(till));
       await sees(till, `.banner.${advice}`);
     }
     await sees(till, ".gauge.care", "Over your limit");
@@ -352,7 +353,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await till.getByLabel("كم المبلغ؟").fill("١٢٫٥");
     await tap(till, "اعرض رمزي");
     await sees(till, ".request", "amount=1250");
-    await resident.pay(stall, 1250);
+    await resident.payCode(await codeOn(till));
     await sees(till, ".banner.accept", "سلّم البضاعة");
     await shot(till, "hand-it-over-arabic");
   });

@@ -73,6 +73,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [lost-keys](lost-keys.md) | A retry that may have been paid from a lost disk is refused, and says why. |
 | | [loss-caps](loss-caps.md) | One cheat costs the agency no more than he really had. |
 | | [agency](agency.md) | Grants that are never paid twice, losses, and the audit. |
+| | [payment-notes](payment-notes.md) | A signed note names the request that a payment answers, so the till reads no clock. |
 | | [simulator-page](simulator-page.md) | A live map above the independent check. |
 | | [debts](debts.md) | A lost send is repaid by its payer, and a victim's short send is excused. |
 

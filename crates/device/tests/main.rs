@@ -6,6 +6,7 @@ mod known_faults;
 mod light;
 mod light_beliefs;
 mod merge;
+mod notes;
 mod own_chain;
 mod rig;
 mod roots;

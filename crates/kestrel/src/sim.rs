@@ -49,7 +49,7 @@ async fn serve(mesh: Arc<Mesh>) -> Result<()> {
     let phones = mesh.plan.all(Node::is_honest_phone);
     for node in [phones[0], phones[phones.len() - 1], Plan::LEDGER] {
         let owner = mesh.plan.person(node).unwrap_or(mesh.name(node));
-        let what = if node == Plan::LEDGER { "The agency's console".into() } else { format!("{owner}'s wallet") };
+        let what = if node == Plan::LEDGER { "The ledger's console".into() } else { format!("{owner}'s wallet") };
         offer(&what, &kestrel_web::sim::page_of(&mesh, node).context("a running node has no token")?);
     }
     println!("\nCtrl-C ends it all.");

@@ -50,10 +50,10 @@ fn run(args: &[&str]) -> (String, Value) {
 #[test]
 fn the_story_is_true() {
     let (printed, report) = run(&[]);
-    for words in ["REJECTED (provisional): it lost", "REJECTED (final): the money", "12 of 12 devices hold proof"] {
+    for words in ["REJECTED (provisional): it lost", "REJECTED (final): the money", "14 of 14 devices hold proof"] {
         assert!(printed.contains(words), "{words}: {printed}");
     }
-    assert!(printed.contains("8 of the phones are light wallets"), "{printed}");
+    assert!(printed.contains("10 of the phones are light wallets"), "{printed}");
     assert_eq!(report["verdicts"]["unfunded"], 1);
 }
 

@@ -47,6 +47,9 @@ pub enum Error {
     /// That payment is not among the request's new arrivals.
     #[error("that payment may be an old one, or has answered another request")]
     NotAnAnswer,
+    /// The order answers a request of the owner's own.
+    #[error("this is your own code; nothing was paid")]
+    OwnRequest,
     /// The device has stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

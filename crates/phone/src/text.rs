@@ -3,6 +3,7 @@
 use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::Flag;
 use kestrel_wallet::history::{Advice, Direction, Stage};
+use kestrel_wallet::note::RequestName;
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Unsaved};
 use serde::{Serialize, Serializer};
@@ -31,6 +32,12 @@ pub(crate) fn texts<S: Serializer>(values: &[impl Text], out: S) -> Result<S::Ok
 }
 
 impl Text for Address {
+    fn text(&self) -> String {
+        self.to_string()
+    }
+}
+
+impl Text for RequestName {
     fn text(&self) -> String {
         self.to_string()
     }

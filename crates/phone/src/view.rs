@@ -7,6 +7,7 @@ use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::Flag;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, History, Stage};
+use kestrel_wallet::note::{Note, RequestName};
 use kestrel_wallet::page::{Limit, Page, Row};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{Check, Readiness, Unsaved};
@@ -175,6 +176,27 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub advice: Option<Advice>,
+    /// What its payer has said about it. That may come later than the payment, or never.
+    pub note: Option<PaymentNote>,
+}
+
+/// What a payer has signed beside a payment. It does not prove that the payment is new.
+#[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
+pub struct PaymentNote {
+    /// The name of the request that the payment is for.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub request: Option<RequestName>,
+    /// The payer's clock, to the second, in seconds since 1970.
+    pub time: u64,
+    /// The payer's own words, which may be empty. Show them as plain text, and as the payer's.
+    pub words: String,
+}
+
+impl From<&Note> for PaymentNote {
+    fn from(note: &Note) -> Self {
+        Self { request: note.request, time: note.time, words: note.words.as_str().into() }
+    }
 }
 
 impl<'a> View<'a> {
@@ -303,6 +325,7 @@ impl<'a> View<'a> {
             // A proof that starts at an `open` may have no date.
             proof_time: unchecked.and_then(|trace| trace.funds.proof_date).filter(|minute| *minute > 0).map(seconds),
             advice,
+            note: self.device.note(&id).map(PaymentNote::from),
         })
     }
 }

@@ -13,6 +13,7 @@ use crate::stage::{Branch, STEP_SECONDS};
 const NAMES: [&str; 12] =
     ["Asha", "Bilal", "Chandra", "Dev", "Esther", "Farid", "Gita", "Hassan", "Indra", "Joy", "Kiran", "Laila"];
 const CHEAT: &str = "Victor";
+const SECOND_CHEAT: &str = "Walter";
 /// Time to read a paragraph before the next one comes.
 const BREATH_SECONDS: f64 = 2.0;
 
@@ -83,6 +84,7 @@ impl Plan {
     pub fn person(&self, node: usize) -> Option<&'static str> {
         match self.nodes[node].role {
             Role::Cheat if self.nodes[node].name.trim_end_matches(['a', 'b']) == "cheat-1" => Some(CHEAT),
+            Role::Cheat if self.nodes[node].name.trim_end_matches(['a', 'b']) == "cheat-2" => Some(SECOND_CHEAT),
             Role::Phone if self.nodes[node].name.starts_with("phone") => NAMES.get(node - 1).copied(),
             _ => None,
         }

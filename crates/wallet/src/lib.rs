@@ -9,6 +9,7 @@
 //! | `readiness` | May she sign? |
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
+//! | [`note`] | Which request is a payment for, and what did its payer say? |
 //! | `claims` | Which payments to her should she claim? |
 //! | `witness` | Whom does she ask for a receipt, and when does a witness give one? |
 //! | [`provenance`] | Where does a payment's money come from? |
@@ -26,6 +27,7 @@ pub mod keystore;
 mod log;
 mod message;
 pub mod names;
+pub mod note;
 mod orders;
 mod owner;
 pub mod page;

@@ -51,7 +51,7 @@ struct Items<'a> {
 impl<'de> Deserializer<'de> for &mut Maker {
     type Error = Error;
 
-    forward_to_deserialize_any!(i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf map);
+    forward_to_deserialize_any!(i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str bytes byte_buf map);
     forward_to_deserialize_any!(unit unit_struct identifier ignored_any);
 
     /// Serde widens this to any type of number.
@@ -66,6 +66,10 @@ impl<'de> Deserializer<'de> for &mut Maker {
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         visitor.visit_some(self)
+    }
+
+    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_str("text")
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {

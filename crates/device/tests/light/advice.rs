@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_lattice::{BlockId, Hash, Verdict};
+use kestrel_lattice::{BlockId, Verdict};
 use kestrel_light::Message as Light;
 use kestrel_sync::Config;
 use kestrel_wallet::history::Advice;
@@ -163,7 +163,7 @@ fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_a
         let old = mesh.pay(PAYER, STALL, 500);
         mesh.within(5, |mesh| mesh.is_final(GATEWAY, &old));
         mesh.lose_disk(STALL);
-        let keys = [Hash([1; 32]), Hash([2; 32])];
+        let keys = [b"1", b"2"].map(|key| kestrel_wallet::note::RequestName::of_key(key));
         for key in keys {
             while !mesh[STALL].review_history() {}
             assert!(!mesh[STALL].open_request(key));

@@ -99,6 +99,9 @@ pub struct Pay {
     /// How much, in whole cents: 1250 pays 12.50. A request may say so itself
     #[arg(value_parser = cents)]
     cents: Option<Amount>,
+    /// One line of at most 100 characters for the payee. Phones that relay it can read it
+    #[arg(long, value_name = "TEXT")]
+    note: Option<String>,
     /// Any text that names this payment. Running the command again with it never pays twice
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
@@ -187,8 +190,13 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let header = HeaderValue::from_bytes(key.as_bytes()).ok().filter(|_| !key.trim().is_empty());
     let header = header.context("the idempotency key must be one line of text, and not blank; nothing was paid")?;
-    let body =
-        json!({ "to": to, "amount": amount.cents(), "distinct_from": order.distinct_from.map(|id| id.to_string()) });
+    let body = json!({
+        "to": to,
+        "amount": amount.cents(),
+        "distinct_from": order.distinct_from.map(|id| id.to_string()),
+        "request": order.to.name.map(|name| name.to_string()),
+        "words": order.note,
+    });
     let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
     let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {

@@ -106,7 +106,12 @@ pub(super) fn history(payments: &Value) -> String {
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
-        let line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time(payment), text(&payment["with"]));
+        let mut line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time(payment), text(&payment["with"]));
+        if let Some(words) = payment["note"]["words"].as_str()
+            && !words.is_empty()
+        {
+            line += &format!("\n    the payer's note: {words}");
+        }
         if payment["withheld"] != true {
             return line;
         }

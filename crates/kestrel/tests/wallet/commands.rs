@@ -37,6 +37,21 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
 }
 
 #[test]
+fn note_from_the_command_line_reaches_the_payee_and_a_bad_one_pays_nothing() {
+    let mut town = Town::new();
+    town.start_both();
+    let code = format!("kestrel:{}?amount=50&request=00112233445566ff", town.run("key address --key net/keys/2.key"));
+    for words in ["x".repeat(101), "\u{1b}[2J".into()] {
+        assert_eq!(town.json(&format!("pay --config payer.toml {code} --note {words}"))["code"], "bad-note");
+    }
+    assert_eq!(town.json(&format!("pay --data stall {code}"))["code"], "own-code");
+    town.run(&format!("pay --config payer.toml {code} --note أرز"));
+    PATIENCE.until(|| town.json("history --data stall")[0]["note"]["request"] == "00112233445566ff");
+    assert!(town.run("history --data stall").contains("the payer's note: أرز"));
+    assert_eq!(town.json("balance --config payer.toml")["balance"], 4950);
+}
+
+#[test]
 fn a_key_in_any_script_pays_once_and_paying_succeeds_with_no_room_for_its_output() {
     let mut town = Town::new();
     town.start_both();

@@ -21,6 +21,10 @@ struct Request {
     amount: serde_json::Value,
     /// After a 409: its `earlier`, if you know that this is a different payment.
     distinct_from: Option<String>,
+    /// The name of the request that this answers, from `POST /v1/request/read`. The payee's till matches by it.
+    request: Option<String>,
+    /// One line of at most 100 characters for the payee. Phones that relay it can read it.
+    words: Option<String>,
 }
 
 /// Pay from this device's account
@@ -92,5 +96,7 @@ fn order<'a>(headers: &'a HeaderMap, body: &[u8]) -> Result<Order<'a>, Problem> 
         to: request.to.parse()?,
         amount: request.amount.as_u64().ok_or(BadText::Amount)?.try_into()?,
         distinct_from: request.distinct_from.map(|id| id.parse()).transpose()?,
+        request: request.request.map(|name| name.parse()).transpose()?,
+        words: request.words.unwrap_or_default().try_into()?,
     })
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
-use kestrel_phone::Error;
+use kestrel_phone::{BadNote, Error};
 use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -24,6 +24,7 @@ pub struct Problem {
     /// For programs, where one status has several causes: `not-ready`, `checking-payee`, `waiting`, `storage-full`,
     /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
+    /// Also `bad-note`, for an order's `request` or `words`, and `own-code`, when it answers the owner's own request.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,6 +76,7 @@ impl From<Error> for Problem {
             }
             Error::NotOwnAccount => Self::new(StatusCode::NOT_FOUND, error),
             Error::BadCursor | Error::StaleCursor => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            Error::OwnRequest => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error).code("own-code"),
             Error::NotAnAnswer => Self::new(StatusCode::CONFLICT, error),
         }
     }
@@ -109,6 +111,12 @@ impl From<BadText> for Problem {
             BadText::Amount => "bad-amount",
         };
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad).code(code)
+    }
+}
+
+impl From<BadNote> for Problem {
+    fn from(bad: BadNote) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad).code("bad-note")
     }
 }
 

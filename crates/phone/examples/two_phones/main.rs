@@ -24,7 +24,7 @@ async fn main() -> Result<()> {
     println!("The buyer has a grant of 50.00, and walks to the market.");
 
     buyer.peers().add(radio(STALL))?;
-    let code = stall.phone().request(Some(1250.try_into()?)).to_string();
+    let code = stall.phone().request(None, Some(1250.try_into()?)).to_string();
     println!("The stall shows {code}");
     let request: Request = code.parse()?;
     let send = pay(buyer.phone(), "rice", request.to, request.amount.context("it names no amount")?.cents()).await?;

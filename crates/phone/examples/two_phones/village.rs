@@ -104,9 +104,9 @@ pub async fn grant(agency: &Phone, resident: &Phone, cents: u64) -> Result<()> {
 
 /// Repeats one order until its payment is saved. The key makes sure that it is paid only once.
 pub async fn pay(payer: &Phone, key: &str, to: Address, cents: u64) -> Result<kestrel_phone::BlockId> {
-    let order = Order { key: key.as_bytes(), to, amount: cents.try_into()?, distinct_from: None };
+    let order = Order::new(key.as_bytes(), to, cents.try_into()?);
     until(key, async || {
-        let payment = payer.pay(order).await?;
+        let payment = payer.pay(order.clone()).await?;
         anyhow::ensure!(payment.saved == Some(true), "it has no witness");
         Ok(payment.id)
     })

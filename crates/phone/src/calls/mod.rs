@@ -29,7 +29,6 @@ pub struct Phone {
     owner: Address,
     handle: Handle,
     clock: Arc<dyn Clock>,
-    started_minute: u32,
     /// Tells this run of the device from every other.
     run: u64,
     limit: Arc<LimitFile>,
@@ -41,7 +40,6 @@ impl Phone {
         Self {
             owner,
             handle,
-            started_minute: pay::minute_of(&*clock),
             clock,
             run: rand::random(),
             limit: Arc::new(LimitFile::read(data.join(format!("limit-{owner}")))),

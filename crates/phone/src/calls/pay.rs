@@ -7,6 +7,7 @@ use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_store::Folder;
 use kestrel_wallet::Refusal;
+use kestrel_wallet::note::{Note, RequestName, Words};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -20,7 +21,7 @@ pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
 pub(super) const ASK_AGAIN: Duration = Duration::from_millis(25);
 
 /// An order to pay.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct Order<'a> {
     /// The idempotency key. One key never signs two payments, across crashes too. Store it before the first call.
     pub key: &'a [u8],
@@ -30,6 +31,17 @@ pub struct Order<'a> {
     pub amount: Amount,
     /// After [`Refusal::MaybePaid`], the payment that it named, if the owner knows that this is a different one.
     pub distinct_from: Option<BlockId>,
+    /// The [name](crate::Request::name) of the request that it answers.
+    pub request: Option<RequestName>,
+    /// What the payer says to the payee. With these or a request, the payment gets a note. A retry does not change that.
+    pub words: Words,
+}
+
+impl<'a> Order<'a> {
+    /// An order with no note.
+    pub fn new(key: &'a [u8], to: Address, amount: Amount) -> Self {
+        Self { key, to, amount, distinct_from: None, request: None, words: Words::default() }
+    }
 }
 
 /// How a payment stands.
@@ -66,17 +78,24 @@ impl Phone {
     ///
     /// It waits up to 2 s for a witness. A payment that is not `saved` by then is signed all the same.
     pub async fn pay(&self, order: Order<'_>) -> Result<Payment, Error> {
+        if order.request.is_some() && order.to == self.owner {
+            return Err(Error::OwnRequest);
+        }
+        let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
         let pay = move |device: &mut Device<Folder>| {
             let is_repeat = device.already_paid(&order)?.is_some();
             let id = device.pay_distinct(&order, earlier)?;
+            if request.is_some() || !words.as_str().is_empty() {
+                device.send_note(Note { send: id, payee: order.to, request, time, words });
+            }
             let payment = if is_repeat { describe_repeat(device, &id) } else { describe_paid(device, &id) };
             Ok((id, payment, payee_unchecked(device, &order)))
         };
         let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
-            match self.handle.with(pay).await? {
+            match self.handle.with(pay.clone()).await? {
                 Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_ANSWER => {
                     awake::sleep(ASK_AGAIN).await
                 }
@@ -147,8 +166,11 @@ pub fn minute() -> u32 {
 }
 
 pub(crate) fn minute_of(clock: &dyn Clock) -> u32 {
-    let minutes = clock.calendar().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs() / 60);
-    u32::try_from(minutes).unwrap_or(u32::MAX)
+    u32::try_from(seconds_of(clock) / 60).unwrap_or(u32::MAX)
+}
+
+fn seconds_of(clock: &dyn Clock) -> u64 {
+    clock.calendar().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs())
 }
 
 /// What a device knows a client's key by.

@@ -1,24 +1,39 @@
-//! A request that is open at the stall, and the payment that answers it.
+//! A request that is open at the stall, and the payments that answer it.
+//!
+//! A payment counts towards a request if it is new and its note names that request, until the amount is reached. The owner
+//! may count any other new payment by hand. No clock plays a part.
 
-use kestrel_lattice::BlockId;
+use kestrel_device::{Device, Income};
+use kestrel_lattice::{Amount, BlockId};
+use kestrel_store::Folder;
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::note::RequestName;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::text::text;
-use crate::{Error, Phone, hash_of_key};
+use crate::text::{optional_text, text};
+use crate::view::View;
+use crate::{Error, HistoryEntry, Phone};
 
-/// A request that is open, and the payments that may answer it.
+/// A request that is open, and how far it has been paid.
 #[derive(Debug, Clone, Serialize, ToSchema)]
 pub struct OpenRequest {
-    /// False on the first call, and on the first after a restart, which forgets every request.
+    /// False on the first call, and on the first after a restart.
     pub was_open: bool,
-    /// The minute in which the node started, in seconds since 1970.
-    pub node_started: u64,
-    /// The latest 50 payments to the owner since it was opened, oldest first.
+    /// The payments that count towards it, oldest first. They count towards no other request, across restarts too.
+    pub payments: Vec<HistoryEntry>,
+    /// Their amounts together, in cents.
+    pub paid: u64,
+    /// Once they reach the amount, whether to hand over the goods. It is the worst advice on any of them, and at best
+    /// `risky` if they are more than was asked for.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub advice: Option<Advice>,
+    /// The payments that do not count, but may be this customer's, oldest first. Point them out to the owner.
     pub arrivals: Vec<Arrival>,
 }
 
-/// A payment to the owner that a request may be waiting for.
+/// A payment to the owner that may be meant for a request, and does not count towards it.
 #[derive(Debug, Clone, Serialize, ToSchema)]
 pub struct Arrival {
     /// The id of its send.
@@ -28,32 +43,112 @@ pub struct Arrival {
     /// In cents.
     pub amount: u64,
     /// The payer's clock, in seconds since 1970.
-    pub time: u64,
-    /// False if it has answered another request, or if the owner may have had it before on another disk.
+    pub time: Option<u64>,
+    /// The payment as in the history, except that its advice is at best `risky`.
+    pub payment: HistoryEntry,
+    /// If so, it only fails to name the request, and the owner may count it. If not, it may have bought something before.
     pub is_new: bool,
 }
 
 impl Phone {
-    /// Opens a request under a random key of the caller's, unless it is open, and lists the payments that have come
-    /// since. `with_earlier` adds the latest from before it was opened.
-    pub async fn open_request(&self, key: &[u8], with_earlier: bool) -> Result<OpenRequest, Error> {
-        let key = hash_of_key(key);
-        let opened = self.reviewed(move |device| (device.open_request(key), device.arrivals(&key, with_earlier)));
-        let (was_open, arrivals) = opened.await?;
-        let seconds = |minute| u64::from(minute) * 60;
-        let arrivals = arrivals.into_iter().map(|it| Arrival {
-            id: it.id,
-            amount: it.cents,
-            time: seconds(it.minute),
-            is_new: it.is_new,
-        });
-        Ok(OpenRequest { was_open, node_started: seconds(self.started_minute), arrivals: arrivals.collect() })
+    /// Opens a request under a random key of the caller's, unless it is open, and says how far it has been paid. Call it
+    /// before showing [`Phone::request`], and again after each change. Without an amount, any one payment answers it.
+    pub async fn open_request(&self, key: &[u8], amount: Option<Amount>) -> Result<OpenRequest, Error> {
+        let till = Till { name: RequestName::of_key(key), asked: amount.map(Amount::cents) };
+        let open = move |device: &mut Device<Folder>| {
+            let was_open = device.open_request(till.name);
+            till.count_named_payments(device);
+            (was_open, device.answers_to(till.name), till.uncounted(device))
+        };
+        let (was_open, answers, uncounted) = self.reviewed(open).await?;
+        let describe = move |view: View<'_>| {
+            let mut numbers = Vec::from_iter(answers.iter().filter_map(|send| view.page.number_of(send)));
+            if numbers.len() < answers.len() {
+                return Err(if view.has_compared() { Error::LeftHistory } else { Error::NotCaughtUp });
+            }
+            numbers.sort_unstable();
+            let payments = numbers.into_iter().map(|number| view.payment(number)).collect::<Result<Vec<_>, _>>()?;
+            let paid = payments.iter().map(|payment| payment.amount).fold(0, u64::saturating_add);
+            let arrivals = uncounted.iter().filter_map(|income| Arrival::of(&view, income)).collect();
+            Ok(OpenRequest { was_open, advice: till.advise(&payments, paid), payments, paid, arrivals })
+        };
+        self.look(describe).await?
     }
 
-    /// Takes a payment as the answer to a request, so that it answers no other.
+    /// Counts a new arrival towards a request that it does not name, once the owner knows that it is this customer's.
     pub async fn answer_request(&self, key: &[u8], send: BlockId) -> Result<(), Error> {
-        let key = hash_of_key(key);
-        let is_answer = self.reviewed(move |device| device.answer_request(key, &send)).await?;
+        let name = RequestName::of_key(key);
+        let is_answer = self.reviewed(move |device| device.answer_request(name, &send)).await?;
         if is_answer { Ok(()) } else { Err(Error::NotAnAnswer) }
     }
+}
+
+impl Arrival {
+    /// None while the wallet may not say how the payment stands.
+    fn of(view: &View<'_>, income: &Income) -> Option<Self> {
+        let mut payment = view.payment(view.page.number_of(&income.id)?).ok()?;
+        payment.advice = payment.advice.map(at_best_risky);
+        Some(Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new: income.is_new })
+    }
+}
+
+/// The rules for one request.
+#[derive(Clone, Copy)]
+struct Till {
+    name: RequestName,
+    /// In cents.
+    asked: Option<u64>,
+}
+
+impl Till {
+    fn is_reached_by(self, paid: u64) -> bool {
+        paid >= self.asked.unwrap_or(1)
+    }
+
+    /// Two customers may scan one code. The second payment is left uncounted, so that the next request points it out.
+    fn count_named_payments(self, device: &mut Device<Folder>) {
+        let incomes = device.latest_incomes(self.name);
+        let counted = incomes.iter().filter(|income| income.answered == Some(self.name));
+        if counted.clone().count() < device.answers_to(self.name).len() {
+            // The sale is older than all of these payments.
+            return;
+        }
+        let mut paid = counted.map(|income| income.cents).fold(0, u64::saturating_add);
+        for income in incomes.iter().filter(|income| income.names == Some(self.name) && income.answered.is_none()) {
+            if income.is_new && !self.is_reached_by(paid) {
+                device.answer_request(self.name, &income.id);
+                paid = paid.saturating_add(income.cents);
+            }
+        }
+    }
+
+    /// The payments that have answered no request, and may be this customer's. Oldest first.
+    fn uncounted(self, device: &Device<Folder>) -> Vec<Income> {
+        let incomes = device.latest_incomes(self.name);
+        let last_sale = incomes.iter().rposition(|income| income.answered.is_some_and(|name| name != self.name));
+        let mut uncounted = Vec::new();
+        for (index, income) in incomes.into_iter().enumerate() {
+            // A customer who has paid this stall before needs no code, and may pay before it is shown.
+            let may_be_early = Some(index) > last_sale && Some(income.cents) == self.asked;
+            let may_matter = income.is_since_opening || income.names.is_some() || may_be_early;
+            let is_grant = income.id.account == device.network().agency_address() && !income.is_since_opening;
+            if may_matter && income.answered.is_none() && !is_grant {
+                uncounted.push(income);
+            }
+        }
+        uncounted
+    }
+
+    fn advise(self, payments: &[HistoryEntry], paid: u64) -> Option<Advice> {
+        if !self.is_reached_by(paid) {
+            return None;
+        }
+        let is_given = |advice: &Advice| payments.iter().any(|payment| payment.advice == Some(*advice));
+        let worst = [Advice::Refuse, Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given)?;
+        Some(if self.asked.is_some_and(|asked| asked != paid) { at_best_risky(worst) } else { worst })
+    }
+}
+
+fn at_best_risky(advice: Advice) -> Advice {
+    if advice == Advice::Accept { Advice::Risky } else { advice }
 }

@@ -1,7 +1,7 @@
 // The picture. It is drawn once, and then only its classes and words change, so that colours can fade and focus stays.
 
 import { svg } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, shorten } from "../common/icons.js";
 import { t } from "../common/text.js";
 import { layOut } from "./layout.js";
 import { LETTERS, nameOf, sideOf } from "./words.js";
@@ -76,7 +76,8 @@ function drawNode(node, { x, y }, act) {
     svg("circle.disc", { r: node.light ? 20 : 27 }),
     centred(icon(ICONS[node.role]), node.light ? 22 : 30),
     svg("text.name", { y: node.light ? 39 : 47 }, name),
-    node.light ? svg("text.name.kind", { y: 53 }, t("kind-light")) : [],
+    node.address ? svg("text.name.kind", { y: node.light ? 53 : 61 }, shorten(node.address)) : [],
+    node.light ? svg("text.name.kind", { y: -26 }, t("kind-light")) : [],
     badge("letter", { x: -23, y: -21 }, svg("text", { y: 5 })),
     badge("proof", { x: 23, y: -21 }, icon("warning")),
     badge("final", { x: 28, y: 10 }, icon("final")),

@@ -16,14 +16,15 @@ export function agreement({ nodes }) {
   return views > 1 && note("care", "wait", t("views-differ", { views }));
 }
 
-export function doubleSpend({ nodes, spend }, { stage }) {
-  const cheat = nodes.find(({ role }) => role === "cheat");
+export function doubleSpend({ nodes, spend, cheat: place }, { stage }) {
+  const cheat = nodes[place];
   if (!cheat) return [];
   const [isStaged, isStaging] = [spend.stage === "staged", spend.stage === "staging"];
   return [
     h("h2", {}, t("spend-title")),
-    isStaged ? tally(nodes, spend.payments, cheat) : h("p.soft", {}, t("spend-about", { cheat: cheat.person })),
-    isStaging && note("plain", "wait", t("spend-staging", { cheat: cheat.person })),
+    isStaged ? tally(nodes, spend.payments, cheat) : h("p.soft", {}, t("spend-about", { cheat: cheat.person ?? nameOf(cheat) })),
+    spend.was_known && note("plain", "warning", t("lesson-known", { cheat: cheat.person ?? nameOf(cheat) })),
+    isStaging && note("plain", "wait", t("spend-staging", { cheat: cheat.person ?? nameOf(cheat) })),
     spend.stage === "failed" && note("bad", "warning", t("spend-failed", { why: spend.why })),
     h(`button.small${isStaged ? "" : ".main"}`, { onclick: stage, disabled: isStaging }, t(isStaged ? "spend-again" : "spend-stage")),
   ];
@@ -37,6 +38,11 @@ function tally(nodes, payments, cheat) {
   const [proofs, finals] = [those((holds) => holds.has_proof), those((holds) => holds.is_final)];
   const order = ["side-a", "neither", "silent", "down", "side-b"];
   const cells = nodes.map(sideOf).sort((a, b) => order.indexOf(a) - order.indexOf(b));
+  // A light wallet judges only its owner's payments, so the last tally never reaches all the nodes.
+  const winner = payments[nodes.find(({ holds }) => holds?.is_final)?.holds.winner];
+  const parties = winner ? [nodes[winner.phone].address, nodes[winner.payee].address] : [];
+  const bystanders = nodes.filter(({ light, address }) => light && !parties.includes(address)).length;
+  const behind = nodes.length - finals - bystanders;
   const lesson = finals > 0 ? "lesson-final" : proofs > 0 ? "lesson-agreed" : "lesson-split";
   return [
     h("div.cells", { "aria-hidden": "true" }, cells.map((side) => h(`i.${side}`))),
@@ -50,7 +56,9 @@ function tally(nodes, payments, cheat) {
       row("proof", icon("warning"), t("holds-proof"), proofs),
       row("final", icon("final"), t("stage-final"), finals),
     ),
-    h("p.soft", {}, t(lesson, { cheat: cheat.person })),
+    winner && bystanders > 0 && h("p.soft", {}, t("tally-light", { count: bystanders })),
+    winner && behind > 0 && h("p.soft", {}, t("tally-behind", { count: behind })),
+    h("p.soft", {}, t(lesson, { cheat: cheat.person ?? nameOf(cheat) })),
   ];
 }
 

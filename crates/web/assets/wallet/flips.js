@@ -7,7 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { nameOf, rejectionInBrief, to } from "./parts.js";
+import { ignoreDoubleTap, nameOf, rejectionInBrief, to } from "./parts.js";
 import { oneAtATime, recall, remember, watch } from "./state.js";
 
 const PAGE = 500;
@@ -24,6 +24,7 @@ export function announceFlips(place) {
       remember("recovered", { ...recall("recovered", {}), [first.id]: first.stage === "rejected" ? first.moved : undefined });
       refresh();
     };
+    if (first && first.id !== buzzedFor) ignoreDoubleTap(place);
     show(place, first && announcement(first, flips.length - 1, acknowledge));
     if (first && first.id !== buzzedFor && navigator.userActivation?.hasBeenActive) navigator.vibrate?.([300, 100, 300]);
     buzzedFor = first?.id;

@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
 import { faceOf, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
+import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
@@ -32,9 +33,9 @@ export function home(_, { watch, left }) {
       h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
       h("a.button.main", { href: to("request") }, icon("code"), t("request")),
     ),
-    kind,
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
+    kind,
   ];
 }
 
@@ -99,7 +100,7 @@ function row(payment) {
   const isOriginFlagged = !["clean", "untraced"].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
   const doubt = direction === "in" && payment.can_flip && flag;
-  const why = doubt || (["failed", "unanswered", "maybe-claimed"].includes(payment.check) && `check-${payment.check}`);
+  const why = doubt || (["failed", "unanswered", "maybe-claimed"].includes(payment.check) && !isEarlierIncome(payment) && `check-${payment.check}`);
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },

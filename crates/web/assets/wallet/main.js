@@ -12,11 +12,12 @@ import { overrule } from "./overrule.js";
 import { to } from "./parts.js";
 import { amount, choosePayee, confirm } from "./pay.js";
 import { payment } from "./payment.js";
-import { limit, request, till } from "./request.js";
+import { limit, request } from "./request.js";
 import { scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
+import { arrival, sale, till } from "./till.js";
 
-const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, limit, overrule };
+const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, sale, arrival, limit, overrule };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();

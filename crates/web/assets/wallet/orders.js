@@ -10,7 +10,7 @@ const KEPT_MS = 24 * 3600_000;
 
 const nameOf = (key) => `order ${key}`;
 
-/** `{ key, to, amount, time, tries, isSeen }`. `tries` counts the calls that may have signed, and `time` is the last. */
+/** `{ key, to, amount, request, words, time, tries, isSeen }`. `tries` counts the calls that may have signed, and `time` is the last. */
 export const orderOf = (key) => recall(nameOf(key), null);
 
 /** Stores an order, with these changes to what is stored of it. */
@@ -40,14 +40,14 @@ function orders() {
 export const unanswered = () => orders().filter(isUnanswered).sort((a, b) => b.time - a.time);
 
 /** Stores a new order. */
-export function draft(to, amount) {
+export function draft(to, amount, request) {
   orders().filter((order) => !isUnanswered(order) && Date.now() - order.time > KEPT_MS).forEach(forget);
-  return update({ key: randomKey(), to, amount, time: Date.now(), tries: 0, isSeen: false });
+  return update({ key: randomKey(), to, amount, request, time: Date.now(), tries: 0, isSeen: false });
 }
 
 /** Calls `/v1/PATH` with an order. */
-export const submit = (path, { key, to, amount }, distinct_from) =>
-  call(path, { body: { to, amount, distinct_from }, headers: { "Idempotency-Key": key } });
+export const submit = (path, { key, to, amount, request, words }, distinct_from) =>
+  call(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } });
 
 /**
  * What became of an order, with nothing signed: `{ id }` if it was paid, `{ earlier }` if that payment may be it, or

@@ -5,6 +5,18 @@ import { face, icon, note, shorten } from "../common/icons.js";
 import { money, t, toCents } from "../common/text.js";
 import { recall, state } from "./state.js";
 
+/** The second tap of a double tap comes within this time. */
+export const ARM_MS = 600;
+
+/**
+ * Makes the buttons in an element ignore taps for a moment, since they have appeared under a finger.
+ * @param {HTMLElement} element
+ */
+export function ignoreDoubleTap(element) {
+  element.classList.add("unarmed");
+  setTimeout(() => element.classList.remove("unarmed"), ARM_MS);
+}
+
 /** The address of a screen. */
 export function to(screen, parameters = {}) {
   const given = Object.entries(parameters).filter(([, value]) => value != null);

@@ -5,12 +5,10 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, money, t, when } from "../common/text.js";
 import { draft, forget, orderOf, outcome, submit, unanswered, update } from "./orders.js";
-import { amountForm, faceOf, heading, nameOf, person, to } from "./parts.js";
+import { amountForm, ARM_MS, faceOf, heading, nameOf, person, to } from "./parts.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
-// The second tap of a double tap on the screen before must not land on "Pay".
-const ARM_MS = 600;
 const RECENT_S = 10 * 60;
 // The same order again is taken for a retry of an unanswered one, unless that was paid longer ago than this.
 const RETRY_WITHIN_MS = 12 * 3600_000;
@@ -37,16 +35,19 @@ export function choosePayee() {
 /** Goes on from the text of a request, or throws. */
 export async function takeRequest(text) {
   const asked = await call("request/read", { body: { text } });
+  if (asked.is_own) throw ownCode();
   // A larger number has been rounded on its way here.
   if (asked.amount > Number.MAX_SAFE_INTEGER) throw new Problem({ status: 422, code: "too-large" });
-  location.replace(asked.amount ? toConfirm(asked.to, asked.amount) : to("amount", { to: asked.to }));
+  location.replace(asked.amount ? toConfirm(asked.to, asked.amount, asked.request) : to("amount", { to: asked.to, request: asked.request }));
 }
 
-export function amount({ to: payee = "" }) {
+const ownCode = () => new Problem({ status: 422, code: "own-code" });
+
+export function amount({ to: payee = "", request }) {
   const done = (cents) => {
     const has = state.wallet.money;
     if (has && cents > has.balance) return t("too-much", { balance: money(has.balance) });
-    location.replace(toConfirm(payee, cents));
+    location.replace(toConfirm(payee, cents, request));
   };
   return [heading(t("pay"), to("pay")), person(payee), amountForm({ label: t("how-much"), action: t("next"), done })];
 }
@@ -55,7 +56,7 @@ export function amount({ to: payee = "" }) {
  * Drafts an order. Its idempotency key is the screen's address, so every tap, reload and return to it is one payment.
  * The rest stays in storage, so that another site cannot link to a payment that is one tap from signed.
  */
-export const toConfirm = (payee, cents) => to("confirm", { key: draft(payee, cents).key });
+export const toConfirm = (payee, cents, request) => to("confirm", { key: draft(payee, cents, request).key });
 
 /** The screen of an order's payment, which tells her what became of it. `isRepeat` says that this tap paid nothing. */
 export const toOutcome = ({ key }, id, isRepeat) => to("payment", { id, order: key, repeat: isRepeat ? 1 : null });
@@ -64,12 +65,17 @@ export function confirm({ key }, { watch, left }) {
   let order = orderOf(key);
   if (!order) return location.replace(to(""));
   const [advice, complaint] = [h("div.stack", { role: "status" }), h("div.stack", { role: "alert" })];
-  const button = h("button.main.sign", { disabled: true }, icon("yes"), t("pay-amount", { amount: money(order.amount) }));
+  const button = h("button.main.sign", { disabled: true });
+  const words = h("input", { value: order.words, maxlength: 100, autocomplete: "off", dir: "auto", placeholder: t("words-ask"), "aria-label": t("words-ask") });
+  const { request } = order;
   const waitingFor = new Set(["pause", "warnings"]);
   const wait = (what, isWaiting) => {
     waitingFor[isWaiting ? "add" : "delete"](what);
     button.disabled = waitingFor.size > 0;
+    show(button, waitingFor.has("answer") ? [icon("sending"), t("stage-sending")] : [icon("yes"), t("pay-amount", { amount: money(order.amount) })]);
   };
+  // The second tap of a double tap on the screen before must not land on "Pay".
+  wait("pause", true);
   setTimeout(() => wait("pause", false), ARM_MS);
 
   // The unanswered orders like this one that the screen says were paid long ago. This one is a retry of any other.
@@ -97,7 +103,12 @@ export function confirm({ key }, { watch, left }) {
     // While a tap waits for its answer, its own payment must not be warned of.
     if (waitingFor.has("answer")) return wait("warnings", false);
     wasDenied = isDenied;
-    if (known.id) show(advice, note("care", "warning", t("warn-already-paid", values(order))));
+    // An order that may have been paid already is not held against the balance, which that payment has lowered.
+    const has = state.wallet.money;
+    const isTooMuch = Boolean(has) && order.amount > has.balance && !known;
+    wait("money", isTooMuch);
+    if (isTooMuch) show(advice, note("bad", "warning", t("too-much", { balance: money(has.balance) })), notes);
+    else if (known.id) show(advice, note("care", "warning", t("warn-already-paid", values(order))));
     else if (known) show(advice, note("care", "unknown", t("try-again-safely")), known.isUnpaid && notes);
     else show(advice, paidLongAgo.map((other) => note("care", "warning", t("warn-paid-unanswered", values(other)))), notes);
     wait("warnings", false);
@@ -122,7 +133,8 @@ export function confirm({ key }, { watch, left }) {
     wait("answer", true);
     if (distinctFrom) noteShown(distinctFrom);
     const send = async (earlier) => {
-      order = update(order, { tries: (orderOf(order.key) ?? order).tries + 1, time: Date.now(), isSeen: false });
+      const tries = (orderOf(order.key) ?? order).tries + 1;
+      order = update(order, { tries, time: Date.now(), isSeen: false, request: request ?? order.request, words: words.value.trim() || order.words });
       isUnpaid = false;
       try {
         return await submit("payments", order, earlier);
@@ -168,7 +180,14 @@ export function confirm({ key }, { watch, left }) {
     h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(order.to), h("p.code.soft", {}, order.to)),
     advice,
     complaint,
-    h("div.stack.foot", {}, button, h("a.button", { href: to(""), onclick: cancel }, icon("no"), t("cancel"))),
+    words,
+    h("div.stack.foot", {},
+      button,
+      h("div.row", {},
+        request && h("a.button.grow", { href: to("amount", { to: order.to, request }) }, t("pay-part")),
+        h("a.button.grow", { href: to(""), onclick: cancel }, icon("no"), t("cancel")),
+      ),
+    ),
   ];
 }
 
@@ -218,8 +237,10 @@ export function unansweredNotices({ watch, left }) {
 }
 
 /** What the node knows of a payee. One that it has a `denial` of is refused when she taps Pay. */
-const readPayee = (payee) =>
-  call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? { denial: error } : Promise.reject(error)));
+async function readPayee(payee) {
+  const asked = await call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? { denial: error } : Promise.reject(error)));
+  return asked.is_own ? { denial: ownCode() } : asked;
+}
 
 async function warnings({ to: payee, amount: cents }) {
   const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee)]);

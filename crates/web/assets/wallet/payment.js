@@ -5,65 +5,87 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { ago, explain, money, t, when } from "../common/text.js";
 import { orderOf, update } from "./orders.js";
-import { heading, person, reason, recovery, stage, to } from "./parts.js";
+import { heading, ignoreDoubleTap, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
-import { gauge, noteShown, STALE_S } from "./request.js";
+import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
 const RECHECK_MS = 1000;
 
-/**
- * `asked` is given when this screen answers a request: the amount, or 0 for any. `doubt` is then `maybe-old` or `dated`,
- * if there is one. `order` is the key of the order that made the payment, and `repeat` says that her last tap did not.
- */
-export function payment({ id = "", asked, doubt, order, repeat }, { watch, left }) {
+/** `order` is the key of the order that made the payment, and `repeat` says that the payer's last tap did not. */
+export function payment({ id = "", order, repeat }, screen) {
   const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
-  const request = asked && { asked: Number(asked), opened: Date.now() / 1000, doubt };
-  const showUnknown = () => show(live, banner("wait", "unknown", t("advice-unknown")));
-  let canChange = false;
-  const refresh = oneAtATime(async () => {
-    const silence = setTimeout(showUnknown, SILENCE_MS);
-    const now = await call(`history/${encodeURIComponent(id)}`).finally(() => clearTimeout(silence));
-    if (state.trouble || left.aborted) return;
-    canChange = now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
-    show(live, now.direction === "in" ? received(now, request) : sent(now, repeat));
+  const request = order && orderOf(order)?.request;
+  if (order) ignoreDoubleTap(document.querySelector("main"));
+  const refresh = follow(screen, live, () => call(`history/${encodeURIComponent(id)}`), (now) => {
+    show(live, now.direction === "in" ? received(now) : sent(now, repeat, request));
     noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
     order = null;
-    // The offer is drawn once, so that a refresh leaves its complaint on the screen.
-    if (!now.withheld) show(offer);
-    else if (!offer.firstChild) show(offer, claimOffer(now, refresh));
-    if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
+    claimOffer(offer, now, refresh);
+    if (!naming.firstChild && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
+    return now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
+  });
+  return [
+    heading(t("payment")),
+    live,
+    offer,
+    h("a.button.main", { href: to("") }, t("done")),
+    naming,
+  ];
+}
+
+/**
+ * Keeps an answer of the node's on the screen, and takes it off while the node is silent. Returns a function that asks again.
+ * @template Answer
+ * @param {{watch: (draw: () => void) => void, left: AbortSignal}} screen
+ * @param {HTMLElement} live
+ * @param {() => Promise<Answer>} ask
+ * @param {(answer: Answer) => boolean} draw It says whether the answer can change with no event.
+ * @returns {() => void}
+ */
+export function follow({ watch, left }, live, ask, draw) {
+  const showUnknown = () => show(live, banner("wait", "unknown", t("advice-unknown")));
+  let canChange = false;
+  const refresh = oneAtATime(async () => {
+    const silence = setTimeout(showUnknown, SILENCE_MS);
+    const answer = await ask().finally(() => clearTimeout(silence));
+    if (!state.trouble && !left.aborted) canChange = draw(answer);
   }, left, (error) => (state.trouble ? showUnknown() : show(live, note("bad", "warning", explain(error)))));
   // A green answer must not outlive the node that would have taken it back.
   watch(() => (state.trouble ? showUnknown() : refresh()));
   // News of a cheat further back changes the answer, though no payment of hers has changed.
   const timer = setInterval(() => canChange && !state.trouble && !document.hidden && refresh(), RECHECK_MS);
   left.addEventListener("abort", () => clearInterval(timer));
-  return [
-    heading(t("payment")),
-    live,
-    offer,
-    asked ? h("a.button.main", { href: to("request") }, icon("code"), t("next-customer")) : h("a.button.main", { href: to("") }, t("done")),
-    naming,
-  ];
+  return refresh;
 }
 
-function received(payment, request) {
+export const adviceBanner = (advice, payment) => banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment);
+
+/**
+ * Whether a payment is final and in the balance, and came before this disk listed it. It is safe, but buys nothing now.
+ * @param {{stage: string, claimed: boolean, check: ?string}} payment
+ */
+export const isEarlierIncome = (payment) => payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed";
+
+function received(payment) {
+  const isGrant = payment.stage === "final" && payment.with === state.wallet.agency;
+  if (state.wallet.equivocation || !(isGrant || isEarlierIncome(payment))) return [adviceBanner(payment.advice, payment), reasons(payment)];
+  const headline = isGrant ? banner("paid", "in", t("grant"), payment) : banner("earlier", "wait", t("received-earlier"), payment);
+  return [headline, !isGrant && note("plain", "in", t("received-earlier-means")), wordsOf(payment), meaning(payment)];
+}
+
+/**
+ * What stands under the answer for a payment to the owner.
+ * @param {any} payment
+ */
+export function reasons(payment) {
   const { money: has, limit } = state.wallet;
-  // A send names no request. So one for another amount, or an old one that has only now got here, may be anybody's.
-  const doubts = !request ? [] : [
-    request.asked > 0 && payment.amount !== request.asked && t("check-other-amount", { asked: money(request.asked) }),
-    request.doubt === "maybe-old" && t("check-maybe-old"),
-    (request.doubt || Math.abs(request.opened - payment.time) > STALE_S) && t("check-old", { time: when(payment.time) }),
-  ].filter(Boolean);
-  const advice = payment.advice === "accept" && doubts.length ? "risky" : payment.advice;
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
   const checks = [
-    doubts.map((doubt) => h("li.care", {}, icon("warning"), doubt)),
     check(payment.saved, "check-saved", "check-unsaved"),
     payment.verdict === "waiting" && h("li.care", {}, icon("wait"), t("check-waiting")),
     origin(payment, has),
@@ -72,7 +94,7 @@ function received(payment, request) {
     payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, payment.moved) }, limit)),
   ];
   return [
-    banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment),
+    wordsOf(payment),
     payment.stage === "rejected" ? rejection(payment) : [h("ul.checks", {}, checks), meaning(payment)],
   ];
 }
@@ -98,8 +120,14 @@ function replay({ check, proof_time: time, can_flip, verdict, payer_forked }) {
   return [check === "outdated" && line("care", "warning", t("check-outdated")), unchecked];
 }
 
-/** The wallet has left a risky payment unclaimed. Its owner may claim it all the same, after a warning. */
-function claimOffer({ id }, refresh) {
+/** Fills `offer` if the wallet has left a risky payment unclaimed. Its owner may claim it all the same, after a warning. */
+export function claimOffer(offer, payment, refresh) {
+  const id = payment?.withheld ? payment.id : "";
+  // The offer is drawn once, so that a refresh leaves its complaint on the screen.
+  if (offer.dataset.id === id) return;
+  offer.dataset.id = id;
+  show(offer);
+  if (!id) return;
   const complaint = h("div.stack", { role: "alert" });
   const onclick = async ({ currentTarget: button }) => {
     button.disabled = true;
@@ -111,12 +139,13 @@ function claimOffer({ id }, refresh) {
     button.disabled = false;
     refresh();
   };
-  return [
+  show(
+    offer,
     note("plain", "wait", `${t("withheld")} ${t("withheld-until")}`),
     note("care", "warning", t("claim-warning")),
     complaint,
     h("button", { onclick }, t("claim-anyway")),
-  ];
+  );
 }
 
 /** How much of it the payer's settled money covers. */
@@ -131,10 +160,10 @@ function payAgain({ with: payee, amount, moved }) {
   return h("button", { onclick: () => location.assign(toConfirm(payee, amount - moved)) }, t("pay-rest", { amount: money(amount - moved) }));
 }
 
-const payAnother = ({ with: payee, amount }) =>
-  h("button", { onclick: () => location.assign(toConfirm(payee, amount)) }, t("pay-anyway", { amount: money(amount) }));
+const payAnother = ({ with: payee, amount }, request) =>
+  h("button", { onclick: () => location.assign(toConfirm(payee, amount, request)) }, t("pay-anyway", { amount: money(amount) }));
 
-function sent(payment, isRepeat) {
+function sent(payment, isRepeat, request) {
   const reached = TRACK.indexOf(payment.stage);
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
@@ -146,23 +175,38 @@ function sent(payment, isRepeat) {
   const means = isWaiting ? "waiting" : (meanings[payment.stage] ?? payment.stage);
   return [
     banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t(isRepeat ? "paid-before" : "paid")])), payment),
+    wordsOf(payment),
     isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
     payment.stage === "rejected" && payment.direction === "out" && payAgain(payment),
-    isRepeat && payment.stage !== "rejected" && payAnother(payment),
+    isRepeat && payment.stage !== "rejected" && payAnother(payment, request),
   ];
 }
 
-function banner(tone, picture, words, payment) {
+export function banner(tone, picture, words, payment) {
   return h(`section.banner.${tone}`, {},
     h("h2", {}, icon(picture), words),
     payment && [
       h("p.total", {}, money(payment.amount)),
-      payment.direction === "out" && h("time", {}, when(payment.time)),
-      // Both phones show the same four letters, so that payer and payee can see that they mean one payment.
-      h("div.row.party", {}, person(payment.with), h("span.code.mark", { title: t("mark") }, `#${payment.id.slice(-4).toUpperCase()}`)),
+      payment.time !== null && h("time", {}, when(payment.time)),
+      h("div.row.party", {}, person(payment.with), markOf(payment)),
     ],
   );
+}
+
+/**
+ * Both phones show the same four letters, so that payer and payee can see that they mean one payment.
+ * @param {{id: string}} payment
+ */
+export const markOf = ({ id }) => h("span.code.mark", { title: t("mark") }, `#${id.slice(-4).toUpperCase()}`);
+
+/**
+ * A payer can write anything, so the words are set apart from the wallet's own.
+ * @param {{direction: string, note: ?{words: string}}} payment
+ */
+function wordsOf(payment) {
+  if (!payment.note?.words) return null;
+  return h("p.words", {}, h("span.soft", {}, t(`words-${payment.direction}`)), h("bdi", {}, payment.note.words));
 }
 
 const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.soft", {}, t(payment.can_flip ? "can-flip-until-final" : "means-final")));

@@ -10,6 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_node::api::{Problem, Site};
 use kestrel_sim::mesh::{Cut, Mesh};
+use kestrel_sim::plan::Role;
 use kestrel_sim::stage::Branch;
 use serde::Deserialize;
 use tokio::sync::Mutex;
@@ -33,7 +34,11 @@ struct Sim {
 enum Spend {
     None,
     Staging,
-    Staged(Box<[Branch; 2]>),
+    /// `was_known` says that the cheat had been exposed before.
+    Staged {
+        branches: Box<[Branch; 2]>,
+        was_known: bool,
+    },
     Failed(String),
 }
 
@@ -109,14 +114,14 @@ async fn switch_node(
     (status = 409, description = "One is being staged, or this mesh has no cheat"),
 ))]
 async fn double_spend(State(sim): State<Arc<Sim>>) -> Result<StatusCode, Problem> {
-    let cheat = sim.mesh.plan.select("cheat-1").map_err(|error| Problem::new(StatusCode::CONFLICT, error))?[0];
+    let cheat = sim.cheat().ok_or_else(|| Problem::new(StatusCode::CONFLICT, "this mesh has no cheat"))?;
     if let Spend::Staging = std::mem::replace(&mut *sim.spend.lock().await, Spend::Staging) {
         return Err(Problem::new(StatusCode::CONFLICT, "a double spend is being staged already"));
     }
     // A task of its own, so that a page that is closed leaves nothing half done.
     tokio::spawn(async move {
         let outcome = match sim.stage(cheat).await {
-            Ok(branches) => Spend::Staged(Box::new(branches)),
+            Ok(staged) => staged,
             Err(error) => Spend::Failed(format!("{error:#}")),
         };
         *sim.spend.lock().await = outcome;
@@ -125,6 +130,12 @@ async fn double_spend(State(sim): State<Arc<Sim>>) -> Result<StatusCode, Problem
 }
 
 impl Sim {
+    /// The first phone of the last cheat. The story has exposed the first cheat, whose payments would fool nobody.
+    fn cheat(&self) -> Option<usize> {
+        let last_phone = self.mesh.plan.all(|node| node.role == Role::Cheat).pop()?;
+        self.mesh.plan.twin(last_phone)
+    }
+
     async fn switch(&self, links: impl IntoIterator<Item = usize>, cut: bool) {
         let cuts = &mut *self.cuts.lock().await;
         for link in links {
@@ -143,15 +154,16 @@ impl Sim {
         *is_slow = slow;
     }
 
-    async fn stage(&self, cheat: usize) -> anyhow::Result<[Branch; 2]> {
+    async fn stage(&self, cheat: usize) -> anyhow::Result<Spend> {
         let plan = &self.mesh.plan;
         self.switch(0..plan.links.len(), false).await;
         self.slow_down(false).await;
         self.mesh.heal_all()?;
         self.mesh.fund(cheat).await?;
+        let was_known = self.mesh.account(cheat, cheat).await.is_some_and(|account| account.forked);
         let valleys = |link: usize| plan.links[link].ends.map(|node| plan.nodes[node].valley);
         self.switch((0..plan.links.len()).filter(|&link| valleys(link)[0] != valleys(link)[1]), true).await;
         self.slow_down(true).await;
-        self.mesh.double_spend(cheat).await
+        Ok(Spend::Staged { branches: Box::new(self.mesh.double_spend(cheat).await?), was_known })
     }
 }

@@ -20,6 +20,8 @@ pub struct View {
     links: Vec<Link>,
     /// Whether every link has an extra delay.
     slow: bool,
+    /// The node whose owner the next double spend is staged for.
+    cheat: Option<usize>,
     spend: SpendView,
 }
 
@@ -28,6 +30,8 @@ struct Node {
     name: String,
     /// What the story calls its owner.
     person: Option<&'static str>,
+    /// Its owner's address, by which the wallets and the console know that person.
+    address: Option<String>,
     /// `ledger`, `gateway`, `phone` or `cheat`.
     #[schema(value_type = String)]
     role: Role,
@@ -70,7 +74,7 @@ struct Link {
 enum SpendView {
     None,
     Staging,
-    Staged { payments: Vec<Payment> },
+    Staged { payments: Vec<Payment>, was_known: bool },
     Failed { why: String },
 }
 
@@ -87,7 +91,7 @@ struct Payment {
 pub async fn look(State(sim): State<Arc<Sim>>) -> Json<View> {
     let (mesh, spend) = (&sim.mesh, sim.spend.lock().await.clone());
     mesh.notice_deaths();
-    let branches = if let Spend::Staged(branches) = &spend { branches.to_vec() } else { Vec::new() };
+    let branches = if let Spend::Staged { branches, .. } = &spend { branches.to_vec() } else { Vec::new() };
     let nodes = mesh.ask_each(mesh.plan.all(|_| true), |mesh, node| describe(mesh, node, branches.clone())).await;
     let links = mesh.plan.links.iter().enumerate().map(|(link, planned)| Link {
         ends: planned.ends,
@@ -98,11 +102,13 @@ pub async fn look(State(sim): State<Arc<Sim>>) -> Json<View> {
     let spend = match spend {
         Spend::None => SpendView::None,
         Spend::Staging => SpendView::Staging,
-        Spend::Staged(branches) => SpendView::Staged { payments: branches.map(payment).into() },
+        Spend::Staged { branches, was_known } => {
+            SpendView::Staged { payments: branches.map(payment).into(), was_known }
+        }
         Spend::Failed(why) => SpendView::Failed { why },
     };
     let slow = *sim.is_slow.lock().await;
-    Json(View { nodes: nodes.into_values().collect(), links: links.collect(), slow, spend })
+    Json(View { nodes: nodes.into_values().collect(), links: links.collect(), slow, cheat: sim.cheat(), spend })
 }
 
 async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {
@@ -110,6 +116,7 @@ async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {
     Node {
         name: planned.name.clone(),
         person: mesh.plan.person(node),
+        address: planned.account.map(|_| mesh.address(node).to_owned()),
         role: planned.role,
         light: planned.light,
         valley: planned.valley,

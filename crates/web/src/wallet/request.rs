@@ -19,11 +19,13 @@ use super::Wallet;
 pub(super) struct Asking {
     /// In cents. Without it, the payer says how much.
     amount: Option<u64>,
+    /// The key of `PUT /v1/requests/{key}`. Without it, the code names no request.
+    key: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Code {
-    /// `kestrel:ADDRESS?amount=CENTS`.
+    /// `kestrel:ADDRESS?amount=CENTS&request=NAME`.
     text: String,
     /// The QR code's width in modules, without a margin.
     size: usize,
@@ -40,8 +42,9 @@ pub(super) async fn make(
     State(wallet): State<Arc<Wallet>>,
     Query(asking): Query<Asking>,
 ) -> Result<Json<Code>, Problem> {
-    let text = wallet.phone.request(asking.amount.map(Amount::try_from).transpose()?).to_string();
-    let code = QrCode::new(&text).expect("a hundred characters fit a QR code");
+    let key = asking.key.as_deref().map(str::as_bytes);
+    let text = wallet.phone.request(key, asking.amount.map(Amount::try_from).transpose()?).to_string();
+    let code = QrCode::new(&text).expect("a request fits a QR code");
     let (size, mut path) = (code.width(), String::new());
     for (module, _) in code.to_colors().into_iter().enumerate().filter(|(_, colour)| *colour == Color::Dark) {
         _ = write!(path, "M{} {}h1v1h-1z", module % size, module / size);
@@ -59,6 +62,10 @@ pub(super) struct Asked {
     to: String,
     /// In cents.
     amount: Option<u64>,
+    /// The request's name, for the order that pays it.
+    request: Option<String>,
+    /// Whether the payee is this wallet's owner.
+    is_own: bool,
     /// Whether the payee is known to be enrolled. If not, money that is paid to her may reach nobody.
     payee_checked: bool,
     /// Whether the wallet is still asking. Until that ends, an order to pay her gets 503.
@@ -74,7 +81,14 @@ pub(super) struct Asked {
     (status = 503, description = "The payee is not known, and this node, or the one that it has asked, is behind"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
-    let Request { to, amount } = body.text.parse()?;
+    let Request { to, amount, name } = body.text.parse()?;
     let PayeeCheck { is_enrolled: payee_checked, is_asking: checking_payee } = wallet.phone.check_payee(to).await?;
-    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents), payee_checked, checking_payee }))
+    Ok(Json(Asked {
+        to: to.to_string(),
+        amount: amount.map(Amount::cents),
+        request: name.map(|name| name.to_string()),
+        is_own: to == wallet.phone.address(),
+        payee_checked,
+        checking_payee,
+    }))
 }

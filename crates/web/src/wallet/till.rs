@@ -1,9 +1,10 @@
-//! A request that is open at the stall, and the payment that answers it.
+//! A request that is open at the stall, and the payments that answer it.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use kestrel_lattice::Amount;
 use kestrel_node::api::Problem;
 use kestrel_phone::OpenRequest;
 use serde::{Deserialize, Serialize};
@@ -14,9 +15,8 @@ use super::Wallet;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Opening {
-    /// List the latest payments from before it was opened too.
-    #[serde(default)]
-    with_earlier: bool,
+    /// The cents that are asked for. Without it, any one payment answers the request.
+    amount: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -26,19 +26,23 @@ pub struct Answer {
     id: String,
 }
 
-/// Open a request under a random key of your own, unless it is open, and list the payments that have come since
+/// Open a request under a random key of your own, unless it is open, and say how far it has been paid
+///
+/// Then show the code of `GET /v1/request` with the same key. A new payment that names it counts by itself.
 #[utoipa::path(put, path = "/v1/requests/{key}", operation_id = "open_request", params(Opening), responses(
     (status = 200, description = "It is open", body = OpenRequest),
+    (status = 422, description = "That is no amount"),
 ))]
 pub async fn open(
     State(wallet): State<Arc<Wallet>>,
     Path(key): Path<String>,
     Query(opening): Query<Opening>,
 ) -> Result<Json<OpenRequest>, Problem> {
-    Ok(Json(wallet.phone.open_request(key.as_bytes(), opening.with_earlier).await?))
+    let amount = opening.amount.map(Amount::try_from).transpose()?;
+    Ok(Json(wallet.phone.open_request(key.as_bytes(), amount).await?))
 }
 
-/// Take a payment as the answer to a request, so that it answers no other
+/// Count a payment towards a request that it does not name, so that it answers no other
 #[utoipa::path(put, path = "/v1/requests/{key}/answer", operation_id = "answer_request", responses(
     (status = 200, description = "It is this request's", body = Answer),
     (status = 409, description = "It is not among the request's new arrivals"),

@@ -1,0 +1,143 @@
+//! The notes of the owner's payments, and the request that each payment to the owner has answered.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use kestrel_lattice::{Address, BlockId};
+use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
+use kestrel_wallet::note::{RequestName, SignedNote};
+use serde::{Deserialize, Serialize};
+
+/// When it has more than the first number of entries, it keeps the second.
+const MOST_ENTRIES: usize = 1280;
+const KEPT_ENTRIES: usize = 1024;
+
+/// What the payer's device has yet to do about a note.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Delivery {
+    /// Nothing: the payee has it.
+    #[default]
+    Done,
+    /// Send it, across relays if need be.
+    Trying,
+    /// No relay has found the payee. Send it if the two devices ever link.
+    OnContact,
+}
+
+/// All that is kept about one payment. In the log, a later entry for a payment replaces an earlier one.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// Orders the entries by age.
+    serial: u64,
+    pub signed: Option<Box<SignedNote>>,
+    pub delivery: Delivery,
+    pub answered: Option<RequestName>,
+}
+
+pub(super) struct NoteBook<F> {
+    file_name: String,
+    /// A device that has never had a note has no file for them.
+    log: Option<RecordLog<F>>,
+    entries: BTreeMap<BlockId, Entry>,
+    next_serial: u64,
+    unwritten: Vec<BlockId>,
+}
+
+impl<F: File> NoteBook<F> {
+    pub fn open(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
+        let file_name = format!("notes-{owner}.log");
+        let (mut log, mut entries) = (None, BTreeMap::<BlockId, Entry>::new());
+        if disk.names()?.contains(&file_name) {
+            let (mut opened, records) = RecordLog::open::<(BlockId, Entry)>(disk, file_name.clone())?;
+            // The last run may have stopped between writing a note and syncing it.
+            opened.sync()?;
+            entries.extend(records);
+            log = Some(opened);
+        }
+        let next_serial = entries.values().map(|entry| entry.serial + 1).max().unwrap_or(0);
+        Ok(Self { file_name, log, entries, next_serial, unwritten: Vec::new() })
+    }
+
+    pub fn get(&self, send: &BlockId) -> Option<&Entry> {
+        self.entries.get(send)
+    }
+
+    pub fn note(&self, send: &BlockId) -> Option<&SignedNote> {
+        self.get(send)?.signed.as_deref()
+    }
+
+    /// The payments whose entries pass a test. One payer's are in their order.
+    pub fn sends_where(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<BlockId> {
+        self.entries.iter().filter(|(_, entry)| is_wanted(entry)).map(|(send, _)| *send).collect()
+    }
+
+    /// The entry of a payment, to be changed. The next [`NoteBook::commit`] writes it.
+    pub fn edit(&mut self, send: BlockId) -> &mut Entry {
+        if !self.unwritten.contains(&send) {
+            self.unwritten.push(send);
+        }
+        self.next_serial += 1;
+        self.entries.entry(send).or_insert(Entry { serial: self.next_serial, ..Entry::default() })
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.unwritten.is_empty()
+    }
+
+    /// Makes every change durable. Those that a full disk has no room for wait for the next call. After an error the
+    /// device must stop. `is_held` says whether the wallet has a payment.
+    pub fn commit(&mut self, disk: &mut impl Disk<File = F>, is_held: impl Fn(&BlockId) -> bool) -> io::Result<()> {
+        if self.is_durable() {
+            return Ok(());
+        }
+        let is_overfull = self.entries.len() > MOST_ENTRIES;
+        if is_overfull {
+            self.trim(is_held);
+        }
+        if self.log.is_none() {
+            self.log = RecordLog::open::<(BlockId, Entry)>(disk, self.file_name.clone()).ok().map(|(log, _)| log);
+        }
+        let Some(log) = &mut self.log else { return Ok(()) };
+        let changed = Vec::from_iter(self.unwritten.iter().filter_map(|send| self.entries.get_key_value(send)));
+        if log.append(&changed).is_ok() {
+            log.sync()?;
+            self.unwritten.clear();
+        }
+        if is_overfull && let Err(ReplaceError::Fatal(error)) = log.replace(disk, &Vec::from_iter(&self.entries)) {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Anybody can sign notes for invented sends, so those go first. Then the oldest do.
+    fn trim(&mut self, is_held: impl Fn(&BlockId) -> bool) {
+        let mut ranked = Vec::from_iter(self.entries.iter().map(|(send, entry)| (is_held(send), entry.serial, *send)));
+        ranked.sort_unstable();
+        for (_, _, send) in &ranked[..ranked.len() - KEPT_ENTRIES] {
+            self.entries.remove(send);
+        }
+        self.unwritten.retain(|send| self.entries.contains_key(send));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::Hash;
+    use kestrel_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn entries_for_invented_sends_push_out_no_real_one() {
+        let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
+        let send = |seq| BlockId { account: owner, seq, hash: Hash::default() };
+        let mut book = NoteBook::open(&mut disk, &owner).unwrap();
+        for seq in 0..3000 {
+            book.edit(send(seq));
+            book.commit(&mut disk, |send| send.seq < 10).unwrap();
+        }
+        let book = NoteBook::open(&mut disk, &owner).unwrap();
+        assert!(book.entries.len() <= MOST_ENTRIES);
+        assert!((0..10).chain([2999]).all(|seq| book.get(&send(seq)).is_some()));
+    }
+}

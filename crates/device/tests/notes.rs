@@ -1,0 +1,162 @@
+//! A payment's note reaches its payee, and says only what its payer signed.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_device::{Message, NoteMessage};
+use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const STALL: usize = 3;
+
+fn pay_with_note(mesh: &mut Mesh) -> Note {
+    let send = mesh.pay(PAYER, STALL, 500);
+    let (request, words) = (Some(RequestName::of_key(b"first")), "أرز, 2 kg".to_owned().try_into().unwrap());
+    let note = Note { send, payee: mesh.address(STALL), request, time: 60_007, words };
+    mesh[PAYER].send_note(note.clone());
+    note
+}
+
+fn has_arrived(mesh: &mut Mesh, note: &Note) -> bool {
+    mesh[STALL].note(&note.send) == Some(note)
+}
+
+/// Counts the notes and receipts that cross any link from now on.
+fn count_messages(mesh: &mut Mesh) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    mesh.meddle(move |_, to, message| {
+        if matches!(message, Message::Note(_)) {
+            assert_ne!(to, LEDGER);
+            counter.set(counter.get() + 1);
+        }
+        vec![message]
+    });
+    count
+}
+
+#[test]
+fn note_for_a_payee_in_range_costs_two_messages_and_outlasts_power_cuts() {
+    for kinds in ["LGll", "LGlF", "LGFl", "LGFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+        mesh.wait(2);
+        let messages = count_messages(&mut mesh);
+        let note = pay_with_note(&mut mesh);
+        mesh.wait(2);
+        for node in [PAYER, STALL] {
+            mesh.cut_power(node);
+            assert_eq!(mesh[node].note(&note.send), Some(&note), "{kinds}");
+        }
+        mesh.chain(&[GATEWAY, PAYER, STALL]);
+        mesh.wait(10);
+        assert_eq!(messages.get(), 2, "{kinds}");
+    }
+}
+
+#[test]
+fn note_crosses_eight_relays_which_keep_nothing() {
+    let mut mesh = Mesh::new("LGlllFllFll");
+    mesh.chain(&[PAYER, 4, 5, 6, GATEWAY, 7, 8, 9, 10, STALL]);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(5);
+    let messages = count_messages(&mut mesh);
+    let note = pay_with_note(&mut mesh);
+    mesh.within(4, |mesh| has_arrived(mesh, &note));
+    mesh.wait(5);
+    let until_receipt = messages.get();
+    mesh.wait(30);
+    assert_eq!(messages.get(), until_receipt);
+    assert!((4..=10).all(|relay| mesh[relay].note(&note.send).is_none()));
+}
+
+#[test]
+fn note_crosses_a_relay_after_both_ends_restart_and_the_payee_changes_role() {
+    let mut mesh = Mesh::new("LGFl");
+    mesh.join(PAYER, GATEWAY);
+    let note = pay_with_note(&mut mesh);
+    mesh.wait(2);
+    mesh.cut_power(PAYER);
+    mesh.join(PAYER, GATEWAY);
+    mesh.wait(5);
+    mesh.change_role(STALL);
+    mesh.join(GATEWAY, STALL);
+    mesh.within(10, |mesh| has_arrived(mesh, &note));
+}
+
+#[test]
+fn note_for_an_absent_payee_stops_flooding_and_goes_when_the_two_meet() {
+    let mut mesh = Mesh::new("LGFlll");
+    mesh.chain(&[PAYER, GATEWAY, 4, 5, GATEWAY]);
+    let messages = count_messages(&mut mesh);
+    let note = pay_with_note(&mut mesh);
+    mesh.wait(400);
+    let flooded = messages.get();
+    assert!(flooded <= 12 * 5, "{flooded} messages for twelve tries on four links");
+    mesh.cut_power(PAYER);
+    mesh.join(PAYER, GATEWAY);
+    mesh.wait(70);
+    assert_eq!(messages.get(), flooded);
+    mesh.join(PAYER, STALL);
+    mesh.within(1, |mesh| has_arrived(mesh, &note));
+}
+
+#[test]
+fn relay_can_neither_alter_a_note_nor_end_its_delivery() {
+    let mut mesh = Mesh::new("LGFl");
+    mesh.chain(&[PAYER, GATEWAY, STALL]);
+    let (network, liar) = (mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone());
+    mesh.meddle(move |from, _, message| match message {
+        Message::Note(NoteMessage::Note { mut signed, .. }) if from == GATEWAY => {
+            signed.note.request = Some(RequestName::of_key(b"second"));
+            let signed_again = Box::new(SignedNote::sign(&network, &liar, signed.note.clone()));
+            [signed, signed_again].map(|signed| Message::Note(NoteMessage::Note { relays_left: 0, signed })).into()
+        }
+        message => vec![message],
+    });
+    let note = pay_with_note(&mut mesh);
+    mesh.throughout(5, |mesh| mesh[STALL].note(&note.send).is_none());
+
+    let receipt = NoteMessage::Receipt(Box::new(NoteReceipt::sign(&mesh.town.keys[GATEWAY], note.send)));
+    show(&mut mesh, GATEWAY, PAYER, receipt);
+    mesh.stop_meddling();
+    mesh.within(10, |mesh| has_arrived(mesh, &note));
+}
+
+#[test]
+fn new_note_for_an_old_send_answers_no_new_request() {
+    for kinds in ["LGFl", "LGFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[GATEWAY, PAYER, STALL]);
+        mesh.wait(2);
+        let [first, second] = [&b"first"[..], b"second"].map(RequestName::of_key);
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(first);
+        let (note, without_note) = (pay_with_note(&mut mesh), mesh.pay(PAYER, STALL, 500));
+        mesh.within(10, |mesh| mesh.is_claimed(STALL, &note.send) && mesh.is_claimed(STALL, &without_note));
+        while !mesh[STALL].review_history() {}
+        assert!(mesh[STALL].answer_request(first, &note.send));
+
+        mesh[STALL].open_request(second);
+        for send in [note.send, without_note] {
+            let again = Note { send, request: Some(second), ..note.clone() };
+            let signed = Box::new(SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[PAYER], again));
+            show(&mut mesh, PAYER, STALL, NoteMessage::Note { relays_left: 0, signed });
+            assert!(mesh[STALL].note(&send).is_some() && !mesh[STALL].answer_request(second, &send), "{kinds}");
+        }
+        assert!(has_arrived(&mut mesh, &note));
+        mesh.wait(1);
+        mesh.cut_power(STALL);
+        assert_eq!(mesh[STALL].answers_to(first), [note.send]);
+    }
+}
+
+fn show(mesh: &mut Mesh, from: usize, to: usize, message: NoteMessage) {
+    let (peer, key, now) = (kestrel_sync::Peer(1 << 20), mesh.town.keys[from].public(), mesh.uptime(to));
+    mesh[to].link_up(peer, key);
+    mesh[to].receive(peer, &Message::Note(message).encode(), now);
+    mesh[to].link_down(peer);
+}

@@ -1,0 +1,39 @@
+# Payment notes
+
+**The problem.** A send named no request, so the till took the first new payment of the right amount, and used three comparisons of clocks to doubt it.
+A walk through the pages at 4dd88e3a showed the cost. A reload after 20 minutes turned a final sale Risky, and so did a payer's wrong clock. A price paid in two parts
+was "Not paid yet". A second customer's payment of the same code was never shown. All of these rules were in JavaScript, so an app would have had to write them again.
+
+**The decision.** The code names its request, and the payer signs a note that binds the send to that name. The till is in `phone/src/calls/till.rs`, and reads no clock.
+
+## How a note travels
+Sizes are worked out from the format: a note is about 310 bytes and its words, and a receipt about 260. Each has its signer's 128-byte key, so that a relay which knows neither party can check it.
+Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| The name inside the send | Eight bytes that cannot be compressed, in every bundle and archive for good. That would about double a payment's share of a road. |
+| Inside `Keep` | It reaches only a payee that is the payer's witness. A phone dials three neighbours, so two that stand side by side often have no link. |
+| Beside the payment's evidence | It needs storage on every full node, and a change to gossip, queries, reports and offers. |
+| A message of its own, flooded only if the payee is no neighbour | Chosen. In range it costs 2 messages. It crosses 8 relays within 4 s of virtual time. For an absent payee it is flooded 12 times, and never again. |
+
+The flood's cost in a large, busy village has not been measured. It reaches the first few links of a road too. If that matters, flood a short search for the payee,
+and send the note along the path that answers. That would also show the words to fewer phones.
+
+## What a note does not prove
+A cheat can sign a new note for an old send. So the device's test of newness stays (`device/src/requests.rs`), and so does `maybe-claimed`. The first note for a send stands, and the request that a
+payment has answered is on disk. An honest payment that comes while the stall restarts still cannot be told from a replay, and is only pointed out.
+
+Deleting the clocks has one cost. On an old disk, with the browser's storage lost too and nobody in reach who has the receive, a cheat's replay used to need a date that fitted. It now needs a new note instead.
+An honest old payment that comes back no longer answers anything, which was the expected failure in `lost-records.test.js`.
+
+## Payments with no note
+A customer may pay from her list of past payees. Counting such a payment by itself, if it is new and the amount fits, would save the stall two taps. But with no clock, somebody else's payment from yesterday
+that has only now arrived would get "Hand it over". So it is pointed out, and the stall counts it once she has seen its mark on the customer's phone.
+The browser tests that expected a green answer for a payment to a bare address now pay the code. Their assertions are unchanged.
+
+## Smaller choices
+- The browser still remembers what it has shown. That decides only which pointers are hidden, and when a sale is labelled as an earlier one.
+- A final payment that is `maybe-claimed` and already in the balance is shown as "Received earlier", with no advice. The API's advice stays `risky`, since a program may use it to hand over goods.
+- The page now refuses an order above the balance before Pay. One test used such an order to get a refusal from the node, and now raises the amount on its way there.
+- The story has a second cheat, who stays honest until a visitor stages a double spend. The first is known by then, and fooled nobody.
