@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, SecretKey};
 use kestrel_node::files::{self, KeyFile};
-use kestrel_node::{api, unused_key};
+use kestrel_node::{api, limit_copy, unused_key};
 use kestrel_wallet::{Identity, keystore};
 
 use crate::spinner::busy;
@@ -241,9 +241,11 @@ fn restore(Restore { new, network, peer, wait }: &Restore) -> Result<()> {
         Some(voucher.with_context(|| format!("no peer that knows {address} answered: try another, or a kiosk"))?)
     };
     new.write(&Identity { key, enrolment })?;
+    limit_copy::mark_unknown(&new.file.key)?;
     eprintln!(
         "Restored. Its node signs nothing until it has caught up. Never use the old phone again: the two would fork."
     );
+    eprintln!("Your limit is now 0.00, so only final payments are accepted. Set it again on the wallet's page.");
     eprintln!("The phrase has no certificates. A certified node or a registrar needs `kestrel key accept` again.");
     Ok(())
 }

@@ -186,3 +186,10 @@ mod in_hex {
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(D::Error::custom("a key in it is malformed"))
     }
 }
+
+/// The name of a key file with a suffix added. Symbolic links are followed, so that every path to one key gives one name.
+pub(crate) fn beside_key(key_file: &Path, suffix: &str) -> Result<PathBuf, BadFile> {
+    let mut name = at(key_file, || key_file.canonicalize())?.into_os_string();
+    name.push(suffix);
+    Ok(name.into())
+}

@@ -8,7 +8,7 @@
 //! inode and change time, and does not count beside a file that was copied, renamed or restored from a backup.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{fs, io};
 
 use crate::files::{self, BadFile};
@@ -18,7 +18,7 @@ const MARKER_START: &str = "inode ";
 
 /// Records that the key in this file has never run a node.
 pub fn mark(key_file: &Path) -> Result<(), BadFile> {
-    let marker = marker_of(key_file)?;
+    let marker = files::beside_key(key_file, ".unused")?;
     if fs::read(&marker).is_ok_and(|other| !other.starts_with(MARKER_START.as_bytes())) {
         return Ok(());
     }
@@ -29,7 +29,7 @@ pub fn mark(key_file: &Path) -> Result<(), BadFile> {
 ///
 /// A marker that cannot be removed is an error, since it would count at a later start.
 pub fn take(key_file: &Path) -> Result<bool, BadFile> {
-    let marker = marker_of(key_file)?;
+    let marker = files::beside_key(key_file, ".unused")?;
     files::at(&marker, || {
         let recorded = match fs::read(&marker) {
             Ok(recorded) if recorded.starts_with(MARKER_START.as_bytes()) => recorded,
@@ -48,13 +48,6 @@ pub fn take(key_file: &Path) -> Result<bool, BadFile> {
     })
 }
 
-/// Symbolic links are followed, so that every path to one key file leads to one marker.
-fn marker_of(key_file: &Path) -> Result<PathBuf, BadFile> {
-    let mut name = files::at(key_file, || key_file.canonicalize())?.into_os_string();
-    name.push(".unused");
-    Ok(name.into())
-}
-
 fn fingerprint(key_file: &Path) -> io::Result<String> {
     let metadata = fs::metadata(key_file)?;
     Ok(format!("{MARKER_START}{}, changed at {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
@@ -62,6 +55,8 @@ fn fingerprint(key_file: &Path) -> io::Result<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
     use super::*;
 
     fn marked_key(folder: &Path) -> PathBuf {

@@ -31,6 +31,7 @@ pub use calls::Phone;
 pub use calls::account::Account;
 pub use calls::changes::{Change, Changes};
 pub use calls::history::{HistoryFilter, HistoryPage};
+pub use calls::limit::mark_limit_unknown;
 pub use calls::overrule::LastKnownPayment;
 pub use calls::pay::{Order, Payment, hash_of_key, minute};
 pub use calls::payee::{PayeeCheck, PaymentToPayee, PaymentsToPayee};

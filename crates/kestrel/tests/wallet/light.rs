@@ -402,3 +402,34 @@ fn a_client_is_told_when_the_payer_of_an_old_final_payment_forks() {
     let forked = json!({ "id": old["id"], "stage": "final", "payer_forked": true });
     PATIENCE.until(|| told.try_iter().any(|event| has(&event, &forked)));
 }
+
+#[test]
+fn no_lost_or_old_folder_and_no_restore_from_the_phrase_raises_the_limit() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n", "");
+    let _mainland = village.settle();
+    let dir = village.town.dir.path().to_owned();
+    let set_limit = |node: &Node, cents: u64| {
+        let headers = format!("{}Content-Type: application/json\r\n", node.token().unwrap());
+        let answer = node.request("PUT /v1/wallet/limit", &headers, &json!({ "limit": cents }).to_string());
+        assert_eq!(answer.unwrap().0, 200);
+    };
+    let stall = village.light("stall", 2, &["net/all"]);
+    assert_eq!(get(&stall, "wallet")["limit"], 10_000);
+    set_limit(&stall, 5000);
+    drop(stall);
+    copy(&dir.join("stall"), &dir.join("backup"));
+    set_limit(&village.light("stall", 2, &["net/all"]), 300);
+    for folder in ["backup", "empty"] {
+        assert_eq!(get(&village.light(folder, 2, &["net/all"]), "wallet")["limit"], 300, "{folder}");
+    }
+
+    let restore =
+        format!("key restore --network net/network.json --key found.key --peer {}", village.address("net/all"));
+    let restored = village.town.feed(&restore, &village.town.run("key phrase --key net/keys/2.key"));
+    assert!(restored.status.success(), "{restored:?}");
+    for limit in [0, 700] {
+        let found = village.start("found", "node --light --key found.key", &["net/all"]);
+        assert_eq!(get(&found, "wallet")["limit"], limit);
+        set_limit(&found, 700);
+    }
+}

@@ -17,7 +17,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::files::{self, BadFile};
-use crate::{Device, api, unused_key};
+use crate::{Device, api, limit_copy, unused_key};
 
 /// How to run a node.
 #[derive(Clone)]
@@ -97,8 +97,9 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
+        let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
         let mut recovered =
-            Recovered::open(Config { certificate, light, sizes, ..Config::new(network, identity, data) })?;
+            Recovered::open(Config { certificate, limit_copy, light, sizes, ..Config::new(network, identity, data) })?;
         check(recovered.device()).map_err(Error::Refused)?;
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");

@@ -1,7 +1,10 @@
 //! How much the owner will risk on provisional money.
+//!
+//! A lost or old data folder must not raise that limit. So it has a copy outside the folder, and the lower of the two counts.
+//! Where neither can say what the limit was, it is 0 until the owner sets it again.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -23,21 +26,53 @@ pub struct Setting {
 /// That, and the file that keeps it: the limit, and then those ids.
 pub struct LimitFile {
     path: Mutex<PathBuf>,
+    /// Where its copy is kept up to date.
+    copy: Option<PathBuf>,
     current: watch::Sender<Arc<Setting>>,
 }
 
-impl LimitFile {
-    pub fn read(path: PathBuf) -> Self {
-        let parse = |text: String| {
-            let mut words = text.split_whitespace();
-            let cents = words.next()?.parse().ok()?;
-            // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
-            Some(Setting { cents, written_off: words.filter_map(|word| word.parse().ok()).collect() })
+impl Setting {
+    fn of(cents: u64) -> Self {
+        Self { cents, written_off: BTreeSet::new() }
+    }
+
+    /// None if there is no such file. A limit that cannot be read must not pass for a higher one, so that is 0.
+    fn read(path: &Path) -> Option<Self> {
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            text => text.unwrap_or_default(),
         };
-        // A limit that cannot be read must not pass for a higher one.
-        let otherwise = Setting { cents: if path.exists() { 0 } else { FIRST_LIMIT }, written_off: BTreeSet::new() };
-        let setting = fs::read_to_string(&path).ok().and_then(parse).unwrap_or(otherwise);
-        Self { path: Mutex::new(path), current: watch::Sender::new(Arc::new(setting)) }
+        let mut words = text.split_whitespace();
+        let Some(Ok(cents)) = words.next().map(str::parse) else { return Some(Self::of(0)) };
+        // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
+        Some(Self { cents, written_off: words.filter_map(|word| word.parse().ok()).collect() })
+    }
+}
+
+/// Records in a [`crate::Config::limit_copy`] that the owner's limit is unknown, as it is for a key that has just been restored
+/// from its phrase. She is then advised to accept only final payments until she sets one.
+pub fn mark_limit_unknown(copy: &Path) -> io::Result<()> {
+    atomic_file::replace(copy, 0o600, b"0")
+}
+
+impl LimitFile {
+    /// `has_lost_folder` says that the data folder began empty, though the key may have been used before.
+    pub fn read(path: PathBuf, copy: Option<PathBuf>, has_lost_folder: bool) -> Self {
+        // A copy that cannot be written may be out of date.
+        let copy = copy.filter(|copy| copy.parent().is_some_and(|folder| tempfile::tempfile_in(folder).is_ok()));
+        let setting = match (Setting::read(&path), copy.as_deref().and_then(Setting::read)) {
+            (Some(own), Some(copied)) => Setting { cents: own.cents.min(copied.cents), ..own },
+            (Some(only), None) | (None, Some(only)) => only,
+            (None, None) if has_lost_folder && copy.is_none() => {
+                // The next start will no longer know that the folder was lost.
+                if let Err(error) = mark_limit_unknown(&path) {
+                    tracing::error!("cannot record that the owner's limit is unknown: {error}");
+                }
+                Setting::of(0)
+            }
+            (None, None) => Setting::of(FIRST_LIMIT),
+        };
+        Self { path: Mutex::new(path), copy, current: watch::Sender::new(Arc::new(setting)) }
     }
 
     pub fn get(&self) -> Arc<Setting> {
@@ -50,6 +85,9 @@ impl LimitFile {
         let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
         let lines = Vec::from_iter([cents.to_string()].into_iter().chain(written_off.iter().map(BlockId::to_string)));
         atomic_file::replace(&path, 0o600, lines.join("\n").as_bytes())?;
+        if let Some(copy) = &self.copy {
+            atomic_file::replace(copy, 0o600, cents.to_string().as_bytes())?;
+        }
         self.current.send_replace(Arc::new(Setting { cents, written_off }));
         Ok(())
     }

@@ -11,7 +11,6 @@ pub mod request;
 pub mod standings;
 pub mod till;
 
-use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use kestrel_device::Device;
@@ -36,15 +35,8 @@ pub struct Phone {
 }
 
 impl Phone {
-    pub(crate) fn new(handle: Handle, clock: Arc<dyn Clock>, data: &Path, owner: Address) -> Self {
-        Self {
-            owner,
-            handle,
-            clock,
-            run: rand::random(),
-            limit: Arc::new(LimitFile::read(data.join(format!("limit-{owner}")))),
-            advice: Arc::default(),
-        }
+    pub(crate) fn new(handle: Handle, clock: Arc<dyn Clock>, limit: LimitFile, owner: Address) -> Self {
+        Self { owner, handle, clock, run: rand::random(), limit: Arc::new(limit), advice: Arc::default() }
     }
 
     /// The owner's address.

@@ -48,6 +48,7 @@ function balanceOf({ money: has, last_known_balance: last, limit }) {
     h("div.parts", {}, part("final", has.final), part("provisional", has.provisional)),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
     has.at_risk > 0 && gauge(has, limit),
+    limit === 0 && [note("plain", "warning", t("limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
   ];
 }
 

@@ -97,6 +97,7 @@ limit = Your limit
 limit-is = Your limit: { $limit }
 limit-means = Provisional money can be lost if a payer cheats. Above your limit, Kestrel warns you.
 limit-lost = You lost { $lost } to rejected payments, and that counts against your limit. Saving clears the part that is final.
+limit-zero = Every payment to you is risky until it is final, because your limit is zero. A restored wallet starts that way.
 limit-asks = Most provisional money to hold
 
 ## Whether to hand over the goods
