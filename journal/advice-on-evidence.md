@@ -50,7 +50,7 @@ what it could take now gives `delayed`, which is never accepted. `pending` could
 | `provisional_money_that_the_kiosk_has_not_judged…` | Honest money must fail. | It is unchecked. | `provisional_money_that_was_spent_at_the_kiosk…` really spends the source, holds its rival back, and is never accepted. |
 | `a_walker_who_has_brought_a_bare_root…` | Honest money must be outdated, and later claimed. | It is unchecked, and the next trip renews its proof. | Two tests in `proof_age.rs` refuse old proofs of money that is really spent. |
 | Nine tests of a node that lacks the payment or awaits a backlog, in `advice.rs` and `cut_off_stall.rs` | `failed`, or `pending` before that | `delayed`, at the same times | Neither is ever accepted or claimed. |
-| `a_doubtful_payment_ends_as_lost…` | Any restored wallet doubted a new payment. | The log is made to look like an earlier build's. | Its assertions are the same. |
+| `a_doubtful_payment_ends_as_lost…`, `a_payment_that_may_have_been_claimed_before…until_her_leaf_lists_it` | Any restored wallet doubted a new payment. | The log is made to look like an earlier build's. | Their assertions are the same. `restored_stall.rs` shows a stall a payment that it really has claimed. |
 
 ## Two seeds of the simulation
 Seeds 1593345570187 and 1568331010981 failed at 4dd88e3a. Both were the checker's mistakes, with one cause: it first looked at a stand-in when that began to serve.

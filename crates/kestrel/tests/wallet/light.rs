@@ -324,9 +324,16 @@ fn a_payment_that_may_have_been_claimed_before_is_not_accepted_until_her_leaf_li
     let stall = village.light("stall", 2, &["net/all"]);
     wait(&stall, "wallet", json!({ "may_sign": true, "money": { "balance": 70, "final": 70 } }));
     drop(gateway);
-    wait(&stall, "wallet", json!({ "light": { "full_node_in_reach": false } }));
+    drop(stall);
 
-    let payer = village.light("payer", 1, &["stall"]);
+    // The log of an earlier build does not say how far along each payer's chain her old claims reach.
+    {
+        let (mut folder, name) = (village.folder("stall"), format!("light-{}.log", village.account(2)));
+        let (mut log, mut records) = RecordLog::open::<Record>(&mut folder, name).unwrap();
+        records.retain(|record| !matches!(record, Record::TracksOldClaims | Record::OldClaims(_)));
+        log.replace(&mut folder, &records).unwrap();
+    }
+    let (stall, payer) = (village.light("stall", 2, &["net/all"]), village.light("payer", 1, &["stall"]));
     let paid = pay(&payer, &village.account(2), 900);
     wait_and_watch(&stall, &paid, json!({ "advice": "risky", "check": "maybe-claimed", "moved": 900 }), never_accept);
     wait(&stall, "wallet", json!({ "money": { "balance": 70, "at_risk": 0 } }));
