@@ -17,7 +17,9 @@ Only the last option was built.
 | Beside the payment's evidence | It needs storage on every full node, and a change to gossip, queries, reports and offers. |
 | A message of its own, flooded only if the payee is no neighbour | Chosen. In range it costs 2 messages. It crosses 8 relays within 4 s of virtual time. For an absent payee it is flooded 12 times, and never again. |
 
-The flood's cost in a large, busy village has not been measured. It reaches the first few links of a road too. If that matters, flood a short search for the payee,
+In a village of 24 wallets and 50 links, all sent a note at once to a payee four relays away. Every note arrived within 2 s of virtual time, and cost 115 messages and 34 KB, which is 680 bytes a link.
+We had guessed at most 100 messages, forgetting that the first flood stops after three relays, so that such a payee takes two. A larger village has not been measured.
+The flood reaches the first few links of a road too. If that matters, flood a short search for the payee,
 and send the note along the path that answers. That would also show the words to fewer phones.
 
 ## What a note does not prove

@@ -105,6 +105,38 @@ fn note_for_an_absent_payee_stops_flooding_and_goes_when_the_two_meet() {
 }
 
 #[test]
+fn every_note_arrives_when_a_whole_village_pays_across_relays_at_once() {
+    const WALLETS: usize = 24;
+    let wallet = |index: usize| 2 + index % WALLETS;
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(WALLETS)));
+    mesh.chain(&[LEDGER, GATEWAY, wallet(0)]);
+    for index in 0..WALLETS {
+        mesh.chain(&[wallet(index + 1), wallet(index), wallet(index + 3)]);
+    }
+    mesh.wait(5);
+    let mut notes = Vec::new();
+    for index in 0..WALLETS {
+        let (payer, payee) = (wallet(index), wallet(index + 11));
+        let (send, request) = (mesh.pay(payer, payee, 100), Some(RequestName::of_key(b"rice")));
+        notes.push((
+            payer,
+            payee,
+            Note { send, payee: mesh.address(payee), request, time: 1, words: Default::default() },
+        ));
+    }
+    let messages = count_messages(&mut mesh);
+    for (payer, _, note) in &notes {
+        mesh[*payer].send_note(note.clone());
+    }
+    mesh.within(2, |mesh| notes.iter().all(|(_, payee, note)| mesh[*payee].note(&note.send) == Some(note)));
+    mesh.wait(10);
+    let bytes: u64 = (1..WALLETS + 2).filter_map(|node| mesh[node].heard().get("notes").copied()).sum();
+    println!("{} messages and {bytes} bytes for {WALLETS} notes", messages.get());
+    // Each payee is four relays away, so it takes the second flood. A flood crosses a link at most once each way.
+    assert!(messages.get() <= WALLETS * 2 * 2 * mesh.links().len());
+}
+
+#[test]
 fn relay_can_neither_alter_a_note_nor_end_its_delivery() {
     let mut mesh = Mesh::new("LGFl");
     mesh.chain(&[PAYER, GATEWAY, STALL]);
