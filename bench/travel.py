@@ -4,9 +4,11 @@
     travel.py KESTREL [--seed N] [--steps N] [--stay-home] [--faults none|restart|old|empty]
 
 Each step is eight hours: travellers move, and then everybody may pay somebody in range. It counts what each payee
-was told, and after the roads reopen checks that every saved payment is final and whole.
+was told, and after the roads reopen checks that every saved payment is final, and is whole or repaid exactly once.
+`lost` lists the rejected sends, repaid or not. `unpaid` has those that are still owed by a payer who has money,
+`insolvent` the others that are owed, and `miscounted` the balances that differ from what the sales add up to.
 `--stay-home` is the control for travel, and `restart` that for disks.
-Exits 1 if a saved payment is lost, an honest owner is a cheat, or an honest payment was not accepted.
+Exits 1 if a payee is unpaid or overpaid, a solvent owner is flagged, or an honest payment was not accepted.
 """
 
 import argparse
@@ -140,17 +142,29 @@ def main(args: argparse.Namespace) -> bool:
         time.sleep(15)
         stuck, lost, differs = poll(unsettled, lambda found: not found, 300), [], []
         settled_s = round(time.monotonic() - began)
+        accounts = {name: ledger.call(f"accounts/{nodes[name].address}") for name in where}
+        debts: dict[str, list[str]] = {"repaid": [], "unpaid": [], "insolvent": []}
+        # Each balance as the sales alone make it, less what the ledger says is still owed. That checks its figure too.
+        expected = dict.fromkeys(where, GRANT) | {"G": GRANT - 1, "F": GRANT + 1}
         for payment, payer, payee, amount, word in saved:
             end = ledger.payment(payment)
+            paid = amount - end["owed"] if end else 0
+            expected[payer.name] -= paid
+            expected[payee.name] += paid
             if (end.get("final"), end.get("moved")) != (True, amount):
                 lost.append(
                     f"{mesh.short(payment)[:12]} to {payee.name}, told {word}: {end.get('verdict')}, "
-                    f"{end.get('moved')} of {amount}"
+                    f"{end.get('moved')} of {amount}, and {end.get('repaid')} repaid"
                 )
+                has_money = accounts[payer.name]["balance"] > 0
+                debts["repaid" if paid == amount else "unpaid" if has_money else "insolvent"].append(lost[-1])
             for node in (payer, payee):
                 if found := difference(node, payment, end):
                     differs.append(f"{node.name} on {mesh.short(payment)[:12]}: {found}")
-        cheats = [name for name in where if ledger.call(f"accounts/{nodes[name].address}")["cheat"]]
+        cheats = [name for name in where if accounts[name]["cheat"]]
+        flagged = [name for name, it in accounts.items() if it.get("arrears") and it["balance"]]
+        miscounted = {name: it["balance"] - expected[name] for name, it in accounts.items()}
+        miscounted = {name: cents for name, cents in miscounted.items() if cents}
         print(
             json.dumps(
                 {
@@ -160,14 +174,19 @@ def main(args: argparse.Namespace) -> bool:
                     "told": told,
                     "disk_faults": faults,
                     "cheats": cheats,
+                    "flagged": flagged,
                     "lost": lost,
+                    **debts,
+                    "repaid": len(debts["repaid"]),
+                    "miscounted": miscounted,
                     "settled_s": settled_s,
                     "stuck": stuck,
                     "differs": differs,
                 }
             )
         )
-        return bool(cheats or lost or stuck or differs or any(set(words) - {"accept"} for words in told.values()))
+        is_wrong = cheats or flagged or debts["unpaid"] or miscounted
+        return bool(is_wrong or stuck or differs or any(set(words) - {"accept"} for words in told.values()))
 
 
 if __name__ == "__main__":

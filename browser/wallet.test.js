@@ -272,7 +272,21 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(purse, "#flips", /They got .?50\.00/);
     await tap(purse, "See it");
     await tap(purse, /Pay the missing .?5\.00/);
-    await sees(purse, ".slip", /^5\.00/);
+    await sees(purse, ".debt [role=alert]", "too little final money");
+    await shot(purse, "debt");
+    await stall.pay(payer, 2000);
+    await until(async () => (await payer.call("wallet")).money.final === 2000);
+    await tap(purse, /Pay the missing .?5\.00/);
+    await sees(purse, ".note.good", /5\.00.* has been paid again. Nothing is owed/);
+    await purse.reload();
+    await sees(purse, ".note.good", "Nothing is owed");
+    assert.equal(await purse.locator(".debt").count(), 0);
+    await until(async () => (await stall.call("wallet")).money.final === 5001 - 2000 + 500);
+    await tap(till, "English");
+    await sees(till, ".history .rejected .why", "Nothing is owed");
+    await till.locator(".history li.in a", { hasText: "Hand nothing over" }).tap();
+    await sees(till, ".banner", "Repayment");
+    await shot(till, "repayment");
   });
 
   test("a retry after the phone has lost its disk says that it may have been paid", async (t) => {

@@ -24,3 +24,26 @@ The model reads every branch whole, and searches a chain for each repayment. Bot
 Block hashes decide forks, and the model draws them at random. Grinding a send's minute would not do for receives. So the comparison builds the real
 blocks, hands their hashes back, and has the model judge each state again. It found two differences in the first 15 hostile seeds, both from a lost
 repayment that names a receive. The Rust took the named block for unheld, and did not count a bounced send at that repayment's price.
+After that the two agreed on 2,000 hostile economies, 150 honest ones and the 34 directed cases, in up to seven states of each.
+
+## How a light wallet learns its debts
+| Option | Why not |
+|---|---|
+| The certified node states every debt | A false statement could invent a loser and empty the wallet. A wallet in a hamlet could not repay at all. |
+| The wallet proves everything | An excuse needs each debtor's chain and losers, and those of the heirs. |
+| **The wallet works out lost debts, and bounds the node's word on short ones** | Chosen. A liar can make the owner pay an excused debt early, or repay a loser whose retry has won, and no more. |
+
+A losing branch cannot come as ordinary evidence. The wallet holds only blocks that chain back to a leaf, and it stops signing when it sees a block of its
+owner's that it cannot hold. So the pages are taken out of the report first, as those of a gap are.
+
+## The upgrade
+| Option | Why not |
+|---|---|
+| A date, against the send's minute | A cheat picks the minute, and a flat battery resets it. |
+| A checkpoint number | A phone that is restored after the upgrade forks at a place that was anchored before it, so its new loser was "dead by then". |
+| The agency's last unnamed send | It needs no message, but misses what owners paid with the old "Pay the missing" button. |
+| **A signed list of the accounts that had a rejection** | Chosen. It takes about 15 bytes an account, once for each device. |
+
+## The guard
+It is off unless a folder is named. It costs one more sync in each flush that signs. If the last block never left the phone, a restored wallet waits for it until
+a person overrules, and the fork that the guard prevents no longer costs money. So it suits a host that has somebody at hand, and not an unattended kiosk.

@@ -1,9 +1,10 @@
-//! Signing: payments when a client asks, and receives by itself.
+//! Signing: payments when a client asks, and receives and repayments by itself.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use kestrel_lattice::debts::{Debts, Owing};
 use kestrel_lattice::{Address, BlockId, Body, Network};
 use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::Judgement;
@@ -11,7 +12,7 @@ use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
 use kestrel_wallet::page::{Limit, Page};
-use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
+use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Repayment, View};
 
 use crate::finality::EarlierFinality;
 use crate::full::Full;
@@ -20,7 +21,7 @@ use crate::requests::Requests;
 use crate::role::NewPayments;
 use crate::{Action, Context, Device};
 
-/// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
+/// The most receives, or repayments, signed in one flush, so that a heap of small payments cannot hold up the rest.
 const CLAIMS_A_FLUSH: usize = 64;
 
 /// The owner, and her wallet log.
@@ -105,6 +106,10 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
+        // A send at the price of a debt that is still due would be taken for its retry.
+        if self.repay_due() {
+            return Err(Refusal::Checking);
+        }
         match self.maybe_paid(order)? {
             Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
             _ => {}
@@ -166,6 +171,24 @@ impl<D: Disk> Device<D> {
         self.sign(receive)
     }
 
+    /// See [`Owner::repay_optional`]. Call it straight after [`Device::review_history`] has said that no work is left.
+    pub fn repay(&mut self, send: &BlockId) -> Result<BlockId, Refusal> {
+        if self.write_offs.is_awaited() {
+            return Err(Refusal::NotReady);
+        }
+        self.sign(self.propose(|owner, view| owner.repay_optional(view, send))?)
+    }
+
+    /// Records the owner's word that she owes nothing for a lost send that she was asked about.
+    pub fn decline_debt(&mut self, send: &BlockId) -> Result<(), Refusal> {
+        let entry = self.propose(|owner, _| owner.decline(send))?;
+        let account = self.account.as_mut().expect("only an owner proposes");
+        account.write(self.role.network(), entry).map_err(|_| Refusal::StorageFull)?;
+        self.cx.note_sync(account.sync());
+        self.sleep.has_news = true;
+        Ok(())
+    }
+
     /// See [`Owner::maybe_paid`].
     pub fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> {
         self.account.as_mut().ok_or(Refusal::NotReady)?.owner.maybe_paid(&*self.role.view(), order)
@@ -212,7 +235,19 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// The same for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
+    /// For such a send, how far it has been made good if it is rejected, and the send that it repays if it is a repayment.
+    pub fn debt_of(&self, id: &BlockId) -> (Owing, Option<BlockId>) {
+        if let Some(view) = self.role.wallet().map(LightWallet::view)
+            && let Some(payment) = view.payment(id)
+        {
+            return (view.owing(id), payment.repays.map(|repays| repays.send));
+        }
+        let Some(lattice) = self.lattice_if_full() else { return Default::default() };
+        let Some(at) = lattice.find(id) else { return Default::default() };
+        (Debts::new(lattice).owing(at), Repayment::of(lattice.purpose(at)).map(|repays| repays.send))
+    }
+
+    /// [`Device::payment`] for a client. A light wallet that may have forgotten the payment begins to ask a full node, so call again.
     pub fn look_up_payment(&mut self, id: &BlockId) -> Lookup {
         if self.full().is_some()
             && let Some(judgement) = self.payment(id)
@@ -355,12 +390,29 @@ impl<D: Disk> Device<D> {
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
         self.poll_earlier_finality();
         let may_have_more = (0..CLAIMS_A_FLUSH).all(|_| self.claim_next());
-        if may_have_more {
+        if may_have_more || self.repay_due() {
             self.cx.clock.wake_after(Timer::FollowUp);
         }
         if let Some(wallet) = self.role.wallet_mut() {
             wallet.set_claiming(may_have_more);
         }
+    }
+
+    /// Repays what is due, as far as the balance goes. Says whether it has stopped early, to let other work go on.
+    fn repay_due(&mut self) -> bool {
+        if self.write_offs.is_awaited() {
+            return false;
+        }
+        self.write_offs.tell_wallet(&mut self.role);
+        for _ in 0..CLAIMS_A_FLUSH {
+            let repayment = self.account.as_mut().and_then(|account| account.owner.repay_next(&*self.role.view()));
+            let Some(repayment) = repayment else { return false };
+            if self.sign(repayment).is_err() {
+                self.cx.clock.wake_after(Timer::Retry);
+                return false;
+            }
+        }
+        true
     }
 
     /// Says whether it has signed a receive.

@@ -87,7 +87,8 @@ impl<D: Disk> Device<D> {
         let incoming = entries.rev().filter(|(_, entry)| entry.direction == Direction::In);
         let mut incomes = Vec::new();
         for (&number, entry) in incoming.take(MOST_INCOMES) {
-            let Some(payment) = view.listed(number) else { continue };
+            // A repayment is for goods that she has handed over already.
+            let Some(payment) = view.listed(number).filter(|payment| payment.repays.is_none()) else { continue };
             let id = view.id_of(number);
             let is_in_time = number >= first && requests.ready_from.is_some_and(|from| number >= from);
             let was_claimed_before = payment.claimed_at.is_some() && !requests.claimed.contains(&id);

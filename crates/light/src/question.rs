@@ -50,6 +50,8 @@ pub struct WatchRequest {
     pub pause_seconds: u8,
     /// The digest of the asker's newest leaf. Any other is sent to her.
     pub leaf: Option<Hash>,
+    /// The [digest](crate::Statement::digest) of her statement of debts. Any other is sent to her.
+    pub statement: Option<[u8; 8]>,
     /// The blocks whose verdicts she wants.
     #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
     pub blocks: Vec<BlockId>,

@@ -30,6 +30,7 @@ mod view;
 pub use calls::Phone;
 pub use calls::account::Account;
 pub use calls::changes::{Change, Changes};
+pub use calls::debts::Debt;
 pub use calls::history::{HistoryFilter, HistoryPage};
 pub use calls::limit::mark_limit_unknown;
 pub use calls::overrule::LastKnownPayment;

@@ -1,5 +1,6 @@
 //! How ids and enums are written in JSON. These names are part of the contract.
 
+use kestrel_lattice::debts::LiabilityKind;
 use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::Flag;
 use kestrel_wallet::history::{Advice, Direction, Stage};
@@ -78,6 +79,12 @@ macro_rules! names {
 names!(Direction { Out => "out", In => "in", Mint => "mint" });
 names!(Advice { Accept => "accept", Wait => "wait", Risky => "risky", Refuse => "refuse" });
 names!(Unsaved { Alone => "alone", NoRoom => "no-room", Asking => "asking" });
+names!(LiabilityKind {
+    Lost => "lost",
+    Short => "short",
+    InheritedLost => "inherited-lost",
+    InheritedShort => "inherited-short",
+});
 names!(Stage {
     Sending => "sending",
     Saved => "saved",

@@ -71,6 +71,8 @@ pub struct Summary {
     pub older_peers: usize,
     /// How many this one is too old to link to.
     pub newer_peers: usize,
+    /// How many payments `GET /v1/debts` lists.
+    pub debts: usize,
     /// Whether the last write to the disk failed.
     pub storage_full: bool,
     /// Whether the ledger has contradicted itself.
@@ -100,10 +102,14 @@ pub struct Money {
     pub provisional: u64,
     /// Paid to the owner, and not yet in the balance. Payments that are `withheld` are left out.
     pub unclaimed: u64,
-    /// What flips have taken from her, less what was recovered. Setting the limit writes off the part that is final.
+    /// What flips have taken from her, less what was recovered or repaid. Setting the limit writes off the part that is final.
     pub lost: u64,
     /// `provisional`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
     pub at_risk: u64,
+    /// What the owner owes for rejected payments. See `GET /v1/debts`.
+    pub owed: u64,
+    /// The part of `owed` that the wallet pays by itself as soon as it has the money.
+    pub due: u64,
 }
 
 /// A payment made by or to the owner.
@@ -129,6 +135,16 @@ pub struct HistoryEntry {
     pub amount: u64,
     /// The cents that it took from the payer: all of `amount`, or of a rejected payment what was recovered for the payee.
     pub moved: u64,
+    /// If it is rejected, the cents that its payee has yet to get.
+    pub owed: u64,
+    /// The part of `owed` that the payer's wallet pays as soon as it can. The rest is excused, or is not final yet.
+    pub due: u64,
+    /// If it is rejected, the cents that repayments or a retry have moved in its place.
+    pub repaid: u64,
+    /// If it is a repayment, the id of the rejected payment that it makes good. It then buys nothing.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub repays: Option<BlockId>,
     /// The payer's clock, in seconds since 1970. A mint has none.
     pub time: Option<u64>,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
@@ -264,6 +280,8 @@ impl<'a> View<'a> {
                 unclaimed: money.unclaimed,
                 lost: money.lost,
                 at_risk: money.at_risk,
+                owed: account.owed,
+                due: account.due,
             }),
             limit: self.limit.cents,
             payments: account.next_number,
@@ -278,6 +296,7 @@ impl<'a> View<'a> {
             peers: device.peers().len(),
             older_peers: device.incompatible_peers().older,
             newer_peers: device.incompatible_peers().newer,
+            debts: self.page.debts().count(),
             storage_full: device.is_storage_full(),
             equivocation: account.is_disputed,
         }
@@ -292,7 +311,7 @@ impl<'a> View<'a> {
 
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
     pub fn payment(&self, number: u32) -> Result<HistoryEntry, Error> {
-        let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
+        let Row { id, number, turn, direction, with, cents, minute, repays, state, advice, is_withheld } =
             self.page.row(number);
         if !state.status.is_final && !self.device.may_show_provisional(&id) {
             return Err(Error::NotCaughtUp);
@@ -310,6 +329,10 @@ impl<'a> View<'a> {
             with,
             amount: cents,
             moved: state.moved,
+            owed: state.owing.owed,
+            due: state.owing.due,
+            repaid: state.owing.repaid,
+            repays,
             time: minute.map(seconds),
             stage: state.stage(),
             verdict: state.status.verdict,

@@ -488,8 +488,11 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// Returns the block before it.
     fn add_block(&mut self, id: &BlockId) -> Result<BlockId, TooLarge> {
         if !self.blocks.contains_key(id) {
-            self.spend(BLOCK_BYTES)?;
-            self.blocks.insert(*id, self.prover.block(id).ok_or(TooLarge)?);
+            let block = self.prover.block(id).ok_or(TooLarge)?;
+            // A repayment names a send as well as its payee.
+            let is_repayment = matches!(block.body.purpose(), Some(kestrel_lattice::Purpose::Repays { .. }));
+            self.spend(if is_repayment { 2 * BLOCK_BYTES } else { BLOCK_BYTES })?;
+            self.blocks.insert(*id, block);
             self.added.push(Added::Block(*id));
         }
         self.blocks[id].prev_id().ok_or(TooLarge)

@@ -11,6 +11,8 @@ use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
 
 /// So many of a leaf's waiting receives are offered as sources of money.
 const WAITING_SHOWN: usize = 64;
+/// So many items of its other lists are read for a statement of debts.
+const MOST_LISTED: usize = 256;
 /// A run goes on past an aggregate signature for this many blocks in the hope of a plain one, which is far smaller.
 const FURTHER: usize = 200;
 /// Finding a block by its id takes as long as walking back over so many.
@@ -55,6 +57,18 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
     /// The digest of an account's leaf at that root.
     pub fn leaf_digest(&self, account: &Address) -> Option<Hash> {
         Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
+    }
+
+    /// The first of the sends that an account's leaf lists as unclaimed.
+    pub fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        let sends = self.tree.into_iter().flat_map(move |(state, _)| state.unclaimed_sends(account));
+        sends.take(MOST_LISTED).inspect(|_| self.count_steps(1))
+    }
+
+    /// The first of the blocks that it lists as rejected.
+    pub fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        let blocks = self.tree.into_iter().flat_map(move |(state, _)| state.rejected_blocks(account));
+        blocks.take(MOST_LISTED).inspect(|_| self.count_steps(1))
     }
 
     /// How many of an account's blocks are anchored as of the root.

@@ -82,7 +82,7 @@ impl Claims {
             if !is_claimable(view, &send) {
                 continue;
             }
-            if view.is_payer_far_ahead(&send) {
+            if view.is_payer_far_ahead(&send) || view.awaits_finality(&send) {
                 self.withheld.insert(send);
                 continue;
             }

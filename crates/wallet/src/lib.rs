@@ -10,6 +10,7 @@
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
 //! | [`note`] | Which request is a payment for, and what did its payer say? |
+//! | `owner::repaying` | What does she owe, and what should she repay now? |
 //! | `claims` | Which payments to her should she claim? |
 //! | `witness` | Whom does she ask for a receipt, and when does a witness give one? |
 //! | [`provenance`] | Where does a payment's money come from? |
@@ -42,5 +43,5 @@ pub use message::{HeadReply, Keep, Message, Receipt};
 pub use orders::{Order, Refusal};
 pub use owner::{Owner, RunSource};
 pub use readiness::{ChainState, Hearsay, Readiness};
-pub use view::{Balance, Check, Listing, Payment, Trace, View};
+pub use view::{Balance, Check, Liabilities, Listing, Payment, Repayment, Trace, View};
 pub use witness::{Answer, KeepRequest, Keeping, Store, Unsaved, Witnessing};

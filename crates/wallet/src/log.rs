@@ -40,6 +40,8 @@ pub enum LogEntry {
     UncheckedPayee(Hash),
     /// The log of the device's other role shows this loss, which the present role may never list.
     Lost(BlockId, Loss),
+    /// She has said that this lost send was no purchase of its own, or was not hers, and is not to be asked again.
+    Declined(BlockId),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

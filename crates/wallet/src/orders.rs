@@ -3,12 +3,15 @@
 //! Idempotency keys are only in the wallet log, so they go with a lost or old disk, while peers give the chain back. A
 //! retry then looks like a new order. All that it shares with the earlier payment is the payee and the amount, so an order
 //! with an unknown key that matches such a payment is not signed until the client says that it is a different one.
+//!
+//! Forgotten losers match too, and so does every repayment. A client who is told that a payment has lost may well order it
+//! again, when the wallet has already repaid it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Amount, BlockId, Hash};
 
-use crate::View;
+use crate::{Payment, View};
 
 /// A client's wish to pay.
 #[derive(Debug, Clone, Copy)]
@@ -43,7 +46,7 @@ pub enum Refusal {
     KeyReused,
     /// The key is unknown, but may be that of this earlier payment, which was made from a disk that is since lost.
     #[error(
-        "this wallet has paid that payee this amount before, in {0}, and has lost its record of which request that \
+        "this wallet has paid that payee this amount before, in {0}, and has no record of which request that \
          was for; nothing was paid now"
     )]
     MaybePaid(BlockId),
@@ -75,6 +78,23 @@ pub enum Refusal {
         /// What there is.
         balance: u64,
     },
+    /// The rest of the balance is a repayment that the wallet must pass on.
+    #[error(
+        "too little money: part of the balance is kept to repay a rejected payment, and {available} cents are left"
+    )]
+    HeldBack {
+        /// What may be spent.
+        available: u64,
+    },
+    /// Only final money pays a debt that is not due.
+    #[error("too little final money: {available} cents are final and free; nothing was paid")]
+    TooLittleFinal {
+        /// What there is.
+        available: u64,
+    },
+    /// The send has been repaid, is not rejected for good, or is not the owner's to repay.
+    #[error("this wallet owes nothing for that payment that it could pay now; nothing was paid")]
+    NothingOwed,
 }
 
 #[derive(Default)]
@@ -85,7 +105,9 @@ pub(crate) struct Orders {
     saved: BTreeSet<BlockId>,
     /// Each with its payee.
     unsaved: BTreeMap<BlockId, Address>,
-    /// Of the payments in her chain that have no entry in the wallet log, the latest for each payee and amount.
+    /// The repayments among those. No client has a key for them.
+    repayments: BTreeSet<BlockId>,
+    /// Of the payments in her chain that have no key in the wallet log, the latest for each payee and face amount.
     forgotten: BTreeMap<(Address, Amount), BlockId>,
     /// The head up to which her chain has been searched for those.
     searched_to: Option<BlockId>,
@@ -97,6 +119,14 @@ impl Orders {
         self.unsaved.insert(id, to);
     }
 
+    /// A repayment needs a witness as a payment does.
+    pub fn add_repayment(&mut self, id: BlockId, to: Address) {
+        if self.is_saved(&id).is_none() {
+            self.repayments.insert(id);
+            self.unsaved.insert(id, to);
+        }
+    }
+
     pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
         match self.by_request.get(&order.request) {
             Some((_, to, amount)) if (*to, *amount) != (order.to, order.amount) => Err(Refusal::KeyReused),
@@ -104,10 +134,13 @@ impl Orders {
         }
     }
 
-    /// The latest payment up to `head` that an order with an unknown key could be a retry of.
+    /// The latest payment up to `head` that an order with an unknown key could be a retry of, or else such a loser.
     pub fn maybe_paid(&mut self, view: &dyn View, head: BlockId, order: &Order) -> Option<BlockId> {
         self.search(view, head);
-        self.forgotten.get(&(order.to, order.amount)).copied()
+        let price = (order.to, order.amount);
+        let is_match =
+            |id: &BlockId| !self.has_key(id) && view.payment(id).is_some_and(|lost| price_of(&lost) == price);
+        self.forgotten.get(&price).copied().or_else(|| view.lost_sends().into_iter().rfind(is_match))
     }
 
     /// Whether her chain has a payment with no entry in the wallet log, to this payee or to anybody, from `seq` on.
@@ -132,11 +165,15 @@ impl Orders {
             }
         };
         for (id, to, amount) in view.payments_from(from) {
-            if self.is_saved(&id).is_none() {
-                self.forgotten.insert((to, amount), id);
+            if !self.has_key(&id) {
+                self.forgotten.insert(view.payment(&id).as_ref().map_or((to, amount), price_of), id);
             }
         }
         self.searched_to = Some(head);
+    }
+
+    fn has_key(&self, id: &BlockId) -> bool {
+        self.is_saved(id).is_some() && !self.repayments.contains(id)
     }
 
     pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
@@ -174,4 +211,9 @@ impl Orders {
         self.saved.extend(&saved);
         saved
     }
+}
+
+/// All that a retry shares with a payment. A debt may be repaid in parts, so a repayment counts by its face amount.
+fn price_of(payment: &Payment) -> (Address, Amount) {
+    (payment.payee, payment.repays.map_or(payment.amount, |repays| repays.face))
 }

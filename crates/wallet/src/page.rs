@@ -1,9 +1,10 @@
 //! What an owner's page shows. The web pages and a phone library read this, and need not know the kind of device.
 
+use kestrel_lattice::debts::Liability;
 use kestrel_lattice::{Address, BlockId, Verdict};
 
 use crate::claims::is_safe_to_claim;
-use crate::history::{Advice, AdviceContext, Direction, History, Money, State};
+use crate::history::{Advice, AdviceContext, Direction, History, Money, Stage, State};
 use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
 /// How much the owner will risk on provisional money, in cents.
@@ -28,6 +29,10 @@ pub struct Page<'a> {
 pub struct Summary {
     /// Missing until the device has caught up, since it would be wrong. The losses that she has written off are left out.
     pub money: Option<Money>,
+    /// The cents that she owes, apart from the lost sends that she is asked about.
+    pub owed: u64,
+    /// The part of that which is due.
+    pub due: u64,
     /// Whether she may sign.
     pub readiness: Readiness,
     /// Whether one of her payments waits for its money. She cannot pay until that is decided.
@@ -59,11 +64,14 @@ pub struct Row {
     pub with: Address,
     /// How much.
     pub cents: u64,
-    /// The payer's clock, in minutes since 1970. A mint has none.
+    /// The payer's clock, in minutes since 1970. A mint or a repayment has none.
     pub minute: Option<u32>,
+    /// The rejected send that it makes good, if it is a repayment.
+    pub repays: Option<BlockId>,
     /// How it stands.
     pub state: State,
-    /// For a payment to the owner: what is known of its money, and whether to hand over the goods.
+    /// For a payment to the owner: what is known of its money, and whether to hand over the goods. A repayment buys
+    /// nothing, so it has none unless it is rejected.
     pub advice: Option<(Trace, Advice)>,
     /// Whether the wallet has left it unclaimed because it is risky, and [`Owner::claim_anyway`] is the owner's choice.
     pub is_withheld: bool,
@@ -85,6 +93,8 @@ impl<'a> Page<'a> {
         let is_caught_up = self.view.is_caught_up();
         Summary {
             money: if self.view.is_balance_known() { Some(self.money()) } else { None },
+            owed: self.debts().map(Liability::owed).fold(0, u64::saturating_add),
+            due: self.debts().map(|debt| debt.due).fold(0, u64::saturating_add),
             readiness: self.owner.readiness(&*self.view),
             has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
             unsaved: self.owner.why_unsaved(),
@@ -93,6 +103,11 @@ impl<'a> Page<'a> {
             is_disputed: self.view.is_disputed(),
             next_number: self.view.next_number(),
         }
+    }
+
+    /// See [`Owner::debts`].
+    pub fn debts(&self) -> impl Iterator<Item = &Liability> {
+        self.owner.debts()
     }
 
     /// The number of a payment, if it is in the history.
@@ -131,15 +146,28 @@ impl<'a> Page<'a> {
     pub fn row(&self, number: u32) -> Row {
         let (entry, id) = (self.history().entries()[&number], self.view.id_of(number));
         let payment = self.view.listed(number).expect("the history has just been reviewed");
-        let state = self.state(number);
+        let (state, repays) = (self.state(number), payment.repays.map(|repays| repays.send));
         let advice = match entry.direction {
-            Direction::In => Some(self.advise(&id, &state)),
-            Direction::Out | Direction::Mint => None,
+            Direction::In if repays.is_none() || state.stage() == Stage::Rejected => Some(self.advise(&id, &state)),
+            Direction::In | Direction::Out | Direction::Mint => None,
         };
         let is_her_choice = advice.is_some_and(|(trace, _)| is_owners_choice(&trace));
         let is_withheld = is_her_choice && state.moved > 0 && !state.claimed && self.owner.is_withheld(&id);
         let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
-        Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice, is_withheld }
+        let minute = if repays.is_some() { None } else { minute };
+        Row {
+            id,
+            number,
+            turn,
+            direction,
+            with: self.other_party(number),
+            cents,
+            minute,
+            repays,
+            state,
+            advice,
+            is_withheld,
+        }
     }
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {

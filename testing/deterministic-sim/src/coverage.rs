@@ -179,6 +179,8 @@ kinds! {
     ForkJustInReach: "allowed: forks in the seconds after a holder of the forgotten block came into reach",
     ForkOfLostBlock: "allowed: forks of a block that no other honest disk held",
     ForkFromCrashedFlush: "allowed: forks by a block that a crash kept from leaving, and that a disk brought back",
+    Repaid: "repayments of a lost send",
+    ToppedUp: "repayments of a short send",
     SavedLost: "allowed: saved payments that lost to such a fork",
     KeyOnTwoBranches: "allowed: idempotency keys that signed on both branches of such a fork",
     SharedBlock: "allowed: orders that signed a forgotten block again, byte for byte, in place of such a fork",

@@ -1,6 +1,7 @@
-//! `kestrel pay`, `balance`, `history`, `claim`, `overrule`, `standing`, `status` and `page`: a running node, from a terminal or a script.
+//! `kestrel pay`, `balance`, `history`, `claim`, `debts`, `repay`, `overrule`, `standing`, `status` and `page`: a running node, from a terminal or a script.
 
 pub mod api;
+mod debts;
 pub mod words;
 
 use std::io::{IsTerminal, Write};
@@ -49,10 +50,14 @@ pub enum Command {
         #[command(flatten)]
         node: Target,
     },
+    /// List what a running node's account owes for rejected payments
+    Debts(Target),
+    /// Pay a debt that the wallet does not pay by itself. It never pays one twice
+    Repay(debts::Repay),
     /// Stop waiting for the ledger after a lost disk, or for a later block of yours that nobody gives back
     ///
-    /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, your next
-    /// payment forks your account. One of the two is rejected, and stalls refuse your money until you have paid that again.
+    /// It first shows the last payment of yours that the wallet knows of. If you have paid or been paid since, some of your
+    /// payments are rejected. The wallet pays those again, and your money counts as risky until it has.
     Overrule {
         // Gains an overrule from a script; there is no gain to measure. Off because a wrong overrule forks the owner's
         // chain. Give it only when the owner has seen the last payment and confirmed it. See journal/b02-lost-chain.md.
@@ -133,6 +138,8 @@ pub fn run(command: Command) -> Result<()> {
             node.report_signed(&node.ask(|api| claim(api, id, yes))?, words::claimed);
             Ok(())
         }
+        Command::Debts(node) => debts::show(&node),
+        Command::Repay(repay) => debts::repay(&repay),
         Command::Overrule { yes, node } => node.show(|api| overrule(api, yes), words::overruled),
         Command::Standing { address, node } => node.show(|api| standing(api, address), words::standing),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),

@@ -48,7 +48,7 @@ pub(super) fn overruled(answer: &Value) -> String {
 
 pub(super) fn balance(wallet: &Value) -> String {
     let shown = ["balance", "final", "provisional"].into_iter();
-    let shown = shown.chain(["unclaimed", "lost"].into_iter().filter(|part| wallet[part] != 0));
+    let shown = shown.chain(["unclaimed", "lost", "owed"].into_iter().filter(|part| wallet[part] != 0));
     shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
 }
 
@@ -111,6 +111,9 @@ pub(super) fn history(payments: &Value) -> String {
             && !words.is_empty()
         {
             line += &format!("\n    the payer's note: {words}");
+        }
+        if let Some(note) = super::debts::history_note(payment) {
+            line = format!("{line}\n    {note}");
         }
         if payment["withheld"] != true {
             return line;

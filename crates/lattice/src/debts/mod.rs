@@ -102,6 +102,18 @@ pub struct Debts<'a, S> {
     reads: Cell<u64>,
 }
 
+impl Liability {
+    /// Whether its optional part is owed only if the owner says so.
+    pub fn is_question(&self) -> bool {
+        self.optional > 0 && matches!(self.kind, LiabilityKind::Lost | LiabilityKind::InheritedLost)
+    }
+
+    /// The cents that are owed whatever the owner says.
+    pub fn owed(&self) -> u64 {
+        if self.is_question() { self.due } else { self.due + self.optional }
+    }
+}
+
 impl Owing {
     /// How a send stands that was to pay so many of these cents.
     pub fn of_part(self, cents: u64) -> Self {

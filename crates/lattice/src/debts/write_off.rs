@@ -13,9 +13,25 @@ use crate::{Address, BlockStore, Lattice};
 
 /// The sends that are written off. The default has none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Rows", into = "Rows")]
 pub struct WriteOff {
     /// By address prefix: the last sequence number at which a send was short or a lost branch forked, and the latest minute.
     accounts: BTreeMap<u64, (u32, u32)>,
+}
+
+/// A [`WriteOff`] as it is sent and stored.
+type Rows = Vec<(u64, (u32, u32))>;
+
+impl From<Rows> for WriteOff {
+    fn from(rows: Rows) -> Self {
+        Self { accounts: rows.into_iter().collect() }
+    }
+}
+
+impl From<WriteOff> for Rows {
+    fn from(write_off: WriteOff) -> Self {
+        write_off.accounts.into_iter().collect()
+    }
 }
 
 impl WriteOff {
@@ -42,6 +58,11 @@ impl WriteOff {
         self.accounts
             .get(&account.prefix())
             .is_some_and(|(last_seq, last_minute)| seq <= *last_seq && minute <= *last_minute)
+    }
+
+    /// How many accounts it lists.
+    pub fn accounts(&self) -> usize {
+        self.accounts.len()
     }
 
     /// Covers what another does too.

@@ -38,6 +38,9 @@ impl LightWallet {
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
     pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
         self.payments.is_signing = source == RunSource::WalletLog && self.is_restored;
+        if source == RunSource::WalletLog {
+            self.debts.note_logged(self.holdings.held.network(), run);
+        }
         let is_done = self.hold_own(clock, run, source);
         self.payments.is_signing = false;
         if is_done && source == RunSource::WalletLog {
@@ -57,6 +60,9 @@ impl LightWallet {
             }
             if self.dead_tips.contains(&send) {
                 self.records.extend(self.payments.close_as_dead(&self.holdings.held, send));
+            }
+            if let Some(entry) = self.payments.get(&send) {
+                self.records.extend(self.debts.note_entry(&self.holdings.held, send, entry));
             }
         }
     }
@@ -157,11 +163,13 @@ impl LightWallet {
     pub(super) fn hold(&mut self, verified: &Verified) -> Changes {
         let before = self.oldest_own_leaf();
         let changes = self.holdings.insert(verified);
+        self.debts.note_held(&self.holdings.held, verified);
         if let Some(number) = before
             && self.oldest_own_leaf() > before
         {
             self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
             self.dead_tips.clear();
+            self.debts.start_again();
             (self.lookups, self.dead_branches) = Default::default();
         }
         changes
@@ -195,6 +203,7 @@ impl LightWallet {
         self.revision += 1;
         for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
             if let Record::Entry(send, entry) = &record {
+                self.records.extend(self.debts.note_entry(&self.holdings.held, *send, entry));
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
                 // A route that has gone with its link in this very moment was there when the payment came.
                 let was_routed = self.routed_at == Some(clock.now()) || self.checks.expects_route(clock);

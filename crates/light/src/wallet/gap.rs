@@ -78,6 +78,7 @@ impl LightWallet {
         self.records.push(Record::OldClaims(claims));
         for (id, block) in blocks.into_iter().rev() {
             self.losers.note_anchored(id);
+            self.records.extend(self.debts.note_block(id, &block.body));
             let send = match block.body {
                 Body::Receive { source } => source,
                 _ => id,

@@ -39,7 +39,8 @@ impl LightWallet {
             let Some(mut run) = take_run(self.held().network(), evidence, send) else { continue };
             has_found_any = true;
             self.payments.unseen.remove(send);
-            if let Some(Body::Send { to, amount, minute, .. }) = run.bodies.pop() {
+            if let Some(body @ Body::Send { to, amount, minute, .. }) = run.bodies.pop() {
+                self.records.extend(self.debts.note_block(*send, &body));
                 self.list_old_payment(*send, Terms { to, amount, minute });
             }
         }

@@ -8,6 +8,7 @@ use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
 use super::checks::base_of;
+use super::debts::DebtRecord;
 use super::holdings::Owned;
 use super::proof_age::Residents;
 use super::{Entry, Gap, LightWallet};
@@ -68,6 +69,8 @@ pub enum Record {
     Residents(Residents),
     /// The proof of a conflict, whose blocks need not be rooted. It is empty if there was no room for it.
     Conflict(Conflict, Evidence),
+    /// What the owner owes or is owed.
+    Debts(DebtRecord),
 }
 
 impl Record {
@@ -154,6 +157,7 @@ impl LightWallet {
         log.extend(held);
         log.extend(self.conflicts.records());
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
+        log.extend(self.debts.compact(&self.payments));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));
         log.extend(self.payments.voided_proofs.iter().copied().map(Record::VoidedProof));
@@ -202,6 +206,7 @@ impl LightWallet {
             Record::TracksOldClaims => _ = self.payments.memory.claimed_up_to.get_or_insert_default(),
             Record::OldClaims(claims) => self.payments.memory.note_old_claims(&claims),
             Record::Residents(residents) => self.proof_age.residents = residents,
+            Record::Debts(record) => _ = self.debts.apply(record),
             Record::Restored => self.is_restored = true,
             Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),

@@ -26,6 +26,7 @@ pub struct Problem {
     /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
     /// Also `bad-note`, for an order's `request` or `words`, and `own-code`, when it answers the owner's own request.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
+    /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
@@ -96,7 +97,9 @@ impl From<Refusal> for Problem {
             Refusal::PayeeIsBehind => (StatusCode::SERVICE_UNAVAILABLE, "payee-behind"),
             Refusal::NotClaimable => (StatusCode::UNPROCESSABLE_ENTITY, "not-claimable"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
-            Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
+            Refusal::TooLittle { .. } | Refusal::HeldBack { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
+            Refusal::TooLittleFinal { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little-final"),
+            Refusal::NothingOwed => (StatusCode::CONFLICT, "nothing-owed"),
         };
         let earlier = if let Refusal::MaybePaid(id) = refusal { Some(id.to_string()) } else { None };
         Self { earlier, ..Self::new(status, refusal).code(code) }

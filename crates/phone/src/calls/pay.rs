@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use kestrel_device::{Device, Lookup};
+use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_store::Folder;
@@ -12,7 +13,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::awake::{self, Stopwatch};
-use crate::text::text;
+use crate::text::{optional_text, text};
 use crate::{Clock, Error, Phone, SystemClock, await_witness};
 
 /// A call waits this long for a light wallet to get another device's answer,
@@ -67,6 +68,16 @@ pub struct Payment {
     pub is_final: bool,
     /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
     pub moved: u64,
+    /// If it is rejected, the cents that its payee has yet to get.
+    pub owed: u64,
+    /// The part of `owed` that the payer's wallet pays as soon as it can. The rest is excused, or is not final yet.
+    pub due: u64,
+    /// If it is rejected, the cents that repayments or a retry have moved in its place.
+    pub repaid: u64,
+    /// If it is a repayment, the id of the rejected payment that it makes good. It then buys nothing.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub repays: Option<BlockId>,
     /// Set in every answer about an order, if a light wallet could ask nobody whether the payee is enrolled, and has
     /// not learnt that since.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -188,7 +199,7 @@ fn describe_repeat(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment,
     if payment.is_final || device.may_show_provisional(id) { Ok(payment) } else { Err(Error::PaidButNotCaughtUp) }
 }
 
-fn describe_paid(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {
+pub(super) fn describe_paid(device: &mut Device<Folder>, id: &BlockId) -> Result<Payment, Error> {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     describe(device, id, device.payment(id).unwrap_or(Judgement::WAITING)).ok_or(Error::PaidButNotDurable)
 }
@@ -199,6 +210,7 @@ fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> 
     if is_final && !device.keep_final() {
         return None;
     }
+    let (Owing { owed, due, repaid }, repays) = device.debt_of(id);
     Some(Payment {
         id: *id,
         saved: device.is_saved(id),
@@ -206,6 +218,10 @@ fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> 
         shown: verdict,
         is_final,
         moved,
+        owed,
+        due,
+        repaid,
+        repays,
         payee_unchecked: None,
     })
 }

@@ -170,6 +170,14 @@ impl Lists {
         self.waiting.prove(account, sends.iter().map(Leaf::key_of_send), more, |at| waiting(lattice, at))
     }
 
+    pub fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.unclaimed.0.get(&account).into_iter().flat_map(MerkleMap::iter).map(|(_, at)| at)
+    }
+
+    pub fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.rejected.0.get(&account).into_iter().flat_map(MerkleMap::iter).map(|(_, at)| at)
+    }
+
     pub fn prove_rejected(
         &self,
         lattice: &Lattice<impl BlockStore>,

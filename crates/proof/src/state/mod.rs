@@ -215,6 +215,16 @@ impl State {
         self.heights.includes(lattice, send) && lists::is_unclaimed(lattice, &self.heights, send)
     }
 
+    /// The sends that an account's leaf lists as unclaimed.
+    pub(crate) fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.lists.unclaimed_sends(account)
+    }
+
+    /// The blocks that it lists as rejected.
+    pub(crate) fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.lists.rejected_blocks(account)
+    }
+
     /// The receive for which an account's leaf lists this id as waiting.
     pub(crate) fn waiting_receive(&self, account: Acct, source: BlockId) -> Option<Ref> {
         self.lists.waiting_receive(account, source)

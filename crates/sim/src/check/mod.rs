@@ -4,6 +4,7 @@ mod advice;
 mod answers;
 mod cheating;
 mod crashes;
+mod debts;
 mod dumps;
 mod forks;
 mod funds;
@@ -44,6 +45,8 @@ pub enum Promise {
     Losses,
     /// The contract's terms for `POST /v1/payments`.
     Contract,
+    /// A rejected send is repaid exactly once.
+    Debts,
     /// What a payee's page tells her.
     Advice,
     /// A wallet catches up before it signs.
@@ -65,6 +68,7 @@ const PROMISES: [(Promise, &str); 13] = [
     (Promise::Stability, "Where nobody cheated, a verdict only ever changes from waiting"),
     (Promise::Losses, "A bounce enriches nobody, and costs others no more than the cheats failed to pay"),
     (Promise::Contract, "One key or grant signs at most one block, and a refusal signs nothing"),
+    (Promise::Debts, "A lost send is repaid once its payer has the money, and no debt is paid twice"),
     (Promise::Advice, "A payee is told to hand over the goods only when that is safe"),
     (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
     (Promise::NobodyBehind, "Every phone ends with the final verdict on all its own payments, and its balance"),
@@ -110,6 +114,7 @@ pub fn check(record: &Record) -> Findings {
     let holdings = dumps::check(record, &untainted, &mut findings);
     crashes::check(record, &holdings, &mut findings);
     payments::check(record, &funds, &mut findings);
+    debts::check(record, &mut findings);
     forks::check(record, &mut findings);
     answers::check(record, &balances, &funds, &mut findings);
     left_behind::check(record, &mut findings);

@@ -48,8 +48,10 @@ impl<'a> Key<'a> {
     }
 }
 
+/// Repayments are left out, and are checked in [`super::debts`].
 fn new_sends(record: &Record) -> impl Iterator<Item = &Block> {
-    record.ledger.values().filter(|block| block.kind == Kind::Send && !record.before.contains_key(&block.id))
+    let sends = record.ledger.values().filter(|block| block.kind == Kind::Send && block.repays.is_none());
+    sends.filter(|send| !record.before.contains_key(&send.id))
 }
 
 fn saved_is_kept(record: &Record, key: &Key, findings: &mut Findings) {
@@ -85,11 +87,11 @@ fn one_block(record: &Record, key: &Key, findings: &mut Findings) {
     }
 }
 
-/// Payer, payee and amount.
-type Terms<'a> = (&'a str, Option<&'a str>, Option<u64>);
+/// Payer, payee and amount. A repayment counts by its face amount.
+pub(super) type Terms<'a> = (&'a str, Option<&'a str>, Option<u64>);
 
-fn terms(send: &Block) -> Terms<'_> {
-    (&send.account, send.to.as_deref(), send.amount)
+pub(super) fn terms(send: &Block) -> Terms<'_> {
+    (&send.account, send.to.as_deref(), send.face.or(send.amount))
 }
 
 fn wanted<'a>(payer: &'a NodeLog, order: &'a Order) -> Terms<'a> {
@@ -112,7 +114,7 @@ fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut 
         require(is_known, "which is no answer of the contract");
         if call.status == 409 {
             let is_forgotten =
-                |send: &Block| key.disk > 0 || key.log.role == Role::Cheat || record.before.contains_key(&send.id);
+                |send: &Block| key.disk > 0 || send.repays.is_some() || key.log.role == Role::Cheat || record.before.contains_key(&send.id);
             let mut alike = record.ledger.values().filter(|send| terms(send) == wanted(key.log, order));
             require(
                 alike.any(is_forgotten) || record.settled.is_none(),

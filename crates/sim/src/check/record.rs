@@ -38,7 +38,10 @@ pub(crate) struct Block {
     pub moved: u64,
     /// A light wallet leaves it empty.
     pub forfeited: Option<u64>,
-    /// For a repayment, the amount of the order that it makes good.
+    /// For a repayment, the send that it names and the amount of the original order.
+    #[serde(default)]
+    pub repays: Option<String>,
+    #[serde(default)]
     pub face: Option<u64>,
 }
 

@@ -1,6 +1,7 @@
 //! A full node's lattice as its owner's [`View`].
 
 mod backlog;
+mod debts;
 mod inbox;
 mod index;
 mod lag;
@@ -10,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inbox::Inbox;
 use index::Index;
+use kestrel_lattice::debts::{Debts, MOST_LOSERS, Owing};
 use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
 use kestrel_proof::{Conflict, Flag, Flags, FullProver, Judgement, Prover, Standings};
 use kestrel_sync::cap;
 pub use lag::Lag;
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
-use crate::{Balance, Check, Listing, Loss, Payment, Trace, View};
+use crate::{Balance, Check, Liabilities, Listing, Loss, Payment, Repayment, Trace, View};
 
 /// A payer's income is added up only if her chain is no longer than this.
 const MOST_SUMMED: u32 = 1024;
@@ -72,6 +74,7 @@ pub struct FullView<'a, S: BlockStore> {
     is_caught_up: bool,
     lag: Lag,
     search: RefCell<Provenance<'a, S>>,
+    debts: Debts<'a, S>,
 }
 
 impl FullAccount {
@@ -93,7 +96,7 @@ impl FullAccount {
     /// The account as of now. All the traces through one view share one budget.
     pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
         let search = self.search(lattice, Standings::none());
-        FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search }
+        FullView { lattice, account: self, is_caught_up, lag: Lag::default(), search, debts: Debts::new(lattice) }
     }
 
     fn search<'a, S: BlockStore>(
@@ -164,6 +167,7 @@ impl<'a, S: BlockStore> FullView<'a, S> {
             payee: lattice.address(payee),
             amount,
             minute,
+            repays: Repayment::of(lattice.purpose(at)),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
             payer_flag: self.flag(fields.account),
@@ -244,6 +248,31 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn payment(&self, id: &BlockId) -> Option<Payment> {
         self.payment_at(self.lattice.find(id)?)
+    }
+
+    fn lost_sends(&self) -> Vec<BlockId> {
+        let lattice = self.lattice;
+        let is_lost_send = |at: &Ref| {
+            lattice.status(*at).verdict == Verdict::Lost && matches!(lattice.fields(*at).body, LocalBody::Send { .. })
+        };
+        let losers = lattice.others(self.account.account).take(MOST_LOSERS as usize);
+        losers.filter(is_lost_send).map(|at| lattice.id(at)).collect()
+    }
+
+    fn liabilities(&self) -> Liabilities {
+        debts::liabilities(self.lattice, &self.debts, self.account.account)
+    }
+
+    fn debts_revision(&self) -> u64 {
+        debts::revision(self.lattice, self.account.account)
+    }
+
+    fn owing(&self, send: &BlockId) -> Owing {
+        self.lattice.find(send).map_or(Owing::default(), |at| self.debts.owing(at))
+    }
+
+    fn awaits_finality(&self, send: &BlockId) -> bool {
+        self.lattice.find(send).is_some_and(|at| !self.lattice.status(at).is_final && self.debts.needs_finality(at))
     }
 
     /// That is all that its payer had claimed before it, as if no payment from or to her had any other effect.

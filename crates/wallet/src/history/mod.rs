@@ -8,6 +8,7 @@ mod observe;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use advice::{Advice, AdviceContext};
+use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{Address, BlockStatus, Verdict};
 use kestrel_proof::Flag;
 pub(crate) use observe::observe;
@@ -47,6 +48,8 @@ pub struct State {
     pub status: BlockStatus,
     /// The cents that it took from its payer. Of a rejected payment, that is what was recovered for the payee.
     pub moved: u64,
+    /// If it is rejected, how far it has been made good.
+    pub owing: Owing,
     /// Whether it is durable on two devices. For a payment to the owner, this device must be one of them. Unknown for
     /// a payment of the owner's that was made on a device since lost.
     pub saved: Option<bool>,
@@ -114,7 +117,7 @@ pub struct Money {
     pub provisional: u64,
     /// Paid to the owner, and about to be claimed. Risky provisional money is not.
     pub unclaimed: u64,
-    /// What she has counted on and flips have taken, less what was recovered.
+    /// What she has counted on and flips have taken, less what was recovered or repaid.
     pub lost: u64,
     /// The part of `lost` that is final.
     pub lost_for_good: u64,
@@ -161,7 +164,14 @@ impl History {
                 Some(_) => Direction::In,
             };
             let status = BlockStatus { verdict: payment.judgement.verdict, is_final: payment.judgement.is_final };
-            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_flag: None };
+            let state = State {
+                status,
+                moved: 0,
+                owing: Owing::default(),
+                saved: Some(false),
+                claimed: false,
+                payer_flag: None,
+            };
             let (cents, changed) = (payment.amount.cents(), self.version + 1);
             self.unsettled.push(number);
             self.order.insert((turn, number));
@@ -193,7 +203,9 @@ impl History {
             self.version = self.version.max(entry.changed);
 
             let is_unclaimed = entry.direction == Direction::In && state.moved > 0 && !state.claimed;
-            let is_open = !state.status.is_final || is_unclaimed || state.saved == Some(false);
+            // A cheat can send her any number of worthless payments, so a debt to her is followed only if she has relied on it.
+            let is_owed = state.owing.owed > 0 && (entry.direction == Direction::Out || entry.relied_on > 0);
+            let is_open = !state.status.is_final || is_unclaimed || is_owed || state.saved == Some(false);
             if is_open {
                 money.count(entry, is_due);
             } else {
@@ -291,7 +303,7 @@ impl Entry {
     }
 
     fn lost(&self) -> u64 {
-        self.relied_on.saturating_sub(self.state.moved)
+        self.relied_on.saturating_sub(self.state.moved + self.state.owing.repaid)
     }
 
     fn update(&mut self, state: State, version: u64) {

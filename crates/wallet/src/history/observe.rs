@@ -1,5 +1,6 @@
 //! How one payment stands for its owner, from what her store says of it and what she has done.
 
+use kestrel_lattice::debts::Owing;
 use kestrel_lattice::{BlockStatus, Verdict};
 use kestrel_proof::Judgement;
 
@@ -31,7 +32,9 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
             entry.state.saved
         }
     };
-    let state = State { status: BlockStatus { verdict, is_final }, moved, saved, claimed, payer_flag };
+    let is_rejected = matches!(verdict, Verdict::Lost | Verdict::Unfunded);
+    let owing = if is_rejected { view.owing(&view.id_of(number)) } else { Owing::default() };
+    let state = State { status: BlockStatus { verdict, is_final }, moved, owing, saved, claimed, payer_flag };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
     if entry.direction != Direction::In {
         return observation;

@@ -4,6 +4,7 @@ mod authorship;
 mod chain;
 mod named;
 mod neighbours;
+mod repaying;
 mod signing;
 
 use std::collections::BTreeMap;
@@ -12,12 +13,13 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
 
 use self::authorship::Authorship;
+use self::repaying::OwnDebts;
 use crate::claims::Claims;
 use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{ChainState, Listing, LogEntry, Loss, View};
+use crate::{ChainState, Listing, LogEntry, Loss, Repayment, View};
 
 /// One account's signing and history.
 pub struct Owner {
@@ -26,6 +28,7 @@ pub struct Owner {
     orders: Orders,
     comparison: Comparison,
     claims: Claims,
+    debts: OwnDebts,
     witnesses: Witnesses,
     /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
     not_yet_inserted: BTreeMap<BlockId, Run>,
@@ -72,6 +75,7 @@ impl Owner {
             orders: Orders::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
+            debts: OwnDebts::default(),
             witnesses: Witnesses::default(),
             not_yet_inserted: BTreeMap::new(),
             last_logged: None,
@@ -134,6 +138,9 @@ impl Owner {
                 match (request, &block.body) {
                     (Some(request), &Body::Send { to, amount, .. }) => self.orders.add(request, id, to, amount),
                     (Some(request), &Body::Mint { amount, .. }) => self.orders.add(request, id, id.account, amount),
+                    (None, body @ &Body::Send { to, .. }) if Repayment::of(body.purpose()).is_some() => {
+                        self.orders.add_repayment(id, to)
+                    }
                     _ => {}
                 }
                 self.last_logged = Some(id);
@@ -153,6 +160,7 @@ impl Owner {
                 self.authorship.note_logged(id, None);
             }
             LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
+            LogEntry::Declined(send) => _ = self.debts.declined.insert(send),
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
         Vec::new()
@@ -226,6 +234,7 @@ impl Owner {
 
     /// Brings her history up to date. `is_durable` says whether all that the store knows of her payments is on its disk.
     pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
+        self.review_debts(view);
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
         let losses = self.unlisted_losses(view);

@@ -98,7 +98,11 @@ impl Owner {
     pub fn claim_anyway(&self, view: &dyn View, send: BlockId) -> Result<LogEntry, Refusal> {
         let head = self.ready_head(view)?;
         let is_hers = view.payment(&send).is_some_and(|it| it.payee == self.address && it.minute.is_some());
-        if !is_hers || !claims::is_claimable(view, &send) || view.trace(&send).check == Check::MaybeClaimed {
+        if !is_hers
+            || view.awaits_finality(&send)
+            || !claims::is_claimable(view, &send)
+            || view.trace(&send).check == Check::MaybeClaimed
+        {
             return Err(Refusal::NotClaimable);
         }
         self.receive(view, head, send).ok_or(Refusal::NotClaimable)
@@ -128,6 +132,10 @@ impl Owner {
         if is_short {
             return Err(Refusal::TooLittle { balance: balance.cents });
         }
+        let available = balance.cents.saturating_sub(self.held_back());
+        if order.amount.cents() > available {
+            return Err(Refusal::HeldBack { available });
+        }
         Ok(Block::after(&head, Body::send(order.to, order.amount, order.minute)))
     }
 
@@ -137,7 +145,13 @@ impl Owner {
         Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))
     }
 
-    fn sign(&self, view: &dyn View, block: Block, request: Option<Hash>, recovered: Option<u64>) -> LogEntry {
+    pub(super) fn sign(
+        &self,
+        view: &dyn View,
+        block: Block,
+        request: Option<Hash>,
+        recovered: Option<u64>,
+    ) -> LogEntry {
         LogEntry::Signed { signature: self.key.sign_block(&view.network().id(&block)), block, request, recovered }
     }
 }

@@ -4,6 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
+import { debtNotices } from "./debts.js";
 import { faceOf, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
@@ -33,6 +34,7 @@ export function home(_, { watch, left }) {
       h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
       h("a.button.main", { href: to("request") }, icon("code"), t("request")),
     ),
+    debtNotices({ watch, left }),
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
     kind,
@@ -112,6 +114,7 @@ function row(payment) {
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),
+        payment.repays && h("p.why", {}, t(`repayment-${direction}`)),
         payment.withheld && h("p.why", {}, t("withheld")),
       ),
     ),

@@ -41,7 +41,8 @@ export const person = (address) => h("p.row.person", {}, faceOf(address), h("bdi
 export const reason = (payment) => t(`why-${payment.verdict}-${payment.direction}`);
 
 /** How much of a rejected payment reached its payee all the same. */
-export function recovery({ direction, amount, moved }) {
+export function recovery({ direction, amount, moved, owed, repaid }) {
+  if (repaid > 0) return t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
   return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");
 }
 

@@ -4,6 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { ago, explain, money, t, when } from "../common/text.js";
+import { debtNotices, nextStep } from "./debts.js";
 import { orderOf, update } from "./orders.js";
 import { heading, ignoreDoubleTap, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
@@ -20,7 +21,8 @@ export function payment({ id = "", order, repeat }, screen) {
   const request = order && orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
   const refresh = follow(screen, live, () => call(`history/${encodeURIComponent(id)}`), (now) => {
-    show(live, now.direction === "in" ? received(now) : sent(now, repeat, request));
+    if (now.repays) show(live, repayment(now));
+    else show(live, now.direction === "in" ? received(now) : sent(now, repeat, request));
     noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
@@ -154,12 +156,6 @@ function cover({ covered, amount }) {
   return h(`li.${isWhole ? "good" : "plain"}`, {}, icon(isWhole ? "yes" : "provisional"), t("check-covered", { covered: money(covered) }));
 }
 
-/** Paying the whole amount again would pay the recovered part twice. */
-function payAgain({ with: payee, amount, moved }) {
-  if (!moved || !Number.isSafeInteger(amount)) return h("a.button", { href: to("amount", { to: payee }) }, t("pay-again"));
-  return h("button", { onclick: () => location.assign(toConfirm(payee, amount - moved)) }, t("pay-rest", { amount: money(amount - moved) }));
-}
-
 const payAnother = ({ with: payee, amount }, request) =>
   h("button", { onclick: () => location.assign(toConfirm(payee, amount, request)) }, t("pay-anyway", { amount: money(amount) }));
 
@@ -178,10 +174,17 @@ function sent(payment, isRepeat, request) {
     wordsOf(payment),
     isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
-    payment.stage === "rejected" && payment.direction === "out" && payAgain(payment),
     isRepeat && payment.stage !== "rejected" && payAnother(payment, request),
   ];
 }
+
+/** A repayment buys nothing, so it must never look like an answer to a request. */
+const repayment = (payment) => [
+  banner(...(payment.stage === "rejected" ? ["refuse", "no"] : ["paid", payment.direction]), t("repayment"), payment),
+  h("p", {}, t(`repayment-${payment.direction}`)),
+  payment.stage === "rejected" ? rejection(payment) : meaning(payment),
+  h("a.button", { href: to("payment", { id: payment.repays }) }, t("see-earlier")),
+];
 
 export function banner(tone, picture, words, payment) {
   return h(`section.banner.${tone}`, {},
@@ -213,7 +216,8 @@ const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.so
 
 const rejection = (payment) => [
   h("p.meaning", {}, payment.direction === "in" && stage("rejected"), h("b", {}, reason(payment))),
-  note(payment.moved > 0 ? "good" : "plain", payment.moved > 0 ? "in" : "no", recovery(payment)),
+  note(...(payment.moved + payment.repaid > 0 ? ["good", "in"] : ["plain", "no"]), recovery(payment)),
+  nextStep(payment),
   payment.can_flip ? note("care", "provisional", t(`rejected-can-flip-${payment.direction}`)) : note("plain", "final", t("cannot-flip")),
 ];
 

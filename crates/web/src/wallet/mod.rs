@@ -1,5 +1,6 @@
 //! The wallet's page, and its calls over HTTP. Each handler parses, calls the [`Phone`], and prints.
 
+mod debts;
 mod events;
 mod history;
 mod overrule;
@@ -41,6 +42,9 @@ pub fn site(phone: Phone) -> Site {
         .routes(routes!(history::claim))
         .routes(routes!(history::payees))
         .routes(routes!(history::payments_to_payee))
+        .routes(routes!(debts::list))
+        .routes(routes!(debts::pay))
+        .routes(routes!(debts::decline))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })

@@ -1,0 +1,359 @@
+//! A rejected send is a debt, and its payer's wallet pays it exactly once. Each test runs on light wallets and on full nodes.
+
+use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_light::{Message as Light, Report};
+use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER};
+use kestrel_wallet::page::{Limit, Row};
+use kestrel_wallet::{Order, Refusal};
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const STALL: usize = 3;
+const SUPPLIER: usize = 4;
+const PRICE: u64 = 3000;
+const KINDS: [&str; 2] = ["LGlll", "LGFFF"];
+
+/// The payer buys from the stall, far from the ledger, and leaves.
+fn buy_in_hamlet(mesh: &mut Mesh, cents: u64) -> (Order, BlockId) {
+    mesh.join(PAYER, STALL);
+    mesh.wait(10);
+    let order = mesh.order(STALL, cents);
+    let send = mesh.submit(PAYER, &order).unwrap();
+    mesh.within(30, |mesh| mesh.is_applied(STALL, &send) && mesh.is_saved(PAYER, &send));
+    mesh.wait(10);
+    mesh.cut_off(PAYER);
+    (order, send)
+}
+
+/// The payer's phone starts from this disk in town.
+fn restore_in_town(mesh: &mut Mesh, disk: MemoryDisk) {
+    mesh.start_from(PAYER, disk);
+    mesh.cut(LEDGER, GATEWAY);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(200, |mesh| mesh[PAYER].may_sign());
+}
+
+fn pay_for_good(mesh: &mut Mesh, payer: usize, payee: usize, cents: u64) {
+    mesh.within(200, |mesh| mesh[payer].may_sign());
+    let send = mesh.pay(payer, payee, cents);
+    mesh.within(30, |mesh| mesh.is_final(payer, &send));
+}
+
+/// The payer buys in the hamlet, loses her disk, and spends so much in town. Returns the send that has lost.
+fn fork(mesh: &mut Mesh, spent_in_town: u64) -> (Order, BlockId) {
+    let purchase = buy_in_hamlet(mesh, PRICE);
+    restore_in_town(mesh, MemoryDisk::default());
+    pay_for_good(mesh, PAYER, GATEWAY, spent_in_town);
+    purchase
+}
+
+fn hamlet_comes_to_town(mesh: &mut Mesh) {
+    mesh.join(GATEWAY, STALL);
+    mesh.join(GATEWAY, SUPPLIER);
+    mesh.wait(60);
+}
+
+/// The settled balances of the payer, the stall and its supplier.
+fn settled(mesh: &Mesh) -> [u64; 3] {
+    let lattice = mesh[LEDGER].lattice();
+    [PAYER, STALL, SUPPLIER].map(|node| lattice.final_balance(lattice.account(&mesh.address(node)).unwrap()))
+}
+
+fn arrears(mesh: &Mesh, node: usize) -> u64 {
+    let lattice = mesh[LEDGER].lattice();
+    Debts::new(lattice).arrears(lattice.account(&mesh.address(node)).unwrap())
+}
+
+fn rows(mesh: &mut Mesh, node: usize) -> Vec<Row> {
+    while !mesh[node].review_history() {}
+    let page = mesh[node].page(Limit { cents: BALANCE, written_off: 0 });
+    page.history().entries().keys().map(|number| page.row(*number)).collect()
+}
+
+fn owing(mesh: &mut Mesh, node: usize, send: &BlockId) -> Owing {
+    rows(mesh, node).into_iter().find(|row| row.id == *send).unwrap().state.owing
+}
+
+fn tap(mesh: &mut Mesh, node: usize, send: &BlockId) -> Result<BlockId, Refusal> {
+    mesh.within(200, |mesh| mesh[node].may_sign());
+    rows(mesh, node);
+    mesh[node].repay(send)
+}
+
+#[test]
+fn a_restored_payer_repays_her_lost_send_unasked() {
+    for kinds in ["LGlll", "LGFFF", "LGlFl", "LGFlF"] {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, 1);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(mesh.verdict(LEDGER, &lost), Some(Verdict::Lost));
+        assert_eq!(settled(&mesh), [BALANCE - PRICE - 1, BALANCE + PRICE, BALANCE], "{kinds}");
+        assert_eq!(arrears(&mesh, PAYER), 0);
+        for node in [PAYER, STALL] {
+            assert_eq!(owing(&mut mesh, node, &lost), Owing { owed: 0, due: 0, repaid: PRICE }, "{kinds} {node}");
+        }
+        let repayment = rows(&mut mesh, STALL).into_iter().find(|row| row.repays == Some(lost)).unwrap();
+        assert!(repayment.advice.is_none(), "a repayment must never say to hand anything over");
+        assert_eq!(mesh[STALL].owner().unwrap().history().money().at_risk, 0);
+    }
+}
+
+#[test]
+fn a_crash_or_a_restore_at_any_moment_of_a_repayment_pays_nothing_twice() {
+    for (kinds, steps) in KINDS.into_iter().flat_map(|kinds| [0, 1, 2, 4, 10, 30, 80].map(|steps| (kinds, steps))) {
+        for fault in ["power cut", "old disk", "empty disk"] {
+            let mut mesh = Mesh::new(kinds);
+            let (_, lost) = fork(&mut mesh, 1);
+            let old = mesh.backup(PAYER);
+            mesh.join(GATEWAY, STALL);
+            mesh.within(60, |mesh| mesh.verdict(PAYER, &lost).is_some());
+            (0..steps).for_each(|_| mesh.step());
+            let disk = match fault {
+                "power cut" => mesh.backup(PAYER),
+                "old disk" => old,
+                _ => MemoryDisk::default(),
+            };
+            restore_in_town(&mut mesh, disk);
+            mesh.wait(20);
+            assert_eq!(settled(&mesh)[1], BALANCE + PRICE, "{kinds}, {fault} after {steps} steps");
+            assert_eq!(owing(&mut mesh, PAYER, &lost).repaid, PRICE);
+        }
+    }
+}
+
+#[test]
+fn a_repayment_that_loses_in_its_turn_is_signed_again_and_is_no_second_debt() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, BALANCE);
+        hamlet_comes_to_town(&mut mesh);
+        mesh.cut_off(GATEWAY);
+        mesh.chain(&[SUPPLIER, PAYER, STALL]);
+        mesh.wait(10);
+        mesh.pay(SUPPLIER, PAYER, 3 * PRICE);
+        mesh.within(100, |mesh| mesh.balance(PAYER) == 2 * PRICE && mesh[PAYER].unsaved() == 0);
+        mesh.wait(30);
+
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        pay_for_good(&mut mesh, GATEWAY, PAYER, 1);
+        mesh.wait(10);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(settled(&mesh), [2 * PRICE + 1, BALANCE + PRICE, BALANCE - 3 * PRICE], "{kinds}");
+        let has_lost = |row: &Row| row.repays == Some(lost) && row.state.status.verdict == Verdict::Lost;
+        assert!(rows(&mut mesh, PAYER).iter().any(has_lost));
+    }
+}
+
+#[test]
+fn a_retry_cancels_its_lost_original_unless_the_payer_says_that_there_were_two_purchases() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (order, lost) = buy_in_hamlet(&mut mesh, PRICE);
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        let retry = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
+        mesh.within(30, |mesh| mesh.is_final(PAYER, &retry));
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!((settled(&mesh)[1], arrears(&mesh, PAYER)), (BALANCE + PRICE, 0), "{kinds}");
+        assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE });
+        assert!(mesh[PAYER].owner().unwrap().debts().any(|debt| debt.send == lost && debt.is_question()));
+
+        mesh[PAYER].decline_debt(&lost).unwrap();
+        mesh.wait(1);
+        let disk = mesh.backup(PAYER);
+        restore_in_town(&mut mesh, disk);
+        assert_eq!(mesh[PAYER].owner().unwrap().debts().count(), 0);
+
+        tap(&mut mesh, PAYER, &lost).unwrap();
+        assert_eq!(tap(&mut mesh, PAYER, &lost), Err(Refusal::NothingOwed));
+        mesh.wait(30);
+        assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE);
+    }
+}
+
+#[test]
+fn an_earlier_purchase_at_the_same_price_is_no_retry() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+        pay_for_good(&mut mesh, PAYER, STALL, PRICE);
+        mesh.wait(10);
+        mesh.cut_off(PAYER);
+        fork(&mut mesh, 1);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "{kinds}");
+    }
+}
+
+#[test]
+fn a_debt_is_repaid_in_parts_as_money_comes_and_its_retry_is_refused() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (order, lost) = fork(&mut mesh, BALANCE - 1000);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(arrears(&mesh, PAYER), PRICE - 1000);
+        for node in [PAYER, STALL] {
+            assert_eq!(owing(&mut mesh, node, &lost), Owing { owed: 2000, due: 2000, repaid: 1000 }, "{kinds}");
+        }
+        pay_for_good(&mut mesh, GATEWAY, PAYER, 9000);
+        mesh.wait(30);
+        assert!(matches!(mesh.submit(PAYER, &order), Err(Refusal::MaybePaid(_))));
+        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([7000, BALANCE + PRICE, BALANCE], 0));
+    }
+}
+
+#[test]
+fn a_light_wallet_reads_a_long_losing_branch_and_finds_its_old_repayments_in_a_gap() {
+    let mut mesh = Mesh::new("LGlll");
+    mesh.configure(
+        PAYER,
+        kestrel_sync::Config { light_page_blocks: 4, light_tail_blocks: 2, ..kestrel_sync::Config::DEFAULT },
+    );
+    mesh.join(PAYER, STALL);
+    let lost = Vec::from_iter((0..30).map(|_| mesh.pay(PAYER, STALL, 10)));
+    mesh.within(60, |mesh| lost.iter().all(|send| mesh.is_claimed(STALL, send)));
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    pay_for_good(&mut mesh, PAYER, GATEWAY, 1);
+    hamlet_comes_to_town(&mut mesh);
+    assert_eq!(settled(&mesh)[1], BALANCE + 300);
+
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    mesh.wait(60);
+    assert!(lost.iter().all(|send| owing(&mut mesh, PAYER, send).repaid == 10));
+    assert_eq!(settled(&mesh)[1], BALANCE + 300);
+}
+
+/// The stall spends all that it has, with the payer's money, and the payer then spends all of hers again in town.
+/// Returns the stall's send, which is short by the price.
+fn bounce(mesh: &mut Mesh) -> BlockId {
+    buy_in_hamlet(mesh, PRICE);
+    mesh.join(STALL, SUPPLIER);
+    mesh.wait(10);
+    let short = mesh.pay(STALL, SUPPLIER, BALANCE + PRICE);
+    mesh.within(30, |mesh| mesh.is_claimed(SUPPLIER, &short));
+    restore_in_town(mesh, MemoryDisk::default());
+    pay_for_good(mesh, PAYER, GATEWAY, BALANCE);
+    hamlet_comes_to_town(mesh);
+    assert_eq!(mesh.verdict(LEDGER, &short), Some(Verdict::Unfunded));
+    short
+}
+
+#[test]
+fn a_victim_keeps_other_income_and_passes_on_what_is_repaid() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let short = bounce(&mut mesh);
+        pay_for_good(&mut mesh, GATEWAY, STALL, 5000);
+        mesh.wait(30);
+        assert_eq!((settled(&mesh), arrears(&mesh, STALL)), ([0, 5000, 2 * BALANCE], 0), "{kinds}");
+
+        pay_for_good(&mut mesh, GATEWAY, PAYER, 1000);
+        mesh.wait(30);
+        assert_eq!(settled(&mesh), [0, 5000, 2 * BALANCE + 1000], "{kinds}");
+        for node in [STALL, SUPPLIER] {
+            assert_eq!(owing(&mut mesh, node, &short), Owing { owed: 2000, due: 0, repaid: 1000 }, "{kinds} {node}");
+        }
+    }
+}
+
+#[test]
+fn one_tap_pays_an_excused_debt_from_final_money_and_only_once() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let short = bounce(&mut mesh);
+        mesh.is_settling = false;
+        let income = mesh.pay(GATEWAY, STALL, 9000);
+        mesh.within(30, |mesh| mesh.is_claimed(STALL, &income));
+        assert_eq!(tap(&mut mesh, STALL, &short), Err(Refusal::TooLittleFinal { available: 0 }), "{kinds}");
+
+        mesh.is_settling = true;
+        mesh.wait(20);
+        mesh.is_settling = false;
+        let top_up = tap(&mut mesh, STALL, &short).unwrap();
+        assert_eq!(tap(&mut mesh, STALL, &short), Err(Refusal::NothingOwed));
+        mesh.wait(20);
+        assert!(mesh.is_applied(SUPPLIER, &top_up) && !mesh.is_claimed(SUPPLIER, &top_up), "it must be final first");
+        assert_eq!(mesh[SUPPLIER].claim_anyway(top_up), Err(Refusal::NotClaimable));
+
+        mesh.is_settling = true;
+        mesh.lose_disk(STALL);
+        mesh.join(GATEWAY, STALL);
+        pay_for_good(&mut mesh, GATEWAY, PAYER, PRICE);
+        mesh.wait(60);
+        assert_eq!(tap(&mut mesh, STALL, &short), Err(Refusal::NothingOwed));
+        assert_eq!(settled(&mesh), [0, 9000, 2 * BALANCE + PRICE], "{kinds}");
+    }
+}
+
+#[test]
+fn a_lying_certified_node_cannot_make_a_light_wallet_pay_more_than_its_own_send_lacks() {
+    let mut mesh = Mesh::new("LGlll");
+    let (network, key, accomplice) =
+        (mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone(), mesh.address(GATEWAY));
+    mesh.meddle(move |from, _, mut message| {
+        if let kestrel_device::Message::Light(Light::Report(_, report)) = &mut message
+            && let (GATEWAY, Report { signed, evidence, statement: Some(mut statement), .. }) =
+                (from, (**report).clone())
+        {
+            for mut debt in statement.liabilities.clone() {
+                debt.due = BALANCE;
+                statement.liabilities.extend([debt, debt]);
+                (debt.to, debt.send.seq) = (accomplice, debt.send.seq + 1);
+                statement.liabilities.push(debt);
+                debt.kind = LiabilityKind::InheritedShort;
+                statement.liabilities.push(debt);
+            }
+            **report = Report::sign_with_statement(
+                &network,
+                &key,
+                signed.certificate,
+                signed.confirmation,
+                evidence,
+                Some(statement),
+            );
+        }
+        vec![message]
+    });
+    bounce(&mut mesh);
+    pay_for_good(&mut mesh, GATEWAY, STALL, 9000);
+    mesh.wait(60);
+    assert_eq!(settled(&mesh), [0, 9000 - PRICE, 2 * BALANCE + PRICE]);
+}
+
+/// Starts a device again, as if its folder were one that an earlier version had begun.
+fn upgrade(mesh: &mut Mesh, node: usize) {
+    let mut disk = mesh.backup(node);
+    kestrel_store::mark_upgraded(&mut disk, 7).unwrap();
+    assert!(!disk.open(UPGRADE_MARKER).unwrap().bytes().is_empty());
+    mesh.start_from(node, disk);
+}
+
+#[test]
+fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_later_one_is() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let (_, earlier) = fork(&mut mesh, BALANCE);
+        hamlet_comes_to_town(&mut mesh);
+        mesh[LEDGER].sync().unwrap();
+        upgrade(&mut mesh, LEDGER);
+        upgrade(&mut mesh, PAYER);
+
+        mesh.join(GATEWAY, PAYER);
+        let income = mesh.pay(GATEWAY, PAYER, 5000);
+        mesh.within(200, |mesh| mesh.is_claimed(PAYER, &income));
+        mesh.throughout(20, |mesh| mesh.balance(PAYER) == 5000);
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        mesh.wait(30);
+        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([5000, BALANCE, BALANCE], 0), "{kinds}");
+        assert_eq!(owing(&mut mesh, PAYER, &earlier), Owing::default());
+
+        mesh.cut_off(GATEWAY);
+        buy_in_hamlet(&mut mesh, 700);
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        pay_for_good(&mut mesh, PAYER, GATEWAY, 1);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(settled(&mesh), [5000 - 700 - 1, BALANCE + 700, BALANCE], "{kinds}");
+    }
+}

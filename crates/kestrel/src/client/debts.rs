@@ -1,0 +1,78 @@
+//! `kestrel debts` and `kestrel repay`.
+
+use std::io::IsTerminal;
+
+use anyhow::{Result, ensure};
+use kestrel_lattice::BlockId;
+use reqwest::Method;
+use serde_json::Value;
+
+use super::api::{self, Api};
+use super::words::{amount, list, text};
+use super::{Target, WAIT_UNTIL_READY, WHY_NOT_READY, agrees, words};
+
+#[derive(clap::Args)]
+pub struct Repay {
+    /// The rejected payment's id, as `kestrel debts` gives it
+    id: BlockId,
+    /// Pay nothing, and stop asking: it was no second purchase, or you did not make it
+    #[arg(long)]
+    decline: bool,
+    /// Do not ask first. Only a terminal is ever asked
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    node: Target,
+}
+
+pub fn show(node: &Target) -> Result<()> {
+    node.show(|api| api.get("debts"), listing)
+}
+
+pub fn repay(Repay { id, decline, yes, node }: &Repay) -> Result<()> {
+    let post = |api: &Api, action: &str| {
+        let send = || api.send(api.request(Method::POST, &format!("debts/{id}/{action}")));
+        api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send)
+    };
+    if *decline {
+        return node.show(|api| post(api, "decline"), listing);
+    }
+    if !yes && std::io::stdin().is_terminal() {
+        ensure!(agrees("Pay all that is missing of that payment?")?, "nothing was paid");
+    }
+    node.report_signed(&node.ask(|api| post(api, "pay"))?, words::paid);
+    Ok(())
+}
+
+/// What `kestrel history` says under a repayment, or under a rejected payment that is a debt.
+pub fn history_note(payment: &Value) -> Option<String> {
+    if let Some(rejected) = payment["repays"].as_str() {
+        return Some(format!("repays {rejected}"));
+    }
+    if payment["owed"] == 0 && payment["repaid"] == 0 {
+        return None;
+    }
+    Some(format!("{} has been repaid, and {} is owed", amount(&payment["repaid"]), amount(&payment["owed"])))
+}
+
+fn listing(debts: &Value) -> String {
+    let mut lines = Vec::new();
+    for debt in list(debts) {
+        let (id, to) = (text(&debt["id"]), text(&debt["to"]));
+        if debt["due"] != 0 {
+            lines.push(format!(
+                "{:>12} to {to}  is due, and goes by itself when you have the money",
+                amount(&debt["due"])
+            ));
+        }
+        let choice = match text(&debt["kind"]) {
+            _ if debt["optional"] == 0 => continue,
+            "lost" => "is owed only if there were two purchases at that price. If there were",
+            "inherited-lost" => "is owed only if you made that payment with your old key. If you did",
+            "short" => "is passed on when you are repaid. To pay it now",
+            _ => "is owed by your old account. To pay it",
+        };
+        lines.push(format!("{:>12} to {to}  {choice}: kestrel repay {id}", amount(&debt["optional"])));
+    }
+    if lines.is_empty() { "nothing is owed".into() } else { lines.join("\n") }
+}

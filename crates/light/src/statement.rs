@@ -1,0 +1,111 @@
+//! What a certified node tells a light wallet of its owner's debts, and of the debts to her.
+//!
+//! Excuses depend on other people's chains, so only a full node can work them out. The wallet bounds each figure by what it
+//! has proved for itself: see `wallet/debts`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS, Owing};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
+use kestrel_proof::FullProver;
+use kestrel_wallet::Repayment;
+use serde::{Deserialize, Serialize};
+
+/// Each list has the most urgent so many. Others take their places as those are paid.
+const MOST_LISTED: usize = 32;
+
+/// One account's debts, both ways. For nearly every account it is empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// Her latest losing branches that have a send. She reads them, and works out her lost debts herself.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    pub lost_branches: Vec<LostBranch>,
+    /// Her short and inherited debts.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    pub liabilities: Vec<Liability>,
+    /// See [`Debts::held_back`].
+    pub held_back: u64,
+    /// How far the rejected sends in her anchored chain have been made good: her own, and those that she has claimed.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    pub owing: Vec<(BlockId, Owing)>,
+    /// The repayments among the payments that her leaf lists, since a leaf does not say what a send is for.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    pub repayments: Vec<(BlockId, Repayment)>,
+}
+
+/// A branch that has lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostBranch {
+    /// Its last block.
+    pub tip: BlockId,
+    /// The sequence number of its first.
+    pub fork: u32,
+}
+
+impl Statement {
+    /// An account's statement at a full node. The work is counted in the prover's steps.
+    pub(crate) fn of<S: BlockStore>(lattice: &Lattice<S>, prover: &FullProver<S>, account: Acct) -> Self {
+        let debts = Debts::new(lattice);
+        let mut liabilities = debts.liabilities(account);
+        liabilities.retain(|debt| debt.kind != LiabilityKind::Lost);
+        liabilities.sort_by_key(|debt| debt.due == 0);
+        liabilities.truncate(MOST_LISTED);
+
+        let send_of = |at: Ref| match lattice.fields(at).body {
+            LocalBody::Send { .. } => Some(at),
+            _ => lattice.source(at, &lattice.record(at)),
+        };
+        let rejected = prover.rejected_blocks(account).filter_map(send_of);
+        let mut owing = Vec::from_iter(rejected.map(|send| (send, debts.owing(send))));
+        owing.sort_by_key(|(send, _)| Reverse(*send));
+        let repayment = |send: Ref| Some((send, Repayment::of(lattice.purpose(send))?));
+        let repayments = prover.unclaimed_sends(account).filter_map(repayment);
+
+        let statement = Self {
+            lost_branches: lost_branches(lattice, account),
+            liabilities,
+            held_back: debts.held_back(account),
+            owing: owing.into_iter().take(MOST_LISTED).map(|(send, owing)| (lattice.id(send), owing)).collect(),
+            repayments: repayments.take(MOST_LISTED).map(|(send, repays)| (lattice.id(send), repays)).collect(),
+        };
+        prover.count_steps(debts.reads() as usize);
+        statement
+    }
+
+    /// Tells it from another of the same account. An empty one has none.
+    pub fn digest(&self) -> Option<[u8; 8]> {
+        if *self == Self::default() {
+            return None;
+        }
+        let hash = blake3::hash(&postcard::to_stdvec(self).expect("plain data always serialises"));
+        hash.as_bytes().first_chunk().copied()
+    }
+}
+
+/// The losing branches that have a send, those that arrived last first.
+fn lost_branches(lattice: &Lattice<impl BlockStore>, account: Acct) -> Vec<LostBranch> {
+    #[derive(Clone, Copy)]
+    struct Branch {
+        fork: u32,
+        has_send: bool,
+        is_followed: bool,
+    }
+    if lattice.losers_of(account) > MOST_LOSERS {
+        return Vec::new();
+    }
+    let mut branches = BTreeMap::<Ref, Branch>::new();
+    for at in lattice.others(account).filter(|at| lattice.status(*at).verdict == Verdict::Lost) {
+        let fields = lattice.fields(at);
+        let has_send = matches!(fields.body, LocalBody::Send { .. });
+        let mut branch = Branch { fork: fields.seq, has_send, is_followed: false };
+        if let Some(before) = fields.prev.and_then(|prev| branches.get_mut(&prev)) {
+            before.is_followed = true;
+            (branch.fork, branch.has_send) = (before.fork, has_send || before.has_send);
+        }
+        branches.insert(at, branch);
+    }
+    let tips = branches.into_iter().rev().filter(|(_, branch)| branch.has_send && !branch.is_followed);
+    tips.take(MOST_LISTED).map(|(tip, branch)| LostBranch { tip: lattice.id(tip), fork: branch.fork }).collect()
+}

@@ -1,0 +1,204 @@
+//! What a light wallet knows of its owner's debts, and of the debts to her.
+//!
+//! It works out her lost debts itself, from her history, which has every send of hers. For the rest it has a certified
+//! node's [`Statement`]. A false one can make it pay no more than a final send of her own lacks, to that send's payee.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `branches` | how it reads the losing branches that a statement names |
+//! | `sums` | what it concludes |
+
+mod branches;
+mod sums;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use branches::BranchReader;
+use kestrel_lattice::debts::{Owing, WriteOff};
+use kestrel_lattice::{Address, BlockId, Body, Hash, Keyring, Network, Run, Verdict};
+use kestrel_proof::{PartialLattice, Prover, Verified};
+use kestrel_wallet::Repayment;
+use serde::{Deserialize, Serialize};
+pub(super) use sums::DebtSums;
+
+use super::payments::Payments;
+use super::{Entry, Record};
+use crate::Statement;
+
+/// One entry of a light wallet's log that concerns debts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum DebtRecord {
+    /// This send from or to the owner is a repayment. The record comes before the send's entry.
+    Repays(BlockId, Repayment),
+    /// The owner has signed this send, and it has lost. The second block is the last send before it on its branch, or else
+    /// an anchored block after which the branch has no send.
+    Loser(BlockId, BlockId),
+    /// The losing branch with this tip has been read.
+    BranchRead(BlockId),
+    /// A certified node's statement, and the number of that node's state root.
+    Statement(u64, Box<Statement>),
+    /// What an earlier statement said of a send. Only a compacted log has this.
+    Owing(BlockId, Owing),
+}
+
+pub(super) struct KnownDebts {
+    owner: Address,
+    /// See [`DebtRecord::Repays`].
+    repayments: BTreeMap<BlockId, Repayment>,
+    /// See [`DebtRecord::Loser`].
+    losers: BTreeMap<BlockId, BlockId>,
+    /// The same for the sends in her wallet log that may yet turn out to have lost.
+    logged_sends: BTreeMap<BlockId, BlockId>,
+    /// The last blocks that were read from her wallet log, each with what a send after it would get there.
+    logged_ends: BTreeMap<BlockId, BlockId>,
+    read_branches: BTreeSet<BlockId>,
+    reader: BranchReader,
+    /// The statement of the node with the newest state root, and the number of that.
+    statement: (u64, Statement),
+    /// What statements have said last of each rejected send.
+    stated: BTreeMap<BlockId, Owing>,
+    /// The digest of the last statement that has come on the route in this run.
+    pub heard: Option<[u8; 8]>,
+    pub write_off: Arc<WriteOff>,
+}
+
+impl From<DebtRecord> for Record {
+    fn from(record: DebtRecord) -> Self {
+        Self::Debts(record)
+    }
+}
+
+impl KnownDebts {
+    pub fn new(owner: Address) -> Self {
+        let (repayments, losers, logged_sends, logged_ends, read_branches, reader, statement, stated) =
+            Default::default();
+        Self {
+            owner,
+            repayments,
+            losers,
+            logged_sends,
+            logged_ends,
+            read_branches,
+            reader,
+            statement,
+            stated,
+            heard: None,
+            write_off: Arc::default(),
+        }
+    }
+
+    /// What a send from or to the owner repays.
+    pub fn repays(&self, send: &BlockId) -> Option<Repayment> {
+        self.repayments.get(send).copied()
+    }
+
+    /// The sends that the owner has signed, and that have been seen to lose. A provisional one may have won since.
+    pub fn losers(&self) -> impl Iterator<Item = BlockId> {
+        self.losers.keys().copied()
+    }
+
+    /// Takes note of an authentic block. Returns a record if it is a repayment that is news.
+    pub fn note_block(&mut self, id: BlockId, body: &Body) -> Option<Record> {
+        let Body::Send { to, .. } = body else { return None };
+        let repays = Repayment::of(body.purpose())?;
+        if id.account != self.owner && *to != self.owner || self.repays(&id) == Some(repays) {
+            return None;
+        }
+        Some(self.apply(DebtRecord::Repays(id, repays)))
+    }
+
+    /// The same for the blocks of some evidence that are held. The log has that evidence, so they need no record.
+    pub fn note_held(&mut self, held: &PartialLattice, evidence: &Verified) {
+        let runs = evidence.runs().iter().map(|run| run.run());
+        for run in runs.filter(|run| run.bodies.iter().any(|body| Repayment::of(body.purpose()).is_some())) {
+            for (id, block) in run.blocks(held.network()).filter(|(id, _)| held.holds(id)) {
+                self.note_block(id, &block.body);
+            }
+        }
+    }
+
+    /// Takes note of a run from the owner's wallet log. Those come by sequence number, and lead back to an anchored block.
+    pub fn note_logged(&mut self, network: &Network, run: &Run) {
+        for (id, block) in run.blocks(network) {
+            let Some(prev) = block.prev_id() else { continue };
+            // A start reads the wallet log again, so this needs no record.
+            self.note_block(id, &block.body);
+            self.logged_ends = self.logged_ends.split_off(&BlockId { hash: Hash::default(), ..prev });
+            let mut last_send = self.logged_ends.get(&prev).copied().unwrap_or(prev);
+            if let Body::Send { .. } = block.body {
+                self.logged_sends.entry(id).or_insert(last_send);
+                last_send = id;
+            }
+            self.logged_ends.entry(id).or_insert(last_send);
+        }
+    }
+
+    /// Takes note of how a send stands. Returns a record if it is a new loser that the owner is shown to have signed.
+    pub fn note_entry(&mut self, held: &PartialLattice, send: BlockId, entry: &Entry) -> Option<Record> {
+        let logged = self.logged_sends.get(&send).copied();
+        if entry.judgement.is_final {
+            self.logged_sends.remove(&send);
+        }
+        if send.account != self.owner || entry.judgement.verdict != Verdict::Lost || self.losers.contains_key(&send) {
+            return None;
+        }
+        let after = logged.or_else(|| last_send_before(held, send))?;
+        Some(self.apply(DebtRecord::Loser(send, after)))
+    }
+
+    /// Takes a certified node's statement. `root` is the number of that node's state root.
+    pub fn hear(&mut self, root: u64, statement: Box<Statement>) -> Option<Record> {
+        self.heard = statement.digest();
+        self.reader.plan(statement.lost_branches.iter().filter(|branch| !self.read_branches.contains(&branch.tip)));
+        if root < self.statement.0 || *statement == self.statement.1 {
+            return None;
+        }
+        Some(self.apply(DebtRecord::Statement(root, statement)))
+    }
+
+    /// A new ledger key has voided leaves, so that what had lost for good may not have.
+    pub fn start_again(&mut self) {
+        (self.read_branches, self.reader, self.statement, self.stated, self.heard) = Default::default();
+    }
+
+    /// Takes in a record, and gives it back for the log.
+    pub fn apply(&mut self, record: DebtRecord) -> Record {
+        match &record {
+            DebtRecord::Repays(send, repays) => _ = self.repayments.insert(*send, *repays),
+            DebtRecord::Loser(send, after) => _ = self.losers.insert(*send, *after),
+            DebtRecord::BranchRead(tip) => _ = self.read_branches.insert(*tip),
+            DebtRecord::Owing(send, owing) => _ = self.stated.insert(*send, *owing),
+            DebtRecord::Statement(root, statement) => {
+                self.stated.extend(statement.owing.iter().copied());
+                // What her own sends repay decides what she pays, so only their blocks may say that.
+                for (send, repays) in statement.repayments.iter().filter(|(send, _)| send.account != self.owner) {
+                    self.repayments.entry(*send).or_insert(*repays);
+                }
+                self.statement = (*root, (**statement).clone());
+            }
+        }
+        record.into()
+    }
+
+    /// Forgets the sends that have left her history, and returns the records of all the rest.
+    pub fn compact(&mut self, payments: &Payments) -> Vec<Record> {
+        self.repayments.retain(|send, _| send.account == self.owner || payments.get(send).is_some());
+        self.stated.retain(|send, _| payments.get(send).is_some());
+        let mut records = Vec::from_iter(self.repayments.iter().map(|(send, it)| DebtRecord::Repays(*send, *it)));
+        records.extend(self.losers.iter().map(|(send, after)| DebtRecord::Loser(*send, *after)));
+        records.extend(self.read_branches.iter().copied().map(DebtRecord::BranchRead));
+        records.extend(self.stated.iter().map(|(send, owing)| DebtRecord::Owing(*send, *owing)));
+        if self.statement.1 != Statement::default() {
+            records.push(DebtRecord::Statement(self.statement.0, Box::new(self.statement.1.clone())));
+        }
+        records.into_iter().map(Record::from).collect()
+    }
+}
+
+/// See [`DebtRecord::Loser`]. None unless the send is held under its owner's signature, with the blocks back to there.
+fn last_send_before(held: &PartialLattice, send: BlockId) -> Option<BlockId> {
+    held.proved_descendant(&send)?;
+    let is_send = |id: &BlockId| held.terms(&send.account, id).is_some();
+    held.lineage(send).skip(1).find(|id| id.seq == 0 || held.is_anchored(id) || is_send(id))
+}

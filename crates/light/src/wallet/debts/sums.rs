@@ -1,0 +1,226 @@
+//! What a light wallet concludes about debts, as of one moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::debts::lost::{self, After, Loser, Promise, Role};
+use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Liability, LiabilityKind, Owing, is_forfeit_payout};
+use kestrel_lattice::{Address, Amount, BlockId, Purpose, Verdict};
+use kestrel_proof::Judgement;
+use kestrel_wallet::Liabilities;
+
+use super::KnownDebts;
+use crate::wallet::payments::Payments;
+
+type Price = (Address, Amount);
+
+pub struct DebtSums<'a> {
+    known: &'a KnownDebts,
+    payments: &'a Payments,
+    /// By rejected send and by signer, the cents in the repayments that name it and have not lost.
+    signed: BTreeMap<(BlockId, Address), u64>,
+    /// By rejected send, what its repayments have moved, and the repayments of those.
+    delivered: BTreeMap<BlockId, u64>,
+    /// The owner's lost ordinary sends.
+    lost: BTreeMap<BlockId, Liability>,
+    /// Her other lost sends that are no debts, since they are from before the network had any.
+    written_off: BTreeSet<BlockId>,
+}
+
+/// A send in the owner's history.
+struct Listed {
+    id: BlockId,
+    price: Price,
+    cents: u64,
+    minute: u32,
+    judgement: Judgement,
+    repays: Option<BlockId>,
+}
+
+impl<'a> DebtSums<'a> {
+    pub(in crate::wallet) fn new(known: &'a KnownDebts, payments: &'a Payments) -> Self {
+        let (signed, delivered, lost, written_off) = Default::default();
+        let mut sums = Self { known, payments, signed, delivered, lost, written_off };
+        for id in known.repayments.keys() {
+            sums.add_repayment(id);
+        }
+        let losers = sums.lost_sends();
+        sums.lost = sums.lost_liabilities(&losers);
+        sums
+    }
+
+    /// See [`kestrel_wallet::View::liabilities`].
+    pub fn liabilities(&self) -> Liabilities {
+        let statement = &self.known.statement.1;
+        let (mut list, mut held_back) = (Vec::from_iter(self.lost.values().copied()), statement.held_back);
+        for stated in &statement.liabilities {
+            let signed = self.signed_by(self.known.owner, &stated.send);
+            let most = match stated.kind {
+                LiabilityKind::Short => self.final_shortfall(stated),
+                LiabilityKind::InheritedShort | LiabilityKind::InheritedLost => stated.face.cents(),
+                LiabilityKind::Lost => 0,
+            };
+            let unsigned = |cents: u64| stated.signed.saturating_add(cents).min(most).saturating_sub(signed);
+            let owed = unsigned(stated.due.saturating_add(stated.optional));
+            // Nothing here proves that an inherited debt exists, so only the owner's word pays one.
+            let due = if stated.kind == LiabilityKind::Short { unsigned(stated.due) } else { 0 };
+            list.push(Liability { due, optional: owed - due, signed, ..*stated });
+            held_back = held_back.saturating_sub(signed.saturating_sub(stated.signed));
+        }
+        list.retain(|debt| debt.due + debt.optional > 0);
+        Liabilities { list, held_back: if held_back > 0 { held_back.min(self.unrepaid_shortfalls()) } else { 0 } }
+    }
+
+    /// See [`kestrel_wallet::View::owing`]. With no statement, it takes all that has not come for owed.
+    pub fn owing(&self, id: &BlockId) -> Owing {
+        let is_rejected = |send: &Listed| matches!(send.judgement.verdict, Verdict::Lost | Verdict::Unfunded);
+        let Some(send) = self.listed(id).filter(is_rejected) else { return Owing::default() };
+        // A lost repayment is no debt of its own, and stands as the send that it names does.
+        match send.repays.and_then(|named| self.listed(&named)) {
+            Some(named) if send.judgement.verdict == Verdict::Lost => self.owing_for(&named).of_part(send.cents),
+            _ => self.owing_for(&send),
+        }
+    }
+
+    /// See [`kestrel_lattice::debts::Debts::needs_finality`]. Only a loser in the owner's history can justify a repayment.
+    pub fn needs_finality(&self, send: &BlockId, purpose: Purpose) -> bool {
+        let Purpose::Repays { send: named, .. } = purpose else { return is_forfeit_payout(&purpose) };
+        let Some((repayment, loser)) = self.listed(send).zip(self.listed(&named)) else { return true };
+        let is_payers_loser = named.account == send.account && loser.judgement.verdict == Verdict::Lost;
+        let is_justified = loser.price == repayment.price && self.signed_by(send.account, &named) <= loser.cents;
+        !(is_payers_loser && loser.repays.is_none() && is_justified)
+    }
+
+    fn owing_for(&self, send: &Listed) -> Owing {
+        if self.written_off.contains(&send.id) {
+            return Owing::default();
+        }
+        let missing = send.cents - send.judgement.moved;
+        let delivered = self.delivered.get(&send.id).copied().unwrap_or(0);
+        if let Some(debt) = self.lost.get(&send.id) {
+            let owed = debt.due.saturating_add(debt.signed.saturating_sub(delivered)).min(missing);
+            return Owing { owed, due: owed, repaid: missing - owed };
+        }
+        let due = if send.judgement.verdict == Verdict::Lost { missing } else { 0 };
+        let stated = self.known.stated.get(&send.id).copied().unwrap_or(Owing { owed: missing, due, repaid: 0 });
+        let since = delivered.saturating_sub(stated.repaid);
+        let repaid = (stated.repaid + since).min(missing);
+        let owed = stated.owed.saturating_sub(since).min(missing - repaid);
+        Owing { owed, due: stated.due.saturating_sub(since).min(owed), repaid }
+    }
+
+    fn listed(&self, id: &BlockId) -> Option<Listed> {
+        let entry = self.payments.get(id)?;
+        let (terms, repays) = (entry.terms?, self.known.repays(id));
+        let price = (terms.to, repays.map_or(terms.amount, |it| it.face));
+        Some(Listed {
+            id: *id,
+            price,
+            cents: terms.amount.cents(),
+            minute: terms.minute,
+            judgement: entry.judgement,
+            repays: repays.map(|it| it.send),
+        })
+    }
+
+    /// The owner's sends that have not lost, from a sequence number on.
+    fn winners_from(&self, seq: u32) -> impl Iterator<Item = Listed> {
+        let sends = self.payments.sent_from(seq).filter_map(|(id, _)| self.listed(id));
+        sends.filter(|send| send.judgement.verdict != Verdict::Lost)
+    }
+
+    fn signed_by(&self, signer: Address, send: &BlockId) -> u64 {
+        self.signed.get(&(*send, signer)).copied().unwrap_or(0)
+    }
+
+    fn add_repayment(&mut self, id: &BlockId) {
+        let Some(repayment) = self.listed(id).filter(|it| it.judgement.verdict != Verdict::Lost) else { return };
+        let Some(named) = repayment.repays else { return };
+        if self.listed(&named).is_some_and(|named| named.price != repayment.price) {
+            return;
+        }
+        let signed = self.signed.entry((named, id.account)).or_default();
+        *signed = signed.saturating_add(repayment.cents);
+        let earlier = |send: &BlockId| Some(self.known.repays(send)?.send);
+        for send in std::iter::successors(Some(named), earlier).take(DEEPEST_REPAYMENT) {
+            let delivered = self.delivered.entry(send).or_default();
+            *delivered = delivered.saturating_add(repayment.judgement.moved);
+        }
+    }
+
+    /// What a send of the owner's lacks for good, if it is the send that a node says it is.
+    fn final_shortfall(&self, stated: &Liability) -> u64 {
+        let Some(send) = self.listed(&stated.send) else { return 0 };
+        let Judgement { verdict, moved, is_final } = send.judgement;
+        let is_hers = send.id.account == self.known.owner && send.price == (stated.to, stated.face);
+        if is_hers && is_final && verdict == Verdict::Unfunded { send.cents - moved } else { 0 }
+    }
+
+    fn unrepaid_shortfalls(&self) -> u64 {
+        let unrepaid = |send: Listed| {
+            (send.cents - send.judgement.moved).saturating_sub(self.signed_by(self.known.owner, &send.id))
+        };
+        self.winners_from(0).map(unrepaid).fold(0, u64::saturating_add)
+    }
+
+    /// The owner's lost sends in order, each with what comes before it on its branch. It sets aside those that are written off.
+    fn lost_sends(&mut self) -> Vec<(Listed, After)> {
+        let (mut sends, mut ends) = (Vec::new(), BTreeMap::new());
+        for (id, earlier) in &self.known.losers {
+            let Some(send) = self.listed(id).filter(Listed::has_lost) else { continue };
+            let after = match ends.get(earlier) {
+                Some(after) => *after,
+                // Where that branch forks is not known, so any winner may be a retry.
+                None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => After::Fork(0),
+                None => After::Fork(earlier.seq + 1),
+            };
+            if matches!(after, After::Fork(seq) if self.known.write_off.covers(&id.account, seq, send.minute)) {
+                ends.insert(*id, after);
+                self.written_off.insert(*id);
+            } else {
+                ends.insert(*id, After::Loser(sends.len()));
+                sends.push((send, after));
+            }
+        }
+        sends
+    }
+
+    fn lost_liabilities(&self, sends: &[(Listed, After)]) -> BTreeMap<BlockId, Liability> {
+        let owner = self.known.owner;
+        let role = |send: &Listed| {
+            let Some(named) = send.repays else { return Role::Ordinary(self.signed_by(owner, &send.id)) };
+            match sends.binary_search_by_key(&named, |(send, _)| send.id) {
+                _ if named.account != owner => Role::RepaysForeign,
+                Ok(index) => Role::RepaysLoser(index),
+                Err(_) if self.listed(&named).is_some_and(|named| !named.has_lost()) => Role::RepaysWinner(named.seq),
+                Err(_) => Role::RepaysUnknown,
+            }
+        };
+        let loser = |(send, after): &(Listed, After)| Loser {
+            price: send.price,
+            cents: send.cents,
+            after: *after,
+            role: role(send),
+        };
+        let losers = Vec::from_iter(sends.iter().map(loser));
+        let Some(first_fork) = lost::forks(&losers).into_iter().min() else { return BTreeMap::new() };
+        let is_promise = |send: &Listed| !matches!(role(send), Role::RepaysWinner(_) | Role::RepaysForeign);
+        let promise = |send: Listed| Promise { price: send.price, seq: send.id.seq, cents: send.cents };
+        let winners = Vec::from_iter(self.winners_from(first_fork).filter(is_promise).map(promise));
+
+        let mut liabilities = BTreeMap::new();
+        for ((send, _), due) in sends.iter().zip(lost::owed(&losers, &winners)) {
+            if send.repays.is_none() {
+                let ((to, face), signed) = (send.price, self.signed_by(owner, &send.id));
+                let (kind, optional) = (LiabilityKind::Lost, send.cents.saturating_sub(signed) - due);
+                liabilities.insert(send.id, Liability { send: send.id, to, face, kind, due, optional, signed });
+            }
+        }
+        liabilities
+    }
+}
+
+impl Listed {
+    fn has_lost(&self) -> bool {
+        self.judgement.verdict == Verdict::Lost
+    }
+}

@@ -1,0 +1,58 @@
+//! What the owner owes for rejected payments. The wallet pays what is due unasked, and the rest only through these calls.
+
+use kestrel_lattice::debts::{Liability, LiabilityKind};
+use kestrel_lattice::{Address, BlockId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::pay::describe_paid;
+use crate::text::text;
+use crate::{Error, Payment, Phone, await_witness};
+
+/// A rejected payment that the owner owes money for, or is asked about.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct Debt {
+    /// The rejected payment.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub id: BlockId,
+    /// Its payee.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub to: Address,
+    /// `lost` or `short`; or `inherited-lost` or `inherited-short`, if a closed account that the owner is heir to made it.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub kind: LiabilityKind,
+    /// The cents that the wallet pays by itself as soon as it has the money.
+    pub due: u64,
+    /// The further cents that it pays only if the owner says so. Of a `short` payment these are excused, until the owner is
+    /// repaid. Of a `lost` one, they are owed only if a rival payment with the same payee and amount was a second purchase,
+    /// and no retry. An `inherited-lost` one is owed only if the owner made it, and not a thief.
+    pub optional: u64,
+}
+
+impl Phone {
+    /// The owner's debts, in the order in which they are paid.
+    pub async fn debts(&self) -> Result<Vec<Debt>, Error> {
+        let debt =
+            |&Liability { send, to, kind, due, optional, .. }: &Liability| Debt { id: send, to, kind, due, optional };
+        let debts = self.look(move |view| {
+            if view.has_compared() { Ok(view.page.debts().map(debt).collect()) } else { Err(Error::NotCaughtUp) }
+        });
+        debts.await?
+    }
+
+    /// Pays all of one debt now, from final money, and returns the repayment. A second call finds nothing owed.
+    pub async fn repay(&self, rejected: BlockId) -> Result<Payment, Error> {
+        let saved = self.handle.saved();
+        let id = self.reviewed(move |device| device.repay(&rejected)).await??;
+        await_witness(saved, id).await;
+        self.handle.with(move |device| describe_paid(device, &id)).await?
+    }
+
+    /// Records that a lost payment was no purchase of its own, or was not the owner's, so that it is no longer listed.
+    pub async fn decline_debt(&self, rejected: BlockId) -> Result<(), Error> {
+        Ok(self.reviewed(move |device| device.decline_debt(&rejected)).await??)
+    }
+}

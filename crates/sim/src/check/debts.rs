@@ -1,0 +1,76 @@
+//! Repayments, in the ledger's last dump: none pays more than is missing, and no wallet with money leaves a lost send unpaid.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::payments::{Terms, terms};
+use super::record::{Block, Kind, Record};
+use super::{Findings, Promise};
+use crate::history::Verdict;
+use crate::plan::Role;
+
+pub(super) fn check(record: &Record, findings: &mut Findings) {
+    let mut by_terms = BTreeMap::<Terms, Vec<&Block>>::new();
+    for send in record.ledger.values().filter(|block| block.kind == Kind::Send) {
+        by_terms.entry(terms(send)).or_default().push(send);
+    }
+    nothing_is_repaid_twice(record, findings);
+    for sends in by_terms.values().filter(|sends| sends.iter().any(|send| send.repays.is_some())) {
+        no_order_is_paid_twice(record, sends, findings);
+    }
+    if record.settled.is_some() {
+        for sends in by_terms.values() {
+            losers_are_repaid(record, sends, findings);
+        }
+    }
+}
+
+fn nothing_is_repaid_twice(record: &Record, findings: &mut Findings) {
+    let mut repaid = BTreeMap::<&String, i128>::new();
+    for repayment in record.ledger.values().filter(|block| block.verdict != Verdict::Lost) {
+        // The only copies of a loser may have gone with their disks.
+        let Some(named) = repayment.repays.as_ref().and_then(|id| record.ledger.get(id)) else { continue };
+        let cents = repaid.entry(&named.id).or_default();
+        *cents += repayment.amount();
+        let is_right = named.to == repayment.to && *cents <= named.amount() - i128::from(named.moved);
+        findings.require(is_right, Promise::Debts, || format!("{repayment:?} makes {cents} cents for {named:?}"));
+    }
+}
+
+/// `sends` all have the same terms. A retry and a repayment of its lost original must not both move money.
+fn no_order_is_paid_twice(record: &Record, sends: &[&Block], findings: &mut Findings) {
+    let (payer, to, face) = terms(sends[0]);
+    let is_own = |send: &&&Block| send.repays.as_ref().is_none_or(|named| named.starts_with(payer));
+    let orders = record.pays().filter(|(entry, pay)| {
+        (record.nodes[&entry.node].address.as_str(), Some(pay.order.to.as_str()), Some(pay.order.amount)) == (payer, to, face)
+    });
+    let keys = BTreeSet::from_iter(orders.map(|(entry, pay)| (&entry.node, &pay.order.key))).len();
+    let forged = sends.iter().filter(|send| record.before.contains_key(&send.id)).count();
+    let moved: u64 = sends.iter().filter(is_own).map(|send| send.moved).sum();
+    findings.require(moved <= (keys + forged) as u64 * face.unwrap_or(0), Promise::Debts, || {
+        format!("{} orders of {:?} have moved {moved} cents", keys + forged, terms(sends[0]))
+    });
+}
+
+/// `sends` all have the same terms. Repayments, or a retry from after the fork, must add up to each loser's amount.
+fn losers_are_repaid(record: &Record, sends: &[&Block], findings: &mut Findings) {
+    let is_lost = |block: &&Block| block.verdict == Verdict::Lost;
+    for loser in sends.iter().copied().filter(is_lost).filter(|loser| loser.repays.is_none()) {
+        let is_honest = record.nodes.values().any(|node| node.address == loser.account && node.role != Role::Cheat);
+        if !is_honest || balance(record, &loser.account) == 0 {
+            continue;
+        }
+        let branch = std::iter::successors(Some(loser), |block| record.ledger.get(block.prev.as_ref()?));
+        let fork = branch.take_while(is_lost).last().map_or(loser.seq, |first| first.seq);
+        let later = sends.iter().filter(|send| !is_lost(send) && send.seq >= fork);
+        let is_repaid = later.map(|send| send.amount()).sum::<i128>() >= loser.amount();
+        findings.require(is_repaid, Promise::Debts, || format!("its payer has money, and has not repaid {loser:?}"));
+    }
+}
+
+fn balance(record: &Record, account: &str) -> i128 {
+    let change = |block: &Block| match block.kind {
+        Kind::Send => -i128::from(block.moved + block.forfeited.unwrap_or(0)),
+        _ => i128::from(block.moved),
+    };
+    record.ledger.values().filter(|block| block.account == account).map(change).sum()
+}

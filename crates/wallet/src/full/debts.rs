@@ -1,0 +1,48 @@
+//! The debts of a full node's owner.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
+
+use crate::Liabilities;
+
+/// See [`crate::View::liabilities`].
+pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, owner: Acct) -> Liabilities {
+    let mut list = debts.liabilities(owner);
+    let is_lost = |debt: &Liability| debt.kind == LiabilityKind::Lost;
+    if list.iter().any(is_lost) {
+        let signed = signed_losers(lattice, owner);
+        list.retain(|debt| !is_lost(debt) || lattice.find(&debt.send).is_some_and(|at| signed.contains(&at)));
+    }
+    Liabilities { list, held_back: debts.held_back(owner) }
+}
+
+/// See [`crate::View::debts_revision`]. Lost debts follow from her own blocks, and the others from anybody's.
+pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
+    let mut state = DefaultHasher::new();
+    let losers = lattice.losers_of(owner).min(MOST_LOSERS + 1);
+    (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_off().accounts()).hash(&mut state);
+    let is_agency = lattice.address(owner) == lattice.network().agency_address();
+    let is_heir = !is_agency && lattice.closed_to(owner).next().is_some();
+    if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {
+        (lattice.last_checkpoint().0, lattice.losers()).hash(&mut state);
+    }
+    if !lattice.unanchored(owner).is_empty() {
+        lattice.revisions().hash(&mut state);
+    }
+    state.finish()
+}
+
+/// Her losers that are under her own signature. One that only a checkpoint names may have been forged with the ledger's key.
+fn signed_losers(lattice: &Lattice<impl BlockStore>, owner: Acct) -> BTreeSet<Ref> {
+    let mut signed = BTreeSet::new();
+    for at in lattice.others(owner).rev() {
+        if signed.contains(&at) || lattice.stored_proof(at).is_some() {
+            signed.insert(at);
+            signed.extend(lattice.prev(at, &lattice.record(at)));
+        }
+    }
+    signed
+}

@@ -1,0 +1,91 @@
+//! The owner's debts: what her wallet repays unasked, and what it pays only when she says so.
+//!
+//! Nothing here is remembered. The store counts the repayments on the branch that the next one would extend, and only one
+//! branch wins, so no crash or restore can make her pay a debt twice. `docs/debts.md` has the rules.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::debts::Liability;
+use kestrel_lattice::{Amount, Block, BlockId, Body, Purpose};
+
+use super::Owner;
+use crate::{Liabilities, LogEntry, Refusal, View};
+
+/// A repayment has no date. So two phones with one key, or a phone before and after a restore, sign the very same block
+/// after one head, and do not fork again over it.
+const REPAYMENT_MINUTE: u32 = 0;
+
+#[derive(Default)]
+pub(super) struct OwnDebts {
+    liabilities: Liabilities,
+    /// The [`View::debts_revision`] at which those were worked out.
+    as_of: Option<u64>,
+    /// See [`LogEntry::Declined`].
+    pub declined: BTreeSet<BlockId>,
+}
+
+impl Owner {
+    /// Works out her debts again, if they may have changed.
+    pub fn review_debts(&mut self, view: &dyn View) {
+        let revision = Some(view.debts_revision());
+        if self.debts.as_of != revision {
+            (self.debts.liabilities, self.debts.as_of) = (view.liabilities(), revision);
+        }
+    }
+
+    /// What she owes or is to be asked about, as of the last review, in the order in which it is paid.
+    pub fn debts(&self) -> impl Iterator<Item = &Liability> {
+        self.debts.liabilities.list.iter().filter(|debt| debt.due > 0 || !self.debts.declined.contains(&debt.send))
+    }
+
+    /// The cents of her balance that no order may spend, as of the last review.
+    pub fn held_back(&self) -> u64 {
+        self.debts.liabilities.held_back
+    }
+
+    /// Proposes a repayment of as much of her first due debt as her balance covers.
+    pub fn repay_next(&mut self, view: &dyn View) -> Option<LogEntry> {
+        self.review_debts(view);
+        let debt = self.debts().find(|debt| debt.due > 0)?;
+        let (head, balance) = (self.ready_head(view).ok()?, view.balance());
+        if balance.has_waiting_send || balance.cents < debt.due && view.is_proving_balance() {
+            return None;
+        }
+        let amount = Amount::try_from(debt.due.min(balance.cents)).ok()?;
+        Some(self.repayment(view, head, debt, amount))
+    }
+
+    /// Proposes a repayment of all that is not due of one debt: it is excused, or she has said that it was a purchase of
+    /// its own. Only final money may pay it, since a repayment that bounces is never excused.
+    ///
+    /// Call it straight after [`Owner::review_history`].
+    pub fn repay_optional(&self, view: &dyn View, send: &BlockId) -> Result<LogEntry, Refusal> {
+        let head = self.ready_head(view)?;
+        let debt = self.debts.liabilities.list.iter().find(|debt| debt.send == *send).ok_or(Refusal::NothingOwed)?;
+        let amount = Amount::try_from(debt.due + debt.optional).map_err(|_| Refusal::NothingOwed)?;
+        if view.balance().has_waiting_send {
+            return Err(Refusal::Waiting);
+        }
+        let money = self.history.money();
+        let available = (money.balance - money.provisional).saturating_sub(self.held_back());
+        if amount.cents() > available {
+            return Err(Refusal::TooLittleFinal { available });
+        }
+        Ok(self.repayment(view, head, debt, amount))
+    }
+
+    /// The entry for her word that she owes nothing for a lost send that she was asked about.
+    pub fn decline(&self, send: &BlockId) -> Result<LogEntry, Refusal> {
+        if self.debts.liabilities.list.iter().any(|debt| debt.send == *send && debt.is_question()) {
+            Ok(LogEntry::Declined(*send))
+        } else {
+            Err(Refusal::NothingOwed)
+        }
+    }
+
+    fn repayment(&self, view: &dyn View, head: BlockId, debt: &Liability, amount: Amount) -> LogEntry {
+        let purpose = Some(Box::new(Purpose::Repays { send: debt.send, face: debt.face }));
+        let body = Body::Send { to: debt.to, amount, minute: REPAYMENT_MINUTE, purpose };
+        self.sign(view, Block::after(&head, body), None, None)
+    }
+}

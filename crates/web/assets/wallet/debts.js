@@ -1,0 +1,71 @@
+// What is owed for rejected payments, and what to do about it.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { explain, money, t } from "../common/text.js";
+import { nameOf } from "./parts.js";
+import { oneAtATime, state } from "./state.js";
+
+/** @typedef {{id: string, to: string, kind: string, due: number, optional: number}} Debt */
+/** @typedef {{watch: (draw: () => void) => void, left: AbortSignal}} Screen */
+
+/** The first screen shows so many debts. The others follow as those are dealt with. */
+const SHOWN = 3;
+
+/**
+ * The owner's debts, each with the button that pays it. With `id`, only the debt for that payment.
+ * @param {Screen} screen
+ * @param {string} [id]
+ */
+export function debtNotices({ watch, left }, id) {
+  const place = h("div.stack.debts", { hidden: true });
+  let drawnFor = "";
+  const refresh = oneAtATime(async () => {
+    const { debts: count, money: has } = state.wallet;
+    const totals = JSON.stringify([count, has?.owed, has?.due]);
+    if (totals === drawnFor) return;
+    /** @type {Debt[]} */
+    const debts = count > 0 && has ? await call("debts") : [];
+    const shown = debts.filter((debt) => !id || debt.id === id).slice(0, SHOWN);
+    [drawnFor, place.hidden] = [totals, shown.length === 0];
+    show(place, shown.map(debtNotice));
+  }, left);
+  watch(() => refresh());
+  return place;
+}
+
+/**
+ * What a payee can expect of a rejected payment, or how much of it has been made good.
+ * @param {{direction: string, can_flip: boolean, owed: number, due: number}} payment
+ */
+export function nextStep({ direction, can_flip: canFlip, owed, due }) {
+  if (direction !== "in" || owed === 0 || canFlip) return null;
+  return note("plain", "wait", t(due > 0 ? "owed-due-in" : "owed-excused-in", { amount: money(owed) }));
+}
+
+/** @param {Debt} debt */
+function debtNotice({ id, to, kind, due, optional }) {
+  const complaint = h("div.stack", { role: "alert" });
+  const values = { amount: money(optional), name: nameOf(to) };
+  /** @type {(action: string, label: string) => HTMLElement} */
+  const choice = (action, label) => {
+    const button = h("button", {}, label);
+    button.addEventListener("click", async () => {
+      button.disabled = true;
+      try {
+        await call(`debts/${encodeURIComponent(id)}/${action}`, { method: "POST" });
+      } catch (error) {
+        show(complaint, note("bad", "warning", explain(error)));
+        button.disabled = false;
+      }
+    });
+    return button;
+  };
+  // While something is due, the balance is empty, and a tap could pay nothing.
+  if (due > 0) return note("care", "wait", t("debt-due", { ...values, amount: money(due) }));
+  const choices = kind.endsWith("lost")
+    ? [choice("pay", t("debt-yes", values)), choice("decline", t(`debt-no-${kind}`))]
+    : choice("pay", t("pay-rest", values));
+  return h("section.stack.debt", {}, note("care", "warning", t(`debt-${kind}`, values)), complaint, choices);
+}

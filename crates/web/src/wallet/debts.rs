@@ -1,0 +1,45 @@
+//! What the owner owes for rejected payments.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use kestrel_node::api::Problem;
+use kestrel_phone::{Debt, Payment};
+
+use super::Wallet;
+
+/// The rejected payments that the owner owes money for, or is asked about
+#[utoipa::path(get, path = "/v1/debts", operation_id = "debts", responses(
+    (status = 200, description = "In the order in which they are paid", body = Vec<Debt>),
+    (status = 503, description = "The wallet has not caught up since it started"),
+))]
+pub async fn list(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Debt>>, Problem> {
+    Ok(Json(wallet.phone.debts().await?))
+}
+
+/// Pay all of one debt now, from final money
+///
+/// It needs no idempotency key: once the debt is paid, every further call gets 409, across restores too.
+#[utoipa::path(post, path = "/v1/debts/{id}/pay", operation_id = "repay", responses(
+    (status = 200, description = "The repayment is signed", body = Payment),
+    (status = 409, description = "Nothing is owed for that payment that could be paid now"),
+    (status = 422, description = "That is no block id, or there is too little final money"),
+    (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting"),
+    (status = 507, description = "The disk is full"),
+))]
+pub async fn pay(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
+    Ok(Json(wallet.phone.repay(id.parse()?).await?))
+}
+
+/// Say that a lost payment was no second purchase, or was not the owner's
+#[utoipa::path(post, path = "/v1/debts/{id}/decline", operation_id = "decline_debt", responses(
+    (status = 200, description = "The debts that are left", body = Vec<Debt>),
+    (status = 409, description = "The owner is not being asked about that payment"),
+    (status = 422, description = "That is no block id"),
+    (status = 507, description = "The disk is full"),
+))]
+pub async fn decline(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Vec<Debt>>, Problem> {
+    wallet.phone.decline_debt(id.parse()?).await?;
+    list(State(wallet)).await
+}

@@ -1,0 +1,93 @@
+//! A rejected send is repaid exactly once. These checks use the clients' own orders, and none of the product's arithmetic.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
+
+use super::{Held, Oracle};
+use crate::world::World;
+use crate::{Checked, Event, Violation};
+
+/// A payee, and the amount of an order.
+type Price = (Address, Amount);
+
+impl World {
+    /// At most once. Runs when an honest wallet has signed a send, and the oracle has registered that.
+    pub(super) fn check_paid_at_most_once(&mut self, name: &str, id: &BlockId) -> Checked {
+        let oracle = &self.oracle;
+        let Some((price, _)) = priced(&oracle.blocks[id]) else { return Ok(()) };
+        let at_price = |send: &BlockId| priced(&oracle.blocks[send]).is_some_and(|(other, _)| other == price);
+        let sends = oracle.blocks_of(id.account).filter(at_price);
+        let keys = BTreeSet::from_iter(sends.flat_map(|send| oracle.requests.get(&send)).flatten());
+        let (promised, ordered) = (oracle.promised(id, price), keys.len() as u64 * price.1.cents());
+        ensure!(promised <= ordered, "with {id:?}, {name} has paid {promised} cents for orders of {ordered}");
+
+        let Some(named) = repaid_by(&oracle.blocks[id]) else { return Ok(()) };
+        let terms = oracle.blocks.get(&named).filter(|_| named.account == id.account).and_then(priced);
+        let Some((_, mut missing)) = terms.filter(|(other, _)| *other == price) else {
+            return Err(Violation(format!("{name} repays {named:?} with {id:?}, and made no such payment")));
+        };
+        if oracle.leads_to(&named, id) {
+            ensure!(oracle.is_anchored(&named), "{name} tops up {named:?} with {id:?} before it is anchored");
+            missing -= oracle.finals.get(&named).map_or(0, |outcome| outcome.moved);
+            self.coverage.note(Event::ToppedUp);
+        } else {
+            ensure!(repaid_by(&oracle.blocks[&named]).is_none(), "{name} repays a lost repayment with {id:?}");
+            self.coverage.note(Event::Repaid);
+        }
+        let repayments = oracle.chain(id).filter(|(_, block)| repaid_by(block) == Some(named));
+        let repaid: u64 = repayments.filter_map(|(_, block)| priced(block)).map(|(_, cents)| cents).sum();
+        ensure!(
+            repaid <= missing,
+            "with {id:?}, {name} has repaid {repaid} cents of the {missing} that {named:?} lacks"
+        );
+        Ok(())
+    }
+
+    /// At least once. Fails while an honest wallet has money, and its winners pay less at some price than a losing branch did.
+    pub(super) fn are_lost_sends_repaid(&self) -> Checked {
+        let ledger = self.observed_at_ledger();
+        for host in &self.hosts[..self.plan.wallets] {
+            let has_lost = |held: &&Held| held.outcome.verdict == Verdict::Lost;
+            let (losers, winners): (Vec<_>, Vec<_>) =
+                ledger.by_id().filter(|held| held.id.account == host.address).partition(has_lost);
+            let forfeited = |held: &Held| ledger.forfeited.get(&held.id).map_or(0, |cents| *cents as i64);
+            let balance: i64 = winners.iter().map(|held| held.change() - forfeited(held)).sum();
+            let Some(head) = winners.last().filter(|_| balance > 0) else { continue };
+            for loser in losers {
+                let Some((price, _)) = priced(&loser.block) else { continue };
+                let is_paid = self.oracle.promised(&head.id, price) >= self.oracle.promised(&loser.id, price);
+                ensure!(is_paid, "{} has {balance} cents, and has not repaid {:?}", host.name, loser.id);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Oracle {
+    pub fn is_repayment(&self, id: &BlockId) -> bool {
+        self.blocks.get(id).and_then(repaid_by).is_some()
+    }
+
+    pub fn is_ordered(&self, id: &BlockId) -> bool {
+        self.requests.contains_key(id)
+    }
+
+    /// The cents that a branch sends at a price, apart from the top-ups of its own short sends.
+    fn promised(&self, tip: &BlockId, price: Price) -> u64 {
+        let branch = BTreeSet::from_iter(self.chain(tip).map(|(id, _)| *id));
+        let sends = self.chain(tip).filter(|(_, block)| repaid_by(block).is_none_or(|named| !branch.contains(&named)));
+        sends.filter_map(|(_, block)| priced(block)).filter(|(other, _)| *other == price).map(|(_, cents)| cents).sum()
+    }
+}
+
+pub(super) fn repaid_by(block: &Block) -> Option<BlockId> {
+    if let Some(Purpose::Repays { send, .. }) = block.body.purpose() { Some(send) } else { None }
+}
+
+/// A send's price and its amount.
+fn priced(block: &Block) -> Option<(Price, u64)> {
+    let Body::Send { to, amount, .. } = block.body else { return None };
+    let face = if let Some(Purpose::Repays { face, .. }) = block.body.purpose() { face } else { amount };
+    Some(((to, face), amount.cents()))
+}
