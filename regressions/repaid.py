@@ -2,7 +2,6 @@
 """The twins of the cases that demand no fork: the fork happens, and the payee has the money exactly once."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from rigs.cases import case, main
 from rigs.waiting import need, poll
@@ -87,6 +86,26 @@ def retry_is_not_repaid_unless_the_owner_says_that_it_was_another_purchase(binar
         assert runs == [0, 1] * trigger, f"kestrel repay exits with {runs}"
         paid = 3000 * (1 + trigger)
         return end_with({payer: GRANT - paid, stall: GRANT + paid})
+
+
+@case
+def guarded_wallet_on_an_old_disk_waits_for_its_last_block(binary, trigger):
+    """A wallet with --guard pays in a hamlet, and is restored in town."""
+    with running(binary, "s-G t-s t-G") as mesh:
+        payer, stall, gateway = mesh["t s G"]
+        payer.flags += ["--guard", str(mesh.folder / "guard")]
+        payer.back_up()
+        payer.ready()
+        mesh.cut("s-G t-G")
+        mesh.pass_hours(1)
+        first = payer.pay(stall, 3000)
+        mesh.cut("t-s")
+        payer.restart("old" if trigger else None)
+        mesh.heal("t-G")
+        payer.order(gateway, 7, "second", seconds=20)
+        mesh.heal()
+        ends = [gateway.see_final(payment)["verdict"] for payment in (first, payer.pay(gateway, 7, "second"))]
+        return ends == ["applied"] * 2, f"the two payments end {ends}"
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 
 mod debts;
 mod golden;
+mod guard;
 mod known_faults;
 mod light;
 mod light_beliefs;

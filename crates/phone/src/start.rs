@@ -104,6 +104,14 @@ impl Recovered {
         self.device.declare_new_key()
     }
 
+    /// Keeps the id of the owner's last signed block in this folder too, so that a restored data folder is noticed.
+    ///
+    /// The folder must be one that no backup has, such as Android's `noBackupFilesDir`.
+    pub fn open_guard(&mut self, folder: &std::path::Path) -> Result<(), StartError> {
+        let disk = Folder::create(folder).map_err(|error| StartError::Store(folder.into(), error))?;
+        Ok(self.device.open_guard(disk)?)
+    }
+
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
     pub fn start(self, transports: Transports) -> Result<Running, StartError> {
         let Self { device, config: Config { network, identity, data, limit_copy, sizes, clock, .. } } = self;

@@ -32,6 +32,8 @@ pub struct Options {
     pub certificate: Option<NodeCertificate>,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
+    /// A folder for [`Recovered::open_guard`].
+    pub guard: Option<PathBuf>,
     /// The UDP address for links.
     pub listen: SocketAddr,
     /// The TCP address for HTTP.
@@ -101,6 +103,9 @@ impl Node {
         let mut recovered =
             Recovered::open(Config { certificate, limit_copy, light, sizes, ..Config::new(network, identity, data) })?;
         check(recovered.device()).map_err(Error::Refused)?;
+        if let Some(folder) = &config.guard {
+            recovered.open_guard(folder)?;
+        }
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 

@@ -41,7 +41,8 @@ fn no_order_is_paid_twice(record: &Record, sends: &[&Block], findings: &mut Find
     let (payer, to, face) = terms(sends[0]);
     let is_own = |send: &&&Block| send.repays.as_ref().is_none_or(|named| named.starts_with(payer));
     let orders = record.pays().filter(|(entry, pay)| {
-        (record.nodes[&entry.node].address.as_str(), Some(pay.order.to.as_str()), Some(pay.order.amount)) == (payer, to, face)
+        (record.nodes[&entry.node].address.as_str(), Some(pay.order.to.as_str()), Some(pay.order.amount))
+            == (payer, to, face)
     });
     let keys = BTreeSet::from_iter(orders.map(|(entry, pay)| (&entry.node, &pay.order.key))).len();
     let forged = sends.iter().filter(|send| record.before.contains_key(&send.id)).count();

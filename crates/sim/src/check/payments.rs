@@ -113,8 +113,12 @@ fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut 
         let is_known = call.told.is_some() || [0, 401, 409, 422, 503].contains(&call.status);
         require(is_known, "which is no answer of the contract");
         if call.status == 409 {
-            let is_forgotten =
-                |send: &Block| key.disk > 0 || send.repays.is_some() || key.log.role == Role::Cheat || record.before.contains_key(&send.id);
+            let is_forgotten = |send: &Block| {
+                key.disk > 0
+                    || send.repays.is_some()
+                    || key.log.role == Role::Cheat
+                    || record.before.contains_key(&send.id)
+            };
             let mut alike = record.ledger.values().filter(|send| terms(send) == wanted(key.log, order));
             require(
                 alike.any(is_forgotten) || record.settled.is_none(),

@@ -90,6 +90,11 @@ impl Owner {
         self.last_logged.is_some()
     }
 
+    /// The last block in her wallet log.
+    pub fn last_logged(&self) -> Option<BlockId> {
+        self.last_logged
+    }
+
     /// The highest block of hers that is known to exist, and is not held.
     pub fn later_block(&self) -> Option<BlockId> {
         self.comparison.state().later
@@ -111,7 +116,7 @@ impl Owner {
         self.comparison.hear_certified(is_from_ledger);
     }
 
-    /// Takes a certified node's word that she has signed this block.
+    /// Takes the word of a certified node, or of her guard, that she has signed this block.
     pub fn note_certified_block(&mut self, view: &dyn View, id: BlockId) {
         if id.account == self.address && !view.holds(&id) {
             self.comparison.prove(id);

@@ -29,11 +29,12 @@ export function payment({ id = "", order, repeat }, screen) {
     order = null;
     claimOffer(offer, now, refresh);
     if (!naming.firstChild && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
-    return now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
+    return now.direction === "in" && (now.can_flip || now.withheld || !["accept", null].includes(now.advice));
   });
   return [
     heading(t("payment")),
     live,
+    debtNotices(screen, id),
     offer,
     h("a.button.main", { href: to("") }, t("done")),
     naming,

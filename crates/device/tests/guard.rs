@@ -1,0 +1,58 @@
+//! A guard on a second disk shows that the device's own disk is an old one.
+
+use kestrel_lattice::BlockId;
+use kestrel_store::MemoryDisk;
+use kestrel_wallet::Readiness;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const STALL: usize = 3;
+
+/// The payer pays a stall that is cut off, and then starts in town from a backup. Her guard has had a power cut, and `damage`.
+fn restore_with_guard(kinds: &str, damage: impl Fn(&mut Vec<u8>)) -> (Mesh, BlockId) {
+    let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
+    let backup = mesh.backup(PAYER);
+    mesh[PAYER].open_guard(guard.clone()).unwrap();
+    mesh.join(PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, 700);
+    mesh.within(5, |mesh| mesh.verdict(STALL, &send).is_some());
+
+    mesh.start_from(PAYER, backup);
+    guard.tamper(|_, bytes, synced| {
+        bytes.truncate(synced);
+        damage(bytes);
+    });
+    mesh[PAYER].open_guard(guard).unwrap();
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.wait(200);
+    (mesh, send)
+}
+
+#[test]
+fn a_restored_wallet_waits_for_the_block_that_its_guard_names_and_does_not_fork() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, first) = restore_with_guard(kinds, |_| {});
+        assert_eq!(mesh[PAYER].readiness(), Some(Readiness::MissingBlocks), "{kinds}");
+        mesh.join(GATEWAY, STALL);
+        mesh.within(200, |mesh| mesh[PAYER].may_sign());
+        let second = mesh.pay(PAYER, GATEWAY, 1);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &first) && mesh.is_final(LEDGER, &second));
+    }
+}
+
+#[test]
+fn the_owner_can_overrule_a_guard() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, _) = restore_with_guard(kinds, |_| {});
+        assert!(mesh[PAYER].overrule_wait().unwrap());
+        mesh.within(200, |mesh| mesh[PAYER].may_sign());
+    }
+}
+
+#[test]
+fn a_torn_guard_stops_nobody() {
+    let (mesh, _) = restore_with_guard("LGll", |bytes| bytes[9] ^= 1);
+    assert!(mesh[PAYER].may_sign());
+}
