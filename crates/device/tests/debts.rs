@@ -67,7 +67,7 @@ fn arrears(mesh: &Mesh, node: usize) -> u64 {
     Debts::new(lattice).arrears(lattice.account(&mesh.address(node)).unwrap())
 }
 
-fn rows(mesh: &mut Mesh, node: usize) -> Vec<Row> {
+pub fn rows(mesh: &mut Mesh, node: usize) -> Vec<Row> {
     while !mesh[node].review_history() {}
     let page = mesh[node].page(Limit { cents: BALANCE, written_off: 0 });
     page.history().entries().keys().map(|number| page.row(*number)).collect()

@@ -201,8 +201,9 @@ kinds! {
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 18] = [
+/// These take a few thousand seeds. All but the first count the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Event; 19] = [
+    Event::ToppedUp,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,
     Event::ForcedOnRivalsTime,

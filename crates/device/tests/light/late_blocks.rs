@@ -45,6 +45,15 @@ fn signs_over(mesh: &mut Mesh, seconds: u64, first: BlockId, second: BlockId) ->
     false
 }
 
+/// Straight after her last forgotten block, her chain has one repayment for each send that she lost, and then a new payment.
+fn repays_and_pays_after(mesh: &mut Mesh, forgotten: BlockId, lost_sends: u32, payee: usize) {
+    let paid = mesh.pay(OWNER, payee, 9);
+    assert_eq!(paid.seq, forgotten.seq + lost_sends + 1);
+    mesh.within(30, |mesh| mesh.is_final(LEDGER, &forgotten) && mesh.is_final(LEDGER, &paid));
+    let repayments = crate::debts::rows(mesh, OWNER).into_iter().filter(|row| row.repays.is_some());
+    assert_eq!(repayments.count(), lost_sends as usize);
+}
+
 /// She forks with a longer branch, so the kiosk thinks that she needs no proof of its block. Then the first half of her
 /// forgotten branch wins. The kiosk has left by then, or comes only then.
 #[test]
@@ -75,7 +84,7 @@ fn an_owner_who_has_forked_does_not_sign_over_the_rest_of_her_forgotten_branch()
 
         mesh.join(KIOSK, OWNER);
         mesh.within(60, |mesh| mesh[OWNER].may_sign());
-        assert_eq!(mesh.pay(OWNER, RELAY, 9).seq, second.seq + 1);
+        repays_and_pays_after(&mut mesh, second, 3, RELAY);
     }
 }
 
@@ -237,6 +246,6 @@ fn the_pauses_of_an_earlier_wait_do_not_count_towards_the_next() {
         mesh.throughout(4, |mesh| !mesh[OWNER].may_sign());
         mesh.join(KIOSK, OWNER);
         mesh.within(20, |mesh| mesh[OWNER].may_sign());
-        assert_eq!(mesh.pay(OWNER, KIOSK, 9).seq, last.seq + 1);
+        repays_and_pays_after(&mut mesh, last, 1, KIOSK);
     }
 }

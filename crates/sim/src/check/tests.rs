@@ -647,3 +647,23 @@ fn a_checkpoint_that_was_destroyed_with_both_disks_may_be_renumbered_and_no_more
     let [verdict, balance] = [verdict, balance].map(|line| with(("history", "", line)));
     breaks(Promise::Finality, &[("and it ended as", &verdict), ("no checkpoint left", &balance)]);
 }
+
+#[test]
+fn a_lost_send_is_repaid_exactly_once() {
+    let honest: Edit = ("history", "'role':'cheat'", "'role':'phone'");
+    let with_money: Edit = ("dump", "", "C.3.a,C,3,C.2.f,mint,,300,,7,applied,1,300");
+    let repaid: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,100,C.2.a,7,applied,1,100");
+    let in_part: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,99,C.2.a,7,applied,1,99");
+    let again: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,B,1,C.2.a,7,applied,1,1");
+    let retried: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,B,100,,7,applied,1,100");
+    assert!(judge(&[honest, with_money, repaid]).breaches.iter().all(|(promise, _)| *promise != Promise::Debts));
+    breaks(
+        Promise::Debts,
+        &[
+            ("has not repaid", &[honest, with_money]),
+            ("has not repaid", &[honest, with_money, in_part]),
+            ("makes 101 cents", &[honest, with_money, repaid, again]),
+            ("have moved 200 cents", &[honest, with_money, repaid, retried]),
+        ],
+    );
+}

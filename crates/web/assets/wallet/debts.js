@@ -22,7 +22,8 @@ export function debtNotices({ watch, left }, id) {
   const place = h("div.stack.debts", { hidden: true });
   let drawnFor = "";
   const refresh = oneAtATime(async () => {
-    const { debts: count, money: has } = state.wallet;
+    /** @type {{debts: number, money?: {owed: number, due: number}}} */
+    const { debts: count, money: has } = state.wallet ?? { debts: 0 };
     const totals = JSON.stringify([count, has?.owed, has?.due]);
     if (totals === drawnFor) return;
     /** @type {Debt[]} */

@@ -14,6 +14,7 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
     let (folder, anywhere) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
     let (network, identity) = (WORLD.fixture.network.clone(), WORLD.people[VICTIM].clone());
     let config = Options {
+        guard: None,
         network,
         identity,
         key_file: None,
