@@ -3,7 +3,7 @@
 use super::record::Record;
 use super::{Findings, Promise, check};
 
-const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited\n";
+const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited,repays,face\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\
@@ -90,11 +90,11 @@ const HISTORY: &str = "\
 /// In the file whose name starts so, replace this by that. An empty `this` appends a line.
 type Edit = (&'static str, &'static str, &'static str);
 
-/// Most rows here leave out the last column.
-fn with_empty_forfeits(table: &str) -> String {
+/// Most rows here leave out the last columns.
+fn with_empty_columns(table: &str) -> String {
     let width = |row: &str| row.split(',').count();
     let full = table.lines().next().map_or(0, width);
-    table.lines().map(|row| format!("{row}{}\n", if width(row) + 1 == full { "," } else { "" })).collect()
+    table.lines().map(|row| format!("{row}{}\n", ",".repeat(full.saturating_sub(width(row))))).collect()
 }
 
 fn judge(edits: &[Edit]) -> Findings {
@@ -111,7 +111,7 @@ fn judge(edits: &[Edit]) -> Findings {
             text = if this.is_empty() { format!("{text}{that}\n") } else { text.replace(this, that) };
         }
         if name.ends_with(".csv") {
-            text = with_empty_forfeits(&text);
+            text = with_empty_columns(&text);
         }
         std::fs::write(folder.path().join(name), text.replace('\'', "\"")).unwrap();
     }
@@ -652,9 +652,9 @@ fn a_checkpoint_that_was_destroyed_with_both_disks_may_be_renumbered_and_no_more
 fn a_lost_send_is_repaid_exactly_once() {
     let honest: Edit = ("history", "'role':'cheat'", "'role':'phone'");
     let with_money: Edit = ("dump", "", "C.3.a,C,3,C.2.f,mint,,300,,7,applied,1,300");
-    let repaid: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,100,C.2.a,7,applied,1,100");
-    let in_part: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,99,C.2.a,7,applied,1,99");
-    let again: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,B,1,C.2.a,7,applied,1,1");
+    let repaid: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,100,,7,applied,1,100,,C.2.a,100");
+    let in_part: Edit = ("dump", "", "C.4.a,C,4,C.3.a,send,B,99,,7,applied,1,99,,C.2.a,100");
+    let again: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,B,1,,7,applied,1,1,,C.2.a,100");
     let retried: Edit = ("dump", "", "C.5.a,C,5,C.4.a,send,B,100,,7,applied,1,100");
     assert!(judge(&[honest, with_money, repaid]).breaches.iter().all(|(promise, _)| *promise != Promise::Debts));
     breaks(
