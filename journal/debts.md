@@ -44,6 +44,20 @@ owner's that it cannot hold. So the pages are taken out of the report first, as 
 | The agency's last unnamed send | It needs no message, but misses what owners paid with the old "Pay the missing" button. |
 | **A signed list of the accounts that had a rejection** | Chosen. It takes about 15 bytes an account, once for each device. |
 
+## Measured
+`bench/travel.py` with `--faults old` and `--faults empty`, on five fresh seeds each (9101 to 9105), in a debug build on a loaded machine:
+
+| Disks | Saved payments | Lost | Repaid in full | Paid twice, or unpaid |
+|---|---|---|---|---|
+| Old | 599 | 4 | 4 | 0 |
+| Empty | 610 | 14 | 14 | 0 |
+
+Four checkers demanded that a client had ordered every send of an honest wallet. A repayment has no order. So the deterministic simulation, `kestrel sim`,
+`history.py` and `travel.py` now exempt it from that, and demand that it names a rejected send and pays what that lacks exactly once.
+Two tests in `late_blocks.rs` expected a payment straight after a forgotten block. They now expect one repayment for each lost send first, and that the forgotten block is final.
+
+The deterministic simulation seldom forks an honest owner over a send: 1,000 seeds had 7 repayments of a lost send, and none of a short one.
+
 ## The guard
 It is off unless a folder is named. It costs one more sync in each flush that signs. If the last block never left the phone, a restored wallet waits for it until
 a person overrules, and the fork that the guard prevents no longer costs money. So it suits a host that has somebody at hand, and not an unattended kiosk.
