@@ -59,7 +59,7 @@ pub enum Promise {
     Running,
 }
 
-const PROMISES: [(Promise, &str); 13] = [
+const PROMISES: [(Promise, &str); 14] = [
     (Promise::Saved, "A saved payment is on two devices, and is never lost"),
     (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
     (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
