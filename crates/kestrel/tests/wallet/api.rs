@@ -161,7 +161,7 @@ fn the_description_is_true() {
     assert_eq!(api.post("wallet/overrule", json!({ "confirm": true }), 200)["overruled"], Value::Null);
     examine_requests(&mut api);
     examine_claims(&mut api, &mut town, &neighbour);
-    assert_eq!(api.untried, BTreeSet::new());
+    assert_eq!(&api.untried & &examine_a_debtor().untried, BTreeSet::new());
     examine_refusals(&api, &order(1));
 
     let metrics = api.bare("get /metrics").send().unwrap().text().unwrap();
@@ -169,6 +169,30 @@ fn the_description_is_true() {
         metrics.contains("\nkestrel_peers 1\n") && metrics.contains(r#"_count{route="/v1/payments",status="201"} 2"#),
         "{metrics}"
     );
+}
+
+/// The owner has forked, and has made the same two payments on each branch. So she is asked about both losers.
+fn examine_a_debtor() -> Examiner {
+    let mut town = Town::new();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    let fork = "0,a,1,2,5,0\n0,a,1,2,6,0\n0,b,1,2,6,0\n0,b,1,2,5,0\n";
+    town.write("trace.csv", &format!("time,side,payer,payee,amount,received\n0,all,0,1,50,1\n0,all,0,2,1,1\n{fork}"));
+    town.run("forge trace.csv net --keys 1,2 --certify 1,2 --settled-all");
+    let owner = town.start("owner", "key = 'net/keys/1.key'\ndata = 'net/a'");
+    town.start("stall", &format!("key = 'net/keys/2.key'\ndata = 'net/b'\npeer = ['{owner}']"));
+    let mut api = Examiner::new(owner, town.read("net/a/api-token"));
+    super::PATIENCE.until(|| town.json("status --config owner.toml")["may_sign"] == true);
+    super::PATIENCE.until(|| api.get("wallet", 200)["debts"] == 2);
+
+    let debts = api.get("debts", 200);
+    let [paid, declined] = [0, 1].map(|index| debts[index]["id"].as_str().unwrap());
+    assert_eq!(api.post(&format!("debts/{paid}/pay"), json!({}), 200)["repays"], paid);
+    assert_eq!(api.post(&format!("debts/{declined}/decline"), json!({}), 200), json!([]));
+    for verb in ["pay", "decline"] {
+        api.post(&format!("debts/{paid}/{verb}"), json!({}), 409);
+        api.post(&format!("debts/x/{verb}"), json!({}), 422);
+    }
+    api
 }
 
 #[test]
