@@ -8,6 +8,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | **The core** | [rule](rule.md) | The first rule: rewind accounts and play them forward in causal order. |
 | | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
 | | [lien](lien.md) | Money that comes after a forced send is forfeited, in logarithmic time. |
+| | [agreed-losers](agreed-losers.md) | A gateway sends the ledger a known loser's rival first. |
 | | [purposes-and-close](purposes-and-close.md) | A block can say what it is for, and an ordinary payment keeps its bytes. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |

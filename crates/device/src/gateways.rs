@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
+use kestrel_proof::Evidence;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer};
 use serde::{Deserialize, Serialize};
 
+use crate::rivals::SentRivals;
 use crate::role::AnyRole;
 use crate::{Device, Halt};
 
@@ -52,6 +54,8 @@ pub enum GatewayMessage {
     Recorded(u64),
     /// From the ledger: nothing can become final, for this reason. With none, it signs again.
     Halt(Option<Halt>),
+    /// From a gateway: this chain has beaten a block that I am about to pass on.
+    Rival(Evidence),
 }
 
 /// What a gateway has told a listening ledger.
@@ -73,6 +77,7 @@ pub(crate) struct GatewayLink {
     /// The highest number that the gateway has recorded, and when it was last asked to record a higher one.
     pub recorded: u64,
     record_asked_at: Option<Duration>,
+    pub rivals: SentRivals,
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
@@ -113,6 +118,7 @@ impl<D: Disk> Device<D> {
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
             }
+            GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(&mut self.cx, peer, chain),
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Light wallets among whole devices, on in-memory disks and virtual time.
 
 mod advice;
+mod agreed_losers;
 mod answers;
 mod behind;
 mod beyond_limits;
