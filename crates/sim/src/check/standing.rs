@@ -23,6 +23,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
     let debtors = BTreeSet::from_iter(lost.difference(&paid).map(|(account, ..)| *account));
     let with_role =
         |role| BTreeSet::from_iter(record.nodes.values().filter(|it| it.role == role).map(|it| &it.address));
+    let owners = BTreeSet::from_iter(record.nodes.values().map(|node| &node.address));
     let (cheats, agency) = (with_role(Role::Cheat), with_role(Role::Agency));
 
     for Entry { t, node, event } in &record.history {
@@ -32,7 +33,8 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
             findings
                 .require(holds, Promise::Standing, || format!("{node} told {told:?} of {address} at {t:.2} s, {what}"));
         };
-        let is_honest = !cheats.contains(address);
+        // An account with no node is forged, and the forged history has cheats too.
+        let is_honest = owners.contains(address) && !cheats.contains(address);
         require(!is_honest || told.standing != Standing::Cheat, "whose owner is honest");
         if !record.is_late(call.sent) {
             continue;
