@@ -62,6 +62,16 @@ def difference(node: Phone, payment: str, end: Json) -> str | None:
     return None if agrees(answer) else f"{status} {entry.get('code') or entry.get('stage')}, not {end.get('verdict')}"
 
 
+def flags(owners: list[Phone], devices: list[Phone]) -> list[str]:
+    """Each of these owners whom one of these devices does not call good."""
+    found = []
+    for owner, device in itertools.product(owners, devices):
+        standing = (device.call(f"standings/{owner.address}") or {}).get("standing")
+        if standing != "good":
+            found.append(f"{owner.name} at {device.name}: {standing}")
+    return found
+
+
 def main(args: argparse.Namespace) -> bool:
     rng, homes = random.Random(args.seed), {name: place for place, names in PLACES.items() for name in names}
     where = homes | TRAVELLERS
@@ -162,7 +172,8 @@ def main(args: argparse.Namespace) -> bool:
                 if found := difference(node, payment, end):
                     differs.append(f"{node.name} on {mesh.short(payment)[:12]}: {found}")
         cheats = [name for name in where if accounts[name]["cheat"]]
-        flagged = [name for name, it in accounts.items() if it.get("arrears") and it["balance"]]
+        solvent = [nodes[name] for name in where if accounts[name]["balance"]]
+        flagged = poll(lambda: flags(solvent, list(nodes.values())), lambda found: not found, 30)
         miscounted = {name: it["balance"] - expected[name] for name, it in accounts.items()}
         miscounted = {name: cents for name, cents in miscounted.items() if cents}
         print(
@@ -173,6 +184,7 @@ def main(args: argparse.Namespace) -> bool:
                     "saved": len(saved),
                     "told": told,
                     "disk_faults": faults,
+                    "forked": [name for name in where if accounts[name]["forked"]],
                     "cheats": cheats,
                     "flagged": flagged,
                     "lost": lost,

@@ -31,10 +31,22 @@ naming a conflict by the last block that its branches share. It also gives one n
 The model also asks a proof to *show* that descent, and a cheat could then sign a chain too long for any proof. Here a fork beyond the head counts unless the standing lists it as dead. It lists up to three,
 and a wallet keeps the four latest conflicts of an account, so neither dead nor harmless forks can crowd out a live one. Keeping the *first* four was simpler, but four harmless forks would then have hidden a fifth.
 
-## A wrong guess
+## What was measured
+`bench/travel.py` ran with `--faults old` and `--faults empty`, each on seeds 4101 to 4105: 1,283 saved payments and 117 restores or wipes. Three owners forked, and their four lost sends were repaid.
+In the end no device flagged any owner. One of them, who went from the cut-off village to the hamlet without passing the town, had four sales called Risky in the meantime.
+
+In the deterministic simulation, 700 seeds ended with 192 honest owners cleared and 368 accounts flagged for an unpaid purchase. A planted bug that clears a debtor was caught by seed 4, and one that never
+clears an honest owner by seed 3.
+
+## Wrong guesses
+The simulation's new promise about honest owners passed 1,600 seeds at once. A counter then showed that in 600 seeds not one honest owner had needed clearing: the waits before signing make a fork that
+reaches the ledger very rare there. So an old phone now turns up with a dead branch, after three runs in ten have settled. Honest forks *during* its faults are still hardly exercised.
+
 The lattice's set of cheats looked as if it could simply stop counting forks. But it never forgot that an account had named a dead id, "since a forked account's owner is a cheat anyway". An honest owner
 who claimed one dead send on both branches would have become a cheat when the winner changed. That entry now goes when its receive stops winning.
 
 ## What remains
+- An owner whose fork comes to light in a cut-off place is Risky there until somebody has been to the ledger and back.
+- For an account with a lost send, even a repaid one, a full node reads all its blocks since the fork whenever it needs its flag. What that costs for a busy stall was not measured.
 - A ledger that is restored, and has lost some but not all of an account's losers, may clear it until a gateway brings them back.
 - Rejections from before the upgrade are no debts, so an account that double spent before it is cleared.

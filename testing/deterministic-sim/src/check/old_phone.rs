@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Proof, Run};
 use kestrel_proof::Evidence;
 use kestrel_wallet::Keep;
@@ -23,6 +24,9 @@ impl World {
         for _ in 0..self.random.skewed(1..=8) {
             let Some(body) = self.next_on_old_phone(&head) else { break };
             head = self.oracle.register(&self.fixture.network, &Block::after(&head, body.clone()));
+            if let Body::Send { .. } = body {
+                self.oracle.requests.entry(head).or_default().insert(head.hash);
+            }
             self.oracle.unknowable_forks.insert(head);
             self.hosts[host].forgotten.insert(head.hash);
             bodies.push(body);
@@ -44,10 +48,12 @@ impl World {
         true
     }
 
-    /// A new block that a wallet could sign after this one: the claim of a payment that its branch has not claimed.
+    /// A new block that a wallet could sign after this one: a small purchase, or the claim of a payment that its branch
+    /// has not claimed.
     fn next_on_old_phone(&mut self, head: &BlockId) -> Option<Body> {
         let claimed = BTreeSet::from_iter(self.oracle.chain(head).filter_map(|(_, block)| block.source_id()));
-        let mut bodies = Vec::new();
+        let payee = self.hosts[self.random.below(self.plan.wallets)].address;
+        let mut bodies = vec![send(payee, self.random.skewed(1..=20))];
         for held in self.observed_at_ledger().by_id().filter(|held| !claimed.contains(&held.id)) {
             if matches!(held.block.body, Body::Send { to, .. } if to == head.account) && held.id.account != head.account
             {

@@ -134,11 +134,13 @@ impl World {
 
     /// Fails while any honest device flags an honest owner who has money left, or has had no payment rejected.
     pub(super) fn are_solvent_owners_cleared(&self) -> Checked {
-        let observed = self.observed_at_ledger();
+        let ledger = self.hosts[self.plan.wallets].process.as_ref().expect("all are up");
+        let (observed, lattice) = (&ledger.observed, ledger.device.lattice());
         for owner in &self.hosts[..self.plan.wallets] {
             let is_rejected_send =
                 |held: &Held| matches!(held.block.body, Body::Send { .. }) && held.outcome.verdict != Verdict::Applied;
-            if observed.of_account(owner.address).any(is_rejected_send) {
+            let has_money = lattice.account(&owner.address).is_some_and(|account| lattice.balance(account) > 0);
+            if !has_money && observed.of_account(owner.address).any(is_rejected_send) {
                 continue;
             }
             for host in &self.hosts[..self.plan.honest()] {
