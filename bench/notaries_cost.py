@@ -2,7 +2,7 @@
 """What notaries add to the time from Pay to final, at the peak load. Exits 1 if that is over 100 ms at the p99.
 
 It runs `kestrel sim` without notaries and with them in turn, on the same seeds, and prints one line of JSON.
-Use a quiet machine: a second's worth of waiting for the next checkpoint is in every figure.
+Use a quiet machine: on a busy one, each wake-up of a notary waits for a core.
 """
 
 import argparse

@@ -59,9 +59,26 @@ All of this is from a debug build, on 32 cores that other work kept at a load of
 | The same seed without that pause, which only unknown gateways need | 5.2, 5.5, 7.0, 6.8, 6.6, 7.1 |
 | `two-ledgers`: a paused ledger wakes as its rival dies | 4.5, 3.8, 3.4 |
 | `failover-process`: one of two processes on PostgreSQL is killed or frozen | 2.1, 2.2, 1.4, 3.0 |
+| `failover`: PostgreSQL's primary is killed or frozen | 15.0, 16.8, 12.5 |
 
 Two runs of `notaries` with the pause missed its limit of 15 s, with up to 65 s and 29 s. Both ran beside other heavy runs, at a load of over 100, and the first broke no other promise.
 In the starts whose logs were read, the ledger was signing after 7 s, and the gateways and phones were the ones behind. The second's seed is the one in the table, and the first's took 8 to 9 s for its three snapshots when it ran alone.
+
+## The cost
+The aim is at most 100 ms more at the p99 to final. With a round trip of 20 ms at 100 Mbit/s and the peak load, the ledger's log showed 21 to 34 ms for a promise and 29 to 57 ms for a vote.
+`bench/notaries_cost.py` measures it from Pay to final, and needs a quiet machine, which these runs did not have:
+
+| Load | Median without and with, ms | p99 without and with, ms |
+|---|---|---|
+| 34 to 127, in turn | 634 724, 652 732, 667 759 | 1,132 1,366; 1,139 1,325; 1,134 1,413 |
+| 61 to 71, at once | 700 829, 871 985, 931 1,060 | 1,183 1,450; 1,673 2,255; 2,068 3,284 |
+| 52, at once | 627 693 | 1,128 1,224 |
+| 97 to 99, at once, after the change below | 950 1,029, 853 953, 886 1,010, 944 1,030 | 3,489 2,206; 1,341 1,456; 1,501 2,137; 1,663 1,656 |
+
+So the aim was met only in the quietest pair, and is not shown. Under load a round trip of 2 ms cost nearly as much as one of 20 ms, and in the quietest run it cost 21 ms at the median. That points to waits for a core, and not to the line.
+A wrong guess was that the link's pacer starts too slowly: the first votes were no more than 25 ms slower than the rest.
+A chosen entry no longer waits for the device's thread before its commit, nor a proposal for that thread's flush. The gain of that was lost in the noise.
+If the aim is missed on a quiet machine, send the proposal right behind the request for a promise, which would hide its 10 to 15 ms on the line.
 
 ## What is left
 - A ledger with no notaries still stops for good if it loses every disk when a gateway has its newest root and not that checkpoint. Holding each root back until a gateway has counted its checkpoint would cure it.

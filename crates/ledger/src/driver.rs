@@ -8,7 +8,7 @@ use kestrel_node::{Handle, Node, Options, SettlementReport, Stopped};
 use tokio::sync::Notify;
 
 use crate::notary::net::client::Client;
-use crate::{Database, RosterFile, Settings, Settlement, State, check_log};
+use crate::{Database, Request, RosterFile, Settings, Settlement, State, check_log};
 
 /// A ledger that waits for a witness says so again after this long.
 const REMIND_EVERY: Duration = Duration::from_secs(600);
@@ -107,20 +107,27 @@ impl Driver {
         }
     }
 
-    /// Runs one request, if one is due, and tells whether more checkpoints count than before.
-    fn step(&mut self) -> Result<bool, Stopped> {
-        let (now, shared) = (self.started.elapsed(), self.settlement.clone());
-        let request = self.handle.blocking_with(move |device| {
+    fn next_request(&self) -> Result<Option<Request>, Stopped> {
+        let now = self.started.elapsed();
+        if let Some(request) = self.settlement.lock().work_for_notaries(now) {
+            return Ok(Some(request));
+        }
+        let (shared, wake_notaries) = (self.settlement.clone(), self.wake_notaries.clone());
+        self.handle.blocking_with(move |device| {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
             settlement.set_storage_full(device.is_storage_full());
             settlement.set_owners_waiting(device.has_deferred_head_queries());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.report());
+            wake_notaries.notify_one();
             request
-        })?;
-        self.wake_notaries.notify_one();
-        let Some(request) = request else { return Ok(false) };
+        })
+    }
+
+    /// Runs one request, if one is due, and tells whether more checkpoints count than before.
+    fn step(&mut self) -> Result<bool, Stopped> {
+        let Some(request) = self.next_request()? else { return Ok(false) };
         let (response, shared) = (request.run(&mut *self.database), self.settlement.clone());
         let (released, advanced) = self.handle.blocking_with(move |device| {
             let before = device.lattice().last_checkpoint().0;

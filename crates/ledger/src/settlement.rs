@@ -501,7 +501,8 @@ impl Settlement {
     }
 
     /// What cannot wait for the next interval: committing what the notaries have chosen, and reading what one lacks.
-    fn work_for_notaries(&mut self, now: Duration) -> Option<Request> {
+    /// [`Settlement::prepare`] does this too, but this needs no lattice, and so need not wait for the device's thread.
+    pub(crate) fn work_for_notaries(&mut self, now: Duration) -> Option<Request> {
         let notaries = self.witnesses.notaries.as_mut()?;
         notaries.set_time(now);
         if notaries.take_news() {

@@ -120,6 +120,7 @@ impl Proposer {
             return self.link_down(member);
         }
 
+        tracing::debug!(notary = member.host, need = ?request.need, took = ?(self.now - request.at), "answered");
         let progress = state.progress.clone();
         let contact = self.contacts.get_mut(member).expect("it has an open request");
         contact.note_answer(Heard { state, last_gap, missing, asked_at: request.at });
