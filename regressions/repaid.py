@@ -9,16 +9,19 @@ from rigs.world import GRANT, has, running, settled
 
 
 def end_with(balances):
-    """Whether these wallets come to rest with these balances, and no debt."""
+    """Whether these wallets come to rest with these balances and no debt, and all in good standing with each other."""
 
     def seen():
-        return {node.name: (node.money().get("final"), node.money().get("owed")) for node in balances}
+        return {node.name: (node.money().get("final"), node.money().get("owed"), standings(node)) for node in balances}
 
-    wanted = {node.name: (cents, 0) for node, cents in balances.items()}
+    def standings(owner):
+        return {node.ask(f"standings/{owner.address}")[1].get("standing") for node in balances}
+
+    wanted = {node.name: (cents, 0, {"good"}) for node, cents in balances.items()}
     poll(seen, wanted.__eq__, 90)
     time.sleep(8)
     settled(*balances)
-    return seen() == wanted, f"final and owed cents are {seen()}, where {wanted} is right"
+    return seen() == wanted, f"final cents, owed cents and standings are {seen()}, where {wanted} is right"
 
 
 def restored_in_town(binary, trigger, payer_name, stall_name, disk):
@@ -51,6 +54,25 @@ def wiped_wallet_repays_its_lost_payment_once(binary, trigger):
 def old_full_phone_repays_its_lost_payment_once(binary, trigger):
     """The same with full phones and an old disk."""
     return restored_in_town(binary, trigger, "ft", "fs", "old")
+
+
+@case
+def drowned_traveller_repays_though_she_was_only_paid(binary, trigger):
+    """She pays in a hamlet, and restores her drowned phone in town. Her claim of a payment forks her."""
+    with running(binary, "s-G t-s t-G") as mesh:
+        stall, traveller, gateway = mesh["s t G"]
+        mesh.cut("s-G t-G")
+        mesh.pass_hours(1)
+        stall.advice(first := traveller.pay(stall, 3000))
+        mesh.cut("t-s")
+        traveller.restart("empty" if trigger else None)
+        mesh.heal("t-G")
+        traveller.ready()
+        gateway.pay(traveller, 5000)
+        need(lambda: gateway.call(f"accounts/{traveller.address}")["final_balance"] > GRANT, "anchored claim")
+        mesh.heal()
+        assert (stall.see_final(first)["verdict"] == "lost") == trigger, "the trigger must fork the traveller"
+        return end_with({traveller: GRANT + 2000, stall: GRANT + 3000})
 
 
 @case

@@ -100,7 +100,7 @@ function history(watch, left) {
 
 function row(payment) {
   const { id, direction, amount, moved, time, stage: name } = payment;
-  const isOriginFlagged = !["clean", "untraced"].includes(payment.origin);
+  const isOriginFlagged = !["clean", "untraced", null].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
   const doubt = direction === "in" && payment.can_flip && flag;
   const why = doubt || (["failed", "unanswered", "maybe-claimed"].includes(payment.check) && !isEarlierIncome(payment) && `check-${payment.check}`);
