@@ -50,3 +50,8 @@ who claimed one dead send on both branches would have become a cheat when the wi
 - For an account with a lost send, even a repaid one, a full node reads all its blocks since the fork whenever it needs its flag. What that costs for a busy stall was not measured.
 - A ledger that is restored, and has lost some but not all of an account's losers, may clear it until a gateway brings them back.
 - Rejections from before the upgrade are no debts, so an account that double spent before it is cleared.
+
+## Tests whose assertions changed
+- Six attacks on light wallets, two replay tests, a command test and two regression cases took "is no cheat" to mean "has not forked". They now read `forked` as well, which is the old condition.
+- Tests that expected a double spender to be called a cheat now expect his exact flag, `arrears` or `conflict`. The advice that they require is the same.
+- The deterministic simulation lets a page accept a payer with a conflict only if the fork is decided, no branch claims twice, and a full node sees no unpaid purchase or a light wallet holds a good standing. The agency's forks are exempt. Its check of the cheat's hour uses the product's own arithmetic of arrears.

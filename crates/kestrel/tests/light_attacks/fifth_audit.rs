@@ -16,8 +16,8 @@ use serde_json::Value;
 use super::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_to, take_report};
 use super::third_audit::{happens_within, relay, spend_the_grant};
 use super::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, has_advice, invented, light, mainland, overruled, page, payment, ready, show_pages,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, first_advice,
+    has_advice, has_conflict, invented, light, mainland, overruled, page, payment, ready, show_pages,
 };
 
 /// An honest light wallet between `NEAR` and the stall.
@@ -162,7 +162,7 @@ fn burn_nor_do_they_make_a_restored_wallet_fork() {
         });
         wallet
     });
-    let is_branded = happens_within(40, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(40, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 
@@ -401,6 +401,6 @@ fn latch_two_seconds_alone_with_a_restored_wallet_do_not_make_it_fork() {
     let _near = light(&cluster, NEAR, &[GATEWAY, STALL]);
     happens_within(60, || page(&wallet, &id)["claimed"] == true);
     drop(wire);
-    let is_branded = happens_within(30, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(30, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }

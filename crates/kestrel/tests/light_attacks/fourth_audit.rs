@@ -15,8 +15,8 @@ use serde_json::Value;
 
 use super::third_audit::{happens_within, relay, spend_the_grant};
 use super::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, has_advice, invented, light, mainland, page, payment, ready, show_pages,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, first_advice,
+    has_advice, has_conflict, invented, light, mainland, page, payment, ready, show_pages,
 };
 
 /// An honest light wallet between the gateway and the stall.
@@ -131,7 +131,7 @@ fn flap_nor_does_it_make_a_restored_wallet_fork() {
         wallet
     });
     eventually("she claims the cent", || page(&wallet, &id)["claimed"] == true);
-    let is_branded = happens_within(20, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(20, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 
@@ -399,7 +399,7 @@ fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork
         page(&wallet, &id)["claimed"] == true
     });
     drop(wire);
-    let is_branded = happens_within(30, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(30, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 

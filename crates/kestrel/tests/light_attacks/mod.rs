@@ -164,3 +164,9 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
     }
     answered
 }
+
+/// Whether a block's account has forked or has claimed twice, even if it has since been cleared.
+fn has_conflict(node: &Process, block: &BlockId) -> bool {
+    let account = account(node, block);
+    account["forked"] == true || account["cheat"] == true
+}

@@ -21,8 +21,8 @@ use super::fourth_audit::{NEAR, VILLAGE, cut_off_village, pass_on, query, route_
 use super::sixth_audit::{FAR, Tap, every, row};
 use super::third_audit::{happens_within, relay, spend_the_grant};
 use super::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
-    first_advice, invented, light, mainland, page, payment, ready,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, first_advice,
+    has_conflict, invented, light, mainland, page, payment, ready,
 };
 
 /// An honest light wallet between `FAR` and the stall.
@@ -97,7 +97,7 @@ fn seesaw_nor_does_it_make_a_restored_wallet_fork() {
         });
         wallet
     });
-    let is_branded = happens_within(40, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(40, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 

@@ -16,8 +16,8 @@ use super::fifth_audit::{MIDDLE, during, pay_again, sees_finality};
 use super::fourth_audit::{NEAR, cut_off_village, pass_on, query, route_to, take_report};
 use super::third_audit::{happens_within, relay, spend_the_grant};
 use super::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, cluster, invented, light, mainland,
-    page, ready, show_pages,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, cluster, has_conflict, invented, light,
+    mainland, page, ready, show_pages,
 };
 
 /// An honest light wallet between `MIDDLE` and the stall.
@@ -235,7 +235,7 @@ fn name_nor_does_it_make_a_restored_wallet_fork() {
         });
         wallet
     });
-    let is_branded = happens_within(40, || account(ledger, &head)["standing"] == "arrears");
+    let is_branded = happens_within(40, || has_conflict(ledger, &head));
     assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
 }
 

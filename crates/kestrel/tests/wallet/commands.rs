@@ -119,6 +119,8 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork_or_pay_t
     PATIENCE.until(|| town.json(&again)["saved"] == true);
     PATIENCE.until(|| town.json("balance --data stall")["balance"] == 200);
     assert_eq!(town.json("history --data stall")[0]["payer_forked"], false);
+    let payer = town.json("history --data stall")[0]["with"].as_str().unwrap().to_owned();
+    assert_eq!(town.json(&format!("standing {payer} --data stall"))["forked"], false);
     assert!(town.run("standing --data stall").starts_with("good: "));
 }
 
