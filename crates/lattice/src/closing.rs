@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, Domain, Hash, Network, SecretKey, Signature};
 
 /// Lets the ledger close one account and forward its money to an heir. An order alone changes nothing on any node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClosingOrder {
     /// The account that gets the money.
     pub heir: Address,

@@ -37,8 +37,8 @@ pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use rule::{
-    BlockStatus, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint,
-    Verdict, Winners, second_receive_among,
+    BlockStatus, EstateProposal, Estates, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal,
+    RECENTLY_ANCHORED, ResolvedCheckpoint, Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

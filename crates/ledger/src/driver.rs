@@ -116,6 +116,7 @@ impl Driver {
         self.handle.blocking_with(move |device| {
             let mut settlement = shared.lock();
             settlement.hear(device.linked_gateways());
+            settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
             settlement.set_storage_full(device.is_storage_full());
             settlement.set_owners_waiting(device.has_deferred_head_queries());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());

@@ -51,7 +51,19 @@ pub(crate) struct Late {
     pub forfeited: u64,
 }
 
+impl Anchored {
+    pub fn new(block: Block, posting: &Posting) -> Self {
+        Self { block, change: posting.change, late: posting.late.map(|late| Late { forfeited: late.forfeited }) }
+    }
+}
+
 impl Content {
+    /// For a checkpoint that anchors only the ledger's own blocks. Those rest on nothing but earlier entries.
+    pub fn of_estates(checkpoint: Checkpoint, blocks: Vec<(Block, Posting)>) -> Self {
+        let anchored = blocks.into_iter().map(|(block, posting)| Anchored::new(block, &posting)).collect();
+        Self { checkpoint, anchored, evidence: Vec::new(), evidence_from: 1 }
+    }
+
     pub fn sign(mut self, network: &Network, key: &SecretKey) -> Entry {
         // One that a gateway has brought back may lean on the next, and the database may be read before it has that.
         if !self.checkpoint.is_signed() && *network.ledger_for(self.checkpoint.number) == key.public() {

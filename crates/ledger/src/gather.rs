@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Posting, Proof, Ref, Signed, Verdict};
 
-use crate::entry::{Anchored, Content, Late};
+use crate::entry::{Anchored, Content};
 
 /// The unanchored blocks that are in the database with their past, and how each stood when it was written.
 pub type Kept = BTreeMap<Ref, Standing>;
@@ -67,11 +67,7 @@ pub fn gather<S: BlockStore>(
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
     let mut evidence = Vec::from_iter(parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))));
     evidence.extend(last_signatures(lattice, postings));
-    let anchored = |(at, posting): &(Ref, Posting)| Anchored {
-        block: lattice.block(*at),
-        change: posting.change,
-        late: posting.late.map(|late| Late { forfeited: late.forfeited }),
-    };
+    let anchored = |(at, posting): &(Ref, Posting)| Anchored::new(lattice.block(*at), posting);
     let content = Content { checkpoint, anchored: postings.iter().map(anchored).collect(), evidence, evidence_from: 1 };
     (content, past)
 }

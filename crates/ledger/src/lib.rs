@@ -11,6 +11,7 @@
 //! Only the second step does IO. [`run`] drives all three on a real node.
 
 mod api;
+mod closings;
 mod database;
 mod deadline;
 mod driver;

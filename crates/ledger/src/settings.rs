@@ -16,6 +16,8 @@ pub struct Settings {
     pub deadline: Option<Duration>,
     /// The same for an account that is in arrears or has claimed twice. Long enough for money that is merely on its way to arrive.
     pub cheat_deadline: Duration,
+    /// The most accounts that it closes in any 24 hours. It bounds what a thief of the agency's key can take.
+    pub daily_closings: usize,
 }
 
 impl Settings {
@@ -29,5 +31,7 @@ impl Settings {
         // See journal/b12-deadline.md.
         deadline: None,
         cheat_deadline: Duration::from_secs(3600),
+        // One account in 2,000, at the size that Kestrel is built for.
+        daily_closings: 200,
     };
 }

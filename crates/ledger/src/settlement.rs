@@ -1,12 +1,13 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, ClosingOrder};
 use kestrel_node::{GatewayAnswer, SettlementReport};
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Network, PostingHistory, SecretKey, Signature};
 use kestrel_node::SettlementState as State;
 
+use crate::closings::Closings;
 use crate::database::{Note, NoteCache, awaited_version, gateway_list};
 use crate::deadline::Deadline;
 use crate::entry::{Content, Entry};
@@ -50,6 +51,7 @@ pub struct Settlement {
     /// The last commit failed. A database that answers reads may still refuse every write.
     has_commit_failed: bool,
     deadline: Deadline,
+    closings: Closings,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: Kept,
     evidence: Evidence,
@@ -62,6 +64,8 @@ struct Away {
     keeps: Kept,
     has_backlog: bool,
     is_commit: bool,
+    /// Whether its blocks are the ledger's own, which the lattice does not hold yet.
+    has_estate_blocks: bool,
     /// Whether it is a read that a deposed server cannot answer.
     is_confirmed: bool,
 }
@@ -91,6 +95,7 @@ impl Settlement {
             witnesses: Witnesses::new(now),
             proposed: None,
             deadline: Deadline::new(&settings),
+            closings: Closings::new(&settings),
             kept: Kept::new(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
@@ -146,6 +151,7 @@ impl Settlement {
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_read_notes,
             shared_reads: if others_may_sign { Some(self.level_reads) } else { None },
+            is_over_quota: self.closings.is_over_quota(),
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
         }
@@ -179,6 +185,14 @@ impl Settlement {
     /// Takes the gateways that are linked, and their answers. Call it before [`Settlement::prepare`].
     pub fn hear(&mut self, gateways: impl IntoIterator<Item = (Address, Option<GatewayAnswer>)>) {
         self.linked = gateways.into_iter().collect();
+    }
+
+    /// Takes orders that the agency has signed, and the time of day in minutes since 1970, by which their quota goes.
+    pub fn hear_closing_orders(&mut self, orders: impl IntoIterator<Item = (Address, ClosingOrder)>, minute: u32) {
+        self.closings.minute = minute;
+        for (account, order) in orders {
+            self.closings.add(account, order);
+        }
     }
 
     /// Says whether the device's disk is full. It then takes no blocks, so that time counts towards no deadline.
@@ -297,6 +311,9 @@ impl Settlement {
                 let tip = *self.tip.insert(entry.tip(lattice.network()));
                 // If a rival turned up during the commit, ours stays in the database and nobody ever sees two.
                 if !tip.is_contradicted_by(lattice) {
+                    if away.has_estate_blocks {
+                        entry.insert_blocks(lattice);
+                    }
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
                 }
@@ -361,6 +378,7 @@ impl Settlement {
         for (gateway, answer) in &self.linked {
             self.witnesses.hear_gateway(&mut self.notes, *gateway, answer.as_ref());
         }
+        self.closings.review(lattice, &mut self.notes);
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {
             // While it listens, the gateway that it waits for may be the one that has the money.
@@ -430,6 +448,14 @@ impl Settlement {
 
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<(Entry, Away)> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
+        // Closings go first, so that no more of a thief's blocks are anchored.
+        let estates = self.closings.propose(lattice, &mut self.notes);
+        if !estates.is_empty() {
+            let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, estates.heads());
+            let content = Content::of_estates(checkpoint, estates.into_blocks());
+            let (entry, away) = self.finish_entry(lattice, (content, Kept::new()), true, is_admitting)?;
+            return Some((entry, Away { has_estate_blocks: true, ..away }));
+        }
         let proposal = if is_admitting {
             lattice.propose(self.settings.most)
         } else {
@@ -481,7 +507,7 @@ impl Settlement {
         if content.checkpoint.number >= lattice.last_checkpoint().0 {
             content.evidence_from = self.evidence.first_needed(lattice);
         }
-        let away = Away { keeps, has_backlog, is_commit: true, is_confirmed: false };
+        let away = Away { keeps, has_backlog, is_commit: true, ..Away::default() };
         Some((content.sign(lattice.network(), &self.key), away))
     }
 

@@ -129,6 +129,7 @@ impl Plan {
             agency_cheats: cheats > 0 && random.percent(15),
             is_mirrored: random.percent(60),
             settings: Settings {
+                daily_closings: Settings::DEFAULT.daily_closings,
                 interval: random.millis(300..=4000),
                 most: random.skewed(2..=500) as usize,
                 deadline: if random.percent(50) {

@@ -81,6 +81,8 @@ pub struct SettlementReport {
     pub may_be_restored: bool,
     /// If another process may sign with the same database or notaries: how often this one has confirmed that it lacks nothing.
     pub shared_reads: Option<u64>,
+    /// Whether its daily quota is holding up orders to close accounts.
+    pub is_over_quota: bool,
     /// How many sends it cannot anchor, because their money has not come.
     pub waiting_sends: usize,
     /// How long the oldest of those has waited.
@@ -110,6 +112,7 @@ impl From<SettlementState> for SettlementReport {
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
             shared_reads: None,
+            is_over_quota: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,
         }

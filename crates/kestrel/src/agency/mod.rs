@@ -1,6 +1,7 @@
 //! The commands of the agency and its kiosks. See `docs/operators-guide.md`.
 
 mod approve;
+mod closing;
 mod export;
 mod founding;
 mod grants;
@@ -61,6 +62,10 @@ pub enum Command {
     Programmes(programmes::Args),
     /// At the agency's running node, check a CSV file of grants, and with --pay pay it
     Grants(grants::Args),
+    /// At the agency's running node, close an account for good, and forward its money to an heir
+    Close(closing::Args),
+    /// At the agency's running node, list the closed accounts and the orders that wait
+    Closings(Node),
     /// Copy the postings, the losses and their evidence out of a running ledger or gateway
     Export(export::Export),
     /// Check an export against the network's public keys alone
@@ -86,6 +91,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Mints(node) => programmes::list_mints(&node.api()?),
         Command::Programmes(args) => programmes::run(&args),
         Command::Grants(args) => grants::run(&args),
+        Command::Close(args) => closing::close(&args),
+        Command::Closings(node) => closing::list_closings(&node.api()?),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),
         Command::ApproveLoss(args) => approve::run(&args),

@@ -62,6 +62,9 @@ pub struct Args {
     /// Anchor the send of an account in arrears, or of a proven cheat, after this long
     #[arg(long, value_name = "SECONDS", default_value_t = Settings::DEFAULT.cheat_deadline.as_secs() as u32)]
     cheat_deadline: u32,
+    /// Close at most so many accounts in any 24 hours. It bounds what a thief of the agency's key can take
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = Settings::DEFAULT.daily_closings)]
+    daily_closings: usize,
 }
 
 /// Where the database is. A place on the command line wins over any in the configuration file.
@@ -113,7 +116,7 @@ impl clap::FromArgMatches for Place {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { device, mirror, database, unreplicated, notaries, deadline, cheat_deadline } = args;
+    let Args { device, mirror, database, unreplicated, notaries, deadline, cheat_deadline, daily_closings } = args;
     let mut config = device.config(Vec::new())?;
     let network = &config.network;
     // Opening the database may repair it, which must not happen under a process that is using it.
@@ -160,8 +163,12 @@ pub fn run(args: Args) -> Result<()> {
         make_reset_salt(&config.data).with_context(|| config.data.display().to_string())?;
     }
     let seconds = |seconds: u32| Duration::from_secs(seconds.into());
-    let settings =
-        Settings { deadline: deadline.map(seconds), cheat_deadline: seconds(cheat_deadline), ..Settings::DEFAULT };
+    let settings = Settings {
+        deadline: deadline.map(seconds),
+        cheat_deadline: seconds(cheat_deadline),
+        daily_closings,
+        ..Settings::DEFAULT
+    };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))

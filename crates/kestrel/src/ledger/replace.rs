@@ -136,7 +136,7 @@ struct Sides {
     lattices: Vec<Stored>,
     /// The gateways that their databases list.
     gateways: BTreeSet<Address>,
-    /// The agency's orders to force a send that those databases still have.
+    /// The agency's orders to force a send or close an account that those databases still have.
     forced: NoteChanges,
     _locks: Vec<Folder>,
 }
@@ -206,7 +206,7 @@ impl Sides {
     fn add_database(&mut self, args: &Args, database: &mut dyn Database, network: &Network) -> Result<()> {
         let notes = database.notes()?;
         self.gateways.extend(kestrel_ledger::gateways(&notes));
-        let forced = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_)));
+        let forced = notes.into_iter().filter(|(note, _)| matches!(note, Note::Forced(_) | Note::Closing(..)));
         self.forced.extend(forced.map(|(note, value)| (note, Some(value))));
         let tip = database.tip()?;
         let has_tip = |side: &Stored| {

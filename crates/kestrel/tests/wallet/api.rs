@@ -216,6 +216,11 @@ fn the_description_of_the_console_is_true() {
     api.get(&format!("double-spends/{cheat}/1"), 404);
     api.get("console", 200);
     api.get("forfeits", 200);
+    let heir = town.run("key address --key net/keys/2.key");
+    api.get(&format!("closings/{cheat}"), 404);
+    assert_eq!(api.post("closings", json!({ "account": cheat, "heir": cheat }), 422)["code"], "bad-heir");
+    assert_eq!(api.post("closings", json!({ "account": cheat, "heir": heir }), 200)["state"], "no-uplink");
+    assert_eq!(api.get("closings", 200)["closings"][0], api.get(&format!("closings/{cheat}"), 200));
     // The forged history has this payment, and no wallet log knows it.
     assert_eq!(api.post("payments", json!({ "to": cheat, "amount": 9 }), 409)["code"], "maybe-paid");
     api.post("enrolments", json!({ "key": town.run("key public --key net/keys/1.key") }), 200);

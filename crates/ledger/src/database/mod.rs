@@ -65,7 +65,7 @@ pub trait Database {
     /// All the notes.
     fn notes(&mut self) -> Result<Notes, DatabaseError>;
 
-    /// At least the notes of witnesses and of forced sends. The others may be too many to read every second.
+    /// At least the notes of witnesses, forced sends and the day's closings. The others may be too many to read every second.
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
         self.notes()
     }

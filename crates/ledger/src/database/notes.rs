@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::{Address, BlockId, ClosingOrder};
 use kestrel_node::GatewayList;
 
 use super::DatabaseError;
@@ -20,6 +20,10 @@ pub enum Note {
     Waiting(BlockId),
     /// The agency has said to anchor this send without waiting any longer.
     Forced(BlockId),
+    /// The closing of this account counts against the daily quota. The value is when, in minutes since 1970.
+    Closed(Address),
+    /// The agency has ordered this account closed, and that is not done yet.
+    Closing(Address, ClosingOrder),
 }
 
 /// All the notes in a database.
@@ -37,6 +41,10 @@ impl Note {
             Self::Gateway(address) => ("gateway", address.to_string()),
             Self::Waiting(id) => ("waiting", id.to_string()),
             Self::Forced(id) => ("forced", id.to_string()),
+            Self::Closed(account) => ("closed", account.to_string()),
+            Self::Closing(account, order) => {
+                ("closing", hex::encode(postcard::to_stdvec(&(account, order)).expect("plain data always serialises")))
+            }
         }
     }
 
@@ -47,6 +55,11 @@ impl Note {
             "gateway" => subject.parse().ok().map(Self::Gateway),
             "waiting" => subject.parse().ok().map(Self::Waiting),
             "forced" => subject.parse().ok().map(Self::Forced),
+            "closed" => subject.parse().ok().map(Self::Closed),
+            "closing" => {
+                let fields = hex::decode(subject).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+                fields.map(|(account, order)| Self::Closing(account, order))
+            }
             _ => None,
         };
         note.ok_or_else(|| DatabaseError::Corrupt(format!("the note `{kind} {subject}` cannot be read")))
@@ -127,14 +140,14 @@ impl NoteCache {
         }
     }
 
-    /// The same for the sends that the agency has forced, perhaps at another process, and for the witnesses.
+    /// The same for the sends and accounts that another process may have forced or closed, and for the witnesses.
     pub fn refresh_operator_notes(&mut self, stored: &Notes) {
         if let Some(serial) = stored.get(&Note::Notaries) {
             self.raise(Note::Notaries, *serial);
         }
-        for note in stored.keys() {
-            if matches!(note, Note::Forced(_)) && !self.unsaved.contains_key(note) {
-                self.notes.insert(*note, 0);
+        for (note, value) in stored {
+            if matches!(note, Note::Forced(_) | Note::Closed(_)) && !self.unsaved.contains_key(note) {
+                self.notes.insert(*note, *value);
             }
         }
         self.refresh_gateways(&gateway_list(stored));

@@ -189,8 +189,9 @@ impl Database for Postgres {
     }
 
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
-        self.session
-            .run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'notaries', 'forced')").await)
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            read_notes(primary, "kind IN ('gateway', 'notaries', 'forced', 'closed')").await
+        })
     }
 
     fn is_shared(&self) -> bool {

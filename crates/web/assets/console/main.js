@@ -7,6 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
+import { closings } from "./closings.js";
 import { enrol } from "./enrol.js";
 import { grants } from "./grants.js";
 import { overview } from "./overview.js";
@@ -14,8 +15,8 @@ import { state } from "./parts.js";
 import { spend } from "./spend.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, enrol };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, enrol };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "closings", "enrol"] };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));
 let watchers = [];

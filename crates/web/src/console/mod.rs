@@ -1,5 +1,6 @@
 //! The console of the agency, the ledger and a kiosk, and the calls behind it.
 
+mod closings;
 mod enrol;
 mod exports;
 mod forfeits;
@@ -58,6 +59,8 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(programmes::list_programmes, programmes::create))
         .routes(routes!(programmes::list_mints, mint::mint))
         .routes(routes!(enrol::enrol))
+        .routes(routes!(closings::list, closings::close))
+        .routes(routes!(closings::one))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
         .routes(routes!(forfeits::list))
@@ -172,7 +175,8 @@ impl Console {
     }
 
     fn require_agency(&self) -> Result<(), Problem> {
-        let refusal = || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints and pays grants");
+        let refusal =
+            || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints, pays and closes accounts");
         (self.role == Role::Agency).then_some(()).ok_or_else(refusal)
     }
 }

@@ -219,6 +219,30 @@ progress-saved = Saved on a second device: { $done } of { $due }
 all-paid = All are paid and saved.
 interrupted = It was interrupted. Check the file again and pay the rest: nobody is paid twice.
 
+## Closing
+
+tab-closings = Close accounts
+close-title = Close an account
+close-means = This stops a lost or stolen phone for good. The account’s money, and all that it is paid later, goes to its heir.
+close-account = The address to close
+close-heir = The heir’s address
+close-heir-means = The owner’s new address. Confirm it with the owner by another channel than the one that brought the request.
+close-confirm = Close { $account } for good, and give its money to { $heir }?
+close = Close it
+closings = Closings
+no-closings = No account has been closed.
+column-heir = Heir
+column-forwarded = Forwarded
+closing-closed = Closed
+closing-sent = Not closed yet. The ledger has the order.
+closing-no-uplink = Not closed yet. The order goes when this node has a link to the ledger.
+closing-over-quota = Not closed yet. The ledger’s daily quota is used up, and only its operator can raise it.
+closing-lapsed = Not closed. The order has lapsed, or its heir was closed. Give it again.
+problem-own-account = The agency’s own account cannot be closed.
+problem-already-closed = That account is closed already, with another heir.
+problem-bad-heir = The heir must be another account that is open.
+problem-not-enrolled = Both accounts must be enrolled, and their kiosk must have reached the ledger since.
+
 ## Enrolling
 
 enrol-title = Enrol a phone

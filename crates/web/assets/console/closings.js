@@ -1,0 +1,48 @@
+// Closing an account, and the list of closings.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { money, t } from "../common/text.js";
+import { attempt, card, field, listed, person, table } from "./parts.js";
+
+/** @typedef {{account: string, heir: string, state: string, forwarded: number}} Closing */
+
+/**
+ * @param {string[]} _parts
+ * @param {(draw: () => unknown) => void} watch
+ * @returns {Element[]}
+ */
+export function closings(_parts, watch) {
+  const list = h("div.stack");
+  /** @param {Closing} closing */
+  const row = (closing) => [person(closing.account), person(closing.heir), t(`closing-${closing.state}`), money(closing.forwarded)];
+  watch(async () => {
+    const answer = /** @type {?{closings: Closing[]}} */ (await listed("closings"));
+    if (!answer) return;
+    const rows = answer.closings.map(row);
+    show(list, rows.length ? table(["account", "heir", "verdict", "forwarded#"], rows) : h("p.soft", {}, t("no-closings")));
+  });
+  return [card("close", t("close-title"), closeForm()), card("closings", t("closings"), list)];
+}
+
+/**
+ * Asks whether to close an account, and if so orders that.
+ * @param {string} account
+ * @param {string} heir
+ * @returns {Promise<?Element>}
+ */
+export async function close(account, heir) {
+  if (!confirm(t("close-confirm", { account, heir }))) return null;
+  const { state } = /** @type {Closing} */ (await call("closings", { body: { account, heir } }));
+  return state === "closed" ? note("good", "yes", t("closing-closed")) : note("care", "wait", t(`closing-${state}`));
+}
+
+/** @returns {Element} */
+function closeForm() {
+  const [account, heir] = ["account", "heir"].map((name) => h("input.code", { name, dir: "ltr", placeholder: "kes1…", required: true }));
+  const outcome = h("div.stack", { role: "alert" });
+  const onsubmit = attempt(outcome, () => close(account.value, heir.value));
+  const fields = [field(t("close-account"), account), field(t("close-heir"), heir, t("close-heir-means"))];
+  return h("form.stack", { onsubmit, oninput: () => show(outcome) }, h("p.soft", {}, t("close-means")), fields, h("button", {}, t("close")), outcome);
+}

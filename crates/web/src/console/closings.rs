@@ -1,0 +1,129 @@
+//! Closing an account, and the list of closings.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use kestrel_lattice::{Address, Unclosable};
+use kestrel_node::api::Problem;
+use kestrel_node::{ClosingRefusal, ClosingState, Device};
+use kestrel_store::Folder;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Console, has_history, refuse};
+
+const MOST_LISTED: usize = 100;
+/// A call waits so many times so long for the ledger to carry its order out.
+const LOOKS: usize = 50;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct ClosingRequest {
+    /// The address to close.
+    account: String,
+    /// The address that gets its money, now and later.
+    heir: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Closing {
+    account: String,
+    heir: String,
+    /// `closed`; or `sent`, `no-uplink` or `over-quota`, which end by themselves; or `lapsed`, which needs a new order.
+    state: &'static str,
+    /// The cents that the ledger has forwarded to the heir.
+    forwarded: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Closings {
+    /// How many accounts are closed.
+    closed: usize,
+    /// Up to 100: this node's orders that are not carried out yet, and then the latest closings.
+    closings: Vec<Closing>,
+}
+
+/// Close an account for good, and forward its money to an heir
+///
+/// The same call can be made again. It waits ten seconds for the ledger.
+#[utoipa::path(post, path = "/v1/closings", operation_id = "close_account", responses(
+    (status = 200, description = "The order is signed and durable: see `state`", body = Closing),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "Nothing was ordered: see `code`"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn close(
+    State(console): State<Arc<Console>>,
+    Json(request): Json<ClosingRequest>,
+) -> Result<Json<Closing>, Problem> {
+    console.require_agency()?;
+    let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
+    let ordered = console.handle.with(move |device| {
+        has_history(device)?;
+        device.order_closing(account, heir).map_err(problem)
+    });
+    ordered.await??;
+    for _ in 0..LOOKS {
+        if console.handle.with(move |device| device.closing(&account)).await? != Some((heir, ClosingState::Sent)) {
+            break;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    one(State(console), Path(account.to_string())).await
+}
+
+/// How far the closing of one account has got
+#[utoipa::path(get, path = "/v1/closings/{account}", operation_id = "closing", responses(
+    (status = 200, description = "As of now", body = Closing),
+    (status = 404, description = "It is not closed, and this node has not ordered that"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn one(
+    State(console): State<Arc<Console>>,
+    Path(account): Path<String>,
+) -> Result<Json<Closing>, Problem> {
+    let account = account.parse()?;
+    let closing =
+        console.handle.with(move |device| has_history(device).map(|()| Closing::of(device, account))).await??;
+    closing.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "that account is not closed"))
+}
+
+/// The closed accounts, and the orders that wait
+#[utoipa::path(get, path = "/v1/closings", operation_id = "closings", responses(
+    (status = 200, description = "As of now", body = Closings),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Closings>, Problem> {
+    let closings = console.handle.with(|device| {
+        has_history(device)?;
+        let lattice = device.lattice();
+        let closes = BTreeSet::from_iter(lattice.closed_accounts().map(|account| (lattice.close(account), account)));
+        let waiting = device.ordered_closings().filter(|account| !lattice.is_closed(account));
+        let accounts = waiting.chain(closes.iter().rev().map(|(_, account)| lattice.address(*account)));
+        let closings = accounts.take(MOST_LISTED).filter_map(|account| Closing::of(device, account)).collect();
+        Ok(Json(Closings { closed: closes.len(), closings }))
+    });
+    closings.await?
+}
+
+impl Closing {
+    fn of(device: &Device<Folder>, account: Address) -> Option<Self> {
+        let ((heir, state), lattice) = (device.closing(&account)?, device.lattice());
+        let forwarded = lattice.account(&account).map_or(0, |account| lattice.forwarded(account));
+        Some(Self { account: account.to_string(), heir: heir.to_string(), state: state.name(), forwarded })
+    }
+}
+
+fn problem(refusal: ClosingRefusal) -> Problem {
+    match refusal {
+        ClosingRefusal::NotAllowed => refuse(refusal, "own-account"),
+        ClosingRefusal::Unclosable(Unclosable::Closed | Unclosable::Lapsed) => refuse(refusal, "already-closed"),
+        ClosingRefusal::Unclosable(Unclosable::BadHeir) => refuse(refusal, "bad-heir"),
+        ClosingRefusal::Unclosable(Unclosable::NotEnrolled) => refuse(refusal, "not-enrolled"),
+        ClosingRefusal::StorageFull => Problem::new(StatusCode::INSUFFICIENT_STORAGE, refusal).code("storage-full"),
+    }
+}

@@ -1,0 +1,23 @@
+# Closing an account
+
+## The problem
+A stolen key could spend for ever, and the money of a lost key was stranded. The `close` block existed ([formats](purposes-and-close.md)), but nothing made one.
+
+## Where the ledger's own blocks live before they count
+The options were weighed by reading. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Insert the `close` in the lattice, and let the ordinary policy anchor it | It has no proof until its checkpoint is released. A proposal can lose to another process's, which would leave an unprovable block in an append-only log, where it may beat the owner's real block by its hash. |
+| Mix the blocks into an ordinary checkpoint | Their postings would depend on that checkpoint's late credits and liens, so the prediction of sends would need a second version for blocks that are not held. |
+| A checkpoint of their own, whose blocks enter the lattice at release | Chosen. It costs one more checkpoint in a second in which a closed account is paid. |
+
+One posting is not trivial. A forwarding send has minute 0, so a closing that a new ledger key repeats has the same id, and the heir's claim of it may be anchored
+already. The send then carries a late credit. Later forwarding sends keep their ids only if the same payments are batched together again.
+
+## How the order travels
+The agency's node keeps the order and offers it on each new link, so nothing depends on an acknowledgement. The ledger also keeps it as a note, for the case
+in which the quota holds it up and the agency's node is gone. A note is checked again when it is read: one `close` that nodes refuse would stop all finality.
+
+The quota is a note for each of the day's closings. Counting them from the chain would survive a restore, but checkpoints carry no time. So a restore from a backup
+can renew the quota once, and only the ledger's operator can cause that.

@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""The agency closes accounts."""
+
+import shutil
+import time
+
+from rigs.cases import case, main
+from rigs.waiting import need, poll
+from rigs.world import GRANT, has, running, settled
+
+
+def close(mesh, account, heir):
+    done = mesh.run("close", account.address, "--heir", heir.address, "--data", mesh.nodes["A"].data)
+    assert not done.returncode, done.stderr
+    return done.stdout
+
+
+def is_closed(node, account):
+    return (node.call(f"closings/{account.address}") or {}).get("state") == "closed"
+
+
+def end_with(balances):
+    """Whether these wallets come to rest with these final balances."""
+
+    def seen():
+        return {node.name: node.money().get("final") for node in balances}
+
+    wanted = {node.name: cents for node, cents in balances.items()}
+    poll(seen, wanted.__eq__, 90)
+    time.sleep(5)
+    settled(*balances)
+    return seen() == wanted, f"the final balances are {seen()}, where {wanted} is right"
+
+
+def stolen_phone(binary, trigger, old_name, new_name, stall_name):
+    with running(binary, f"A-G {old_name}-G {new_name}-G {stall_name}-G", has_notaries=True) as mesh:
+        old, new, stall, agency, ledger = mesh[f"{old_name} {new_name} {stall_name} A L"]
+        mesh.cut(f"A-L {old_name}-G")
+        assert "not closed yet" in close(mesh, old, new)
+        if trigger:
+            agency.restart()
+            ledger.restart()
+        mesh.heal("A-L")
+        need(lambda: is_closed(agency, old), "closing")
+        if trigger:
+            ledger.kill()
+            shutil.rmtree(ledger.data)
+            assert not mesh.run("create-ledger", "--network", "network.json", "--data", ledger.data).returncode
+            ledger.start()
+            new.restart()
+        stall.pay(old, 300)
+        has(new, 2 * GRANT + 300)
+        new.pay(stall, 2 * GRANT + 100)
+        assert close(mesh, old, new).startswith("Closed")
+        return end_with({new: 200, stall: 3 * GRANT - 200})
+
+
+@case
+def owner_of_a_stolen_light_wallet_spends_her_balance_from_a_new_key(binary, trigger):
+    """The agency and the ledger crash before the order is delivered, and the ledger loses its disk after the close."""
+    return stolen_phone(binary, trigger, "old", "new", "stall")
+
+
+@case
+def owner_of_a_stolen_full_phone_spends_her_balance_from_a_new_key(binary, trigger):
+    """The same with full nodes."""
+    return stolen_phone(binary, trigger, "fold", "fnew", "fstall")
+
+
+@case
+def only_the_ledgers_operator_raises_the_quota_of_closings(binary, trigger):
+    """The quota is one account a day. With the trigger, the operator raises it while the agency's node is off."""
+    with running(binary, "A-G a-G b-G c-G", off="a b") as mesh:
+        a, b, heir, agency, ledger = mesh["a b c A L"]
+        ledger.flags += ["--daily-closings", "1"]
+        ledger.restart()
+        close(mesh, a, heir)
+        has(heir, 2 * GRANT)
+        assert "--daily-closings" in close(mesh, b, heir)
+        heir.see_final(heir.pay(agency, 1))
+        agency.kill()
+        ledger.flags[-1] = "2" if trigger else "1"
+        ledger.restart()
+        need(lambda: mesh.run("settlement", "overrule", "--data", ledger.data).returncode == 0, "overrule")
+        heir.see_final(heir.pay(agency, 1))
+        return end_with({heir: (2 + trigger) * GRANT - 2})
+
+
+@case
+def new_ledger_key_repeats_a_void_closing(binary, trigger):
+    """The new ledger is made from a backup that is older than the closing, and the agency's node is gone."""
+    with running(binary, "A-G old-G new-G stall-G", off="old") as mesh:
+        old, new, stall, agency, ledger = mesh["old new stall A L"]
+        assert not mesh.run("backup", "backup", "--data", ledger.data).returncode
+        close(mesh, old, new)
+        has(new, 2 * GRANT)
+        settled(new)
+        agency.kill()
+        if trigger:
+            ledger.kill()
+            made = mesh.run(
+                "replace-ledger", "next", "--side", "backup", "--network", "network.json", "--key", "keys/0.key"
+            )
+            assert not made.returncode, made.stderr
+            shutil.rmtree(ledger.data)
+            shutil.move(mesh.folder / "next/ledger", ledger.data)
+            shutil.move(mesh.folder / "next/ledger.key", mesh.folder / "keys/ledger.key")
+            ledger.start()
+        need(lambda: is_closed(ledger, old), "closing")
+        stall.see_final(new.pay(stall, 2 * GRANT - 5, until=(201,)))
+        return end_with({new: 5, stall: 3 * GRANT - 5})
+
+
+if __name__ == "__main__":
+    main()
