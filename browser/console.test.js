@@ -206,7 +206,7 @@ describe("the console", { concurrency: 3 }, () => {
     const agency = await rig.phone(0, { peers: [ledger] });
     await west.stop();
     await sees(page, ".gateways tr", "Cut off just now");
-    await sees(page, ".spends .soft", /90\.00.? of that is final/);
+    await sees(page, ".spends .soft", /90\.00.? is still owed/);
     await sees(page, ".standings", "Owes money for a rejected payment");
     await sees(page, ".tile.unclaimed output", /^40\.00$/);
     assert.match(await downloaded(page, "Postings"), /^checkpoint,account,seq,id,change,late,forfeited\n1,kes/);
@@ -219,15 +219,34 @@ describe("the console", { concurrency: 3 }, () => {
     await sees(office, ".mint .note.good", "Minted");
     await create(office, "losses");
     await check(office, "losses", losses);
+    await sees(office, ".note.bad", "cannot be paid as grants");
+    await click(office, "Compensation");
+    await sees(office, ".debtors tr", "90.00");
+    office.once("dialog", (dialog) => dialog.accept());
+    await click(office, "Close to the agency");
+    await sees(office, ".debtors .note.good", "Closed");
+    await click(office, "Check it first");
+    await sees(office, ".note.bad", "over the budget");
+    await office.getByLabel("Total budget").fill("90");
+    await click(office, "Check it first");
+    await sees(office, ".compensate td", "90.00");
+    await shot(office, "console-compensation");
     await click(office, /Pay .?90\.00/);
     await sees(office, ".note.good", "All are paid and saved");
     await sees(page, ".tile.reserve output", /^60\.00$/);
+    await sees(page, ".spends .soft", /90\.00.? has been paid again/);
+    // Only account 3 is running, so compensation stops at accounts 4 and 5.
+    await sees(office, ".debtors tr", "20.00");
+    await sees(office, ".debtors tr", "30.00");
+    await click(office, "Close accounts");
+    await sees(office, ".closings tr", "Closed");
     await shot(page, "console-overview");
 
     await page.locator(".spends td a").click();
     await sees(page, ".holder.winner", "Was paid");
-    assert.deepEqual(await page.locator(".losses td:last-child").allTextContents(), ["30.00", "25.00", "20.00", "15.00"]);
-    assert.equal(await page.locator(".holder.loser").count(), 4);
+    const owed = await page.locator(".losses td:last-child").allTextContents();
+    assert.deepEqual(owed.sort(), ["0.00", "0.00", "0.00", "20.00", "30.00"]);
+    assert.equal(await page.locator(".holder.loser").count(), 2);
     assert.equal(await page.locator(".branch dt", { hasText: "Signature" }).count(), 2);
     await shot(page, "console-spend");
     await page.locator(".proof").scrollIntoViewIfNeeded();

@@ -58,6 +58,8 @@ def retry_after_a_wipe_is_paid_again_by_the_agency(binary, trigger):
         settled(s, t, agency)
         mesh.run("export", "may", "--network", "network.json", "--data", mesh.nodes["L"].data)
         mesh.run("grants", "may/losses.csv", "--programme", "losses", "--data", agency.data, "--pay")
+        assert mesh.run("close", t.address, "--heir", "agency", "--data", agency.data).stdout.startswith("Closed")
+        assert not mesh.run("compensate", "--budget", 100_000, "--data", agency.data, "--pay").returncode
         time.sleep(15)
         settled(s)
         got = s.money()["final"] - GRANT

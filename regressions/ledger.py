@@ -127,23 +127,40 @@ class World(contextlib.ExitStack):
     def mint(self, cents):
         self.run("mint", cents, "--name", "appeal", "--data", "agency")
 
-    def approve(self, export, victim, cheat):
-        self.run("approve-loss", export, "--victim", self.address[victim], "--double-spender", self.address[cheat],
-                 "--by", "A. Clerk", "--reason", "the cash book", "--network", "net/network.json", "--key", "net/keys/0.key")
+    def close(self, *cheats):
+        for cheat in cheats:
+            close = lambda: self.run("close", self.address[cheat], "--heir", "agency", "--data", "agency").stdout
+            rig.wait_for(lambda: close().startswith("Closed"), PATIENCE, "closing")
 
-    def paid_by_agency(self, ledger, agency, account):
-        """The final payments of the agency's to this account. Stops the ledger."""
+    def compensate(self, *flags, must=True):
+        return self.run("compensate", "--budget", 1_000_000, "--data", "agency", "--pay", *flags, must=must)
+
+    def let_repay(self, ledger, key, data, patience=PATIENCE):
+        """Once compensation has stopped at this account, its wallet comes in reach until it has passed the money on."""
+        is_listed = lambda: any(debtor["account"] == self.address[key] for debtor in ledger.call("debtors")["debtors"])
+        holds_within(PATIENCE, is_listed)
+        wallet = self.gateway(key, data)
+        holds_within(patience, lambda: not is_listed())
+        self.settled(ledger, wallet)
+        wallet.stop()
+
+    def loss_of(self, victim):
+        """The id of the rejected send to this account."""
+        return next(row["send"] for row in self.export(f"of-{victim}") if row["payee"] == self.address[victim])
+
+    def paid_by_agency(self, ledger, agency, account, payers=(0,)):
+        """The final payments to this account by the agency, or by those who pass its money on. Stops the ledger."""
         self.settled(ledger, agency)
         ledger.stop()
         blocks = rows_of(self.run("dump", "--data", ledger.data).stdout)
-        mine = (row for row in blocks if (row["account"], row["to"]) == (self.address[0], self.address[account]))
+        mine = (row for row in blocks if row["to"] == self.address[account] and row["account"] in map(self.address.get, payers))
         return [int(row["moved"]) for row in mine if row["verdict"] == "applied"]
 
     def post(self, node, path, body):
         """Sends a call, and returns the connection to read its answer from."""
         connection = http.client.HTTPConnection(rig.HOST, node.api_port, timeout=PATIENCE)
         token = (node.data / "api-token").read_text().strip()
-        connection.request("GET" if body is None else "POST", f"/v1/{path}", body, {"Authorization": f"Bearer {token}"})
+        connection.request("GET" if body is None else "POST", f"/v1/{path}", body, {"Authorization": f"Bearer {token}", "Content-Type": "application/json"})
         return connection
 
     def postgres(self):
@@ -193,24 +210,25 @@ def cheat_with_two_victims(world):
         world.upload(ledger, key, side)
     agency = world.agency()
     world.mint(1_000_000)
-    world.export("may")
-    world.approve("may", victim=3, cheat=1)
+    world.close(1)
+    world.settled(ledger, agency)
     return ledger, agency
 
 
 @case
 def compensation_is_paid_again_after_a_lost_disk(world, trigger):
     ledger, agency = cheat_with_two_victims(world)
-    world.grants("may/losses.csv")
-    world.grants("may/decisions.csv")
+    send = world.loss_of(3)
+    world.compensate()
+    world.compensate("--approve", send)
     world.settled(ledger, agency)
     agency.stop()
     if trigger:
         world.remove("agency")
     agency = world.agency()
-    world.grants("may/decisions.csv", must=False)
+    world.compensate("--approve", send)
     paid = world.paid_by_agency(ledger, agency, 3)
-    return sum(paid) != 10_000 and f"she lost 10000 cents and was paid {paid}; no row was held back as doubtful"
+    return sum(paid) != 10_000 and f"she lost 10000 cents and was paid {paid}"
 
 
 @case
@@ -234,16 +252,17 @@ def a_corrected_grant_is_paid_again_after_a_lost_disk(world, trigger):
 @case
 def losses_and_decisions_at_once_are_both_paid_in_full(world, trigger):
     ledger, agency = cheat_with_two_victims(world)
-    files = [(world.root / "may" / name).read_bytes() for name in ("losses.csv", "decisions.csv")]
+    send = world.loss_of(3)
+    terms = [json.dumps({"budget": 1_000_000, "approve": approved}) for approved in ([], [send])]
     if trigger:
         # The node is held up for a moment, as by a slow disk, while two operators press Pay.
         agency.process.send_signal(signal.SIGSTOP)
-        calls = [world.post(agency, "grants?programme=losses", file) for file in files]
+        calls = [world.post(agency, "compensation", body) for body in terms]
         agency.process.send_signal(signal.SIGCONT)
         for call in calls:
-            call.getresponse().read()
-    for name in ("losses.csv", "decisions.csv"):
-        world.grants(f"may/{name}")
+            assert call.getresponse().status == 200
+    world.compensate()
+    world.compensate("--approve", send)
     paid = world.paid_by_agency(ledger, agency, 3)
     return sum(paid) != 10_000 and f"she lost 10000 cents and was paid {paid}"
 
@@ -254,19 +273,44 @@ def one_loss_is_paid_under_two_cheats(world, trigger):
     bad = lambda side, is_claimed: [(side, 1, 5, 5000), (side, 2, 5, 5000), (side, 5, 6, 5000, is_claimed), (side, 5, 7, 5000)]
     grants, winners = [("all", 0, 1, 20_000), ("all", 0, 2, 20_000)], [("a", 1, 3, 20_000), ("a", 2, 4, 20_000)]
     # Side c is side b with stall 6's claim, which reaches the ledger later.
-    world.forge(grants + winners + bad("b", 0) + bad("c", 1), [0, 8, 9, 10])
+    world.forge(grants + winners + bad("b", 0) + bad("c", 1), [0, 5, 8, 9, 10])
     ledger, agency = world.ledger(), world.agency()
     world.mint(1_000_000)
     world.upload(ledger, 8, "a")
     world.upload(ledger, 9, "b")
     if trigger:
-        world.export("may")
-        world.grants("may/losses.csv")
+        world.close(1, 2)
+        world.compensate()
     world.upload(ledger, 10, "c")
-    lost = sum(int(row["lost"]) for row in world.export("june") if row["address"] == world.address[7])
-    world.grants("june/losses.csv", "--skip-faults")
-    paid = world.paid_by_agency(ledger, agency, 7)
-    return sum(paid) != lost and f"stall 7 lost {lost} cents on one payment, and was paid {paid}"
+    lost = sum(int(row["owed"]) for row in world.export("june") if row["payee"] == world.address[7])
+    world.close(1, 2)
+    world.compensate()
+    world.let_repay(ledger, 5, "net/c")
+    paid = world.paid_by_agency(ledger, agency, 7, payers=(0, 5))
+    return (sum(paid), lost) != (5000, 5000) and f"stall 7 lost {lost} cents on one payment, and was paid {paid}"
+
+
+@case
+def compensation_stops_in_a_cascade_of_ten_thousand(world, trigger):
+    """Cheat 1 gives shop 3 a bad 100.00. It goes to shop 4, and from there to stall 5, in many small payments."""
+    count = 5000 if trigger else 5
+    cascade = [("b", payer, payer + 1, 10_000 // count) for payer in (3, 4) for _ in range(count)]
+    world.forge([("all", 0, 1, 10_000), ("a", 1, 2, 10_000), ("b", 1, 3, 10_000), *cascade], range(6))
+    ledger, agency = world.ledger(), world.agency()
+    world.mint(1_000_000)
+    for shop in (3, 4):
+        world.copy("net/b", f"shop{shop}")
+    world.upload(ledger, 2, "a")
+    world.upload(ledger, 5, "b")
+    world.close(1)
+    world.settled(ledger, agency)
+    world.compensate()
+    for shop in (3, 4):
+        world.let_repay(ledger, shop, f"shop{shop}", patience=240)
+    owed = sum(int(row["owed"]) for row in world.export("june"))
+    world.run("audit", "june", "--network", "net/network.json")
+    paid = sum(world.paid_by_agency(ledger, agency, 5, payers=(0, 4)))
+    return (paid, owed) != (10_000, 0) and f"the stall lost 10000 cents and was paid {paid}, and {owed} are still owed"
 
 
 @case
@@ -283,14 +327,13 @@ def a_rejected_compensation_counts_as_paid(world, trigger):
         spare.stop()
     kiosk = world.start("net/c", 4, "node", [])
     agency = world.start("agency", 0, "node", ["--peer", f"{rig.HOST}:{kiosk.port}"])
-    world.grants("may/losses.csv")
+    world.compensate()
     agency.stop(), kiosk.stop()
     agency = world.agency()
     world.settled(ledger, agency)
-    again = world.grants("may/losses.csv", must=False)
+    world.compensate()
     paid = world.paid_by_agency(ledger, agency, 3)
-    said = " ".join(next((line for line in again.stdout.splitlines() if "already" in line), "").split())
-    return sum(paid) != 5000 and again.returncode == 0 and f"she has had {sum(paid)} cents, and grants says `{said}`, with no fault"
+    return sum(paid) != 5000 and f"her share is 5000 cents, and she was paid {paid}"
 
 
 @case
@@ -311,12 +354,15 @@ def a_long_history_makes_the_cap_zero(world, trigger):
     """A wholesaler (1) trades with a stall (2), and then pays wages of 100.00 to account 3, who spends them twice."""
     trade = [("all", 1, 2, 1), ("all", 2, 1, 1)] * (10_100 if trigger else 100)
     shared = [("all", 0, 1, 50_000), *trade, ("all", 1, 3, 10_000)]
-    world.forge(shared + [("a", 3, 4, 10_000), ("b", 3, 5, 10_000)], [4, 5], ["--settled-all"])
+    world.forge(shared + [("a", 3, 4, 10_000), ("b", 3, 5, 10_000)], [0, 4, 5], ["--settled-all"])
     ledger = world.ledger()
     world.upload(ledger, 4, "a")
     world.upload(ledger, 5, "b")
-    [loss] = world.export("may")
-    return loss["cap"] != "10000" and f"he had 10000 clean cents, but cap={loss['cap']}, cents={loss['cents']}, lost={loss['lost']}"
+    agency = world.agency()
+    world.close(3)
+    world.settled(ledger, agency)
+    [case] = agency.call("compensation/check", {"budget": 0})["cases"]
+    return case["cap"] != 10_000 and f"he had 10000 clean cents, but {case}"
 
 
 @case
@@ -702,18 +748,17 @@ def a_provisional_forfeit_is_paid(world, trigger):
     if trigger:
         world.export("may")
         world.run("audit", "may", "--network", "net/network.json")
-        world.grants("may/forfeits.csv", programme="forfeits")
+        world.compensate()
     for key, side in [(4, "a"), (5, "c")]:
         world.start(f"net/{side}", key, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
         rig.wait_for(lambda: ledger.call(f"payments/{sends[side]['id']}"), PATIENCE, "rival")
     time.sleep(3)
     world.settled(ledger, agency, world.gateway(7, "kiosk"))
-    losses = world.export("june")
-    world.grants("june/losses.csv", "--skip-faults")
-    world.grants("june/forfeits.csv", "--skip-faults", programme="forfeits")
+    world.close(1)
+    world.compensate()
     world.settled(ledger, agency)
     money = agency.call("console")["money"]
-    paid, cap = 1_000_000 - money["reserve"], int(losses[0]["cap"])
+    paid, cap = 1_000_000 - money["reserve"], 10_000
     return paid > cap + money["forfeited"] and f"the cheat's cap is {cap} and {money['forfeited']} is forfeited, but the agency has paid {paid}"
 
 
@@ -734,8 +779,8 @@ def a_second_loss_is_charged_to_the_first_cheat(world, trigger):
     world.upload(ledger, 3, "a1")
     victim = world.gateway(first, "net/b1")
     world.settled(ledger, agency, victim)
-    world.export("may")
-    world.grants("may/losses.csv")
+    world.close(1)
+    world.compensate()
     rig.wait_for(lambda: balance(victim, first) == 10_000, PATIENCE, "compensation")
     pay(victim, 8, 10_000, "rent")
     world.settled(ledger, agency, victim)
@@ -751,12 +796,11 @@ def a_second_loss_is_charged_to_the_first_cheat(world, trigger):
     shopper.stop(), stall.stop()
     world.upload(ledger, 6, "b2")
     world.settled(ledger, agency)
-    number = {address: account for account, address in world.address.items()}
-    rows = [(number[row["address"]], number[row["double_spender"]], row["cents"]) for row in world.export("june")]
-    said = world.grants("june/losses.csv", "--skip-faults").stdout
-    paid = world.paid_by_agency(ledger, agency, 6)
-    faults = [line for line in said.splitlines() if line.startswith("line")]
-    return paid != [5000] and f"the stall lost 5000 to cheat 2 and was paid {paid}; (victim, cheat, cents) = {rows}; {faults}"
+    world.close(2)
+    world.compensate()
+    world.let_repay(ledger, 5, "net/b1")
+    paid = world.paid_by_agency(ledger, agency, 6, payers=(0, 5))
+    return paid != [5000] and f"the stall lost 5000 to cheat 2 and was paid {paid}"
 
 
 @case

@@ -1,8 +1,6 @@
 """A small mesh of real processes whose links can be switched and whose clocks can be moved."""
 
 import contextlib
-import csv
-import io
 import itertools
 import json
 import os
@@ -197,13 +195,6 @@ class Mesh:
         """Runs a `kestrel` command in the mesh's folder."""
         command = [str(word) for word in (self.binary, *words)]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=300)
-
-    def losses(self) -> list[dict[str, str]]:
-        """The rows of `losses.csv` in a new export, with names in place of addresses."""
-        name = f"export{next(SERIALS)}"
-        done = self.run("export", name, "--network", "network.json", "--data", self.nodes["L"].data)
-        assert not done.returncode, done.stderr
-        return list(csv.DictReader(io.StringIO(self.short((self.folder / name / "losses.csv").read_text()))))
 
     def short(self, text: str) -> str:
         """Puts names in place of addresses."""

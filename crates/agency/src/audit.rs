@@ -7,17 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
 use kestrel_lattice::{
-    Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Inadmissible, Lattice,
+    Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Inadmissible, Lattice, LocalBody,
     MemoryStore, Network, Posting, Proof, Ref, Verdict,
 };
 use rayon::prelude::*;
 
-use crate::compensation::{Decision, losses_csv};
 use crate::evidence::{self, Piece};
-use crate::{LossSearch, Losses, Money, Postings, forfeits_csv};
+use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
 const CHUNK: usize = 1 << 14;
+/// How the file of losses began before a rejected send was a debt.
+const EARLIER_LOSSES_HEADER: &str = "address,cents,double_spender,cap,lost";
 
 /// What is wrong with an export.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -78,9 +79,12 @@ pub enum Finding {
     /// A row of `decisions.csv`, counted from 1, has been changed or made up.
     #[error("decision {0} was not signed by this network's agency as it stands")]
     Decision(usize),
-    /// That row pays for more than the evidence shows.
-    #[error("decision {0} pays more than that person has lost to that cheat")]
-    Overpaid(usize),
+    /// The ledger has closed an account against its order, or has not given its money to the heir.
+    #[error("the ledger had no right to add block {0}: {1}")]
+    Closing(BlockId, &'static str),
+    /// A write-off would hide debts.
+    #[error("neither the agency nor the ledger signed the evidence's write-off")]
+    WriteOff,
     /// An export has one decision at most for each loss.
     #[error("decision {0} is about the same loss as an earlier one")]
     Repeated(usize),
@@ -128,6 +132,16 @@ impl Audit {
                 }
                 Piece::Checkpoint(checkpoint) => checkpoints.push(checkpoint),
                 Piece::Block(block, proof) => chunk.push((block, proof)),
+                Piece::WriteOff(write_off, signature) => {
+                    let digest = write_off.digest(network);
+                    let later_keys = lattice.network().successors().iter().map(|successor| &successor.key);
+                    let mut keys = later_keys.chain([network.agency(), network.ledger_for(0)]);
+                    if !keys.any(|key| key.signed(Domain::WriteOff, &digest, &signature)) {
+                        return Err(Finding::WriteOff);
+                    }
+                    drop(keys);
+                    lattice.extend_write_off(&write_off);
+                }
                 Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
                 Piece::End => return Err(Finding::Garbled),
             }
@@ -141,11 +155,13 @@ impl Audit {
         Chain::uncovered(network, &checkpoints).map_or(Ok(()), |number| Err(Finding::Forged(number)))?;
         check_old_keys(&lattice, &checkpoints)?;
         let anchors = checkpoints.iter().flat_map(|checkpoint| &checkpoint.heads).filter_map(|head| lattice.find(head));
-        check_ancestry(&lattice, anchors.chain(proofs.iter().map(|(at, _)| *at)))?;
+        let signed = proofs.iter().map(|(at, _)| *at).filter(|at| !lattice.is_past_close(*at));
+        check_ancestry(&lattice, anchors.chain(signed))?;
         check_proofs(&lattice, &proofs)?;
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
         lattice.update();
         lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
+        check_closings(&lattice)?;
         Ok(Self { losses: LossSearch::whole(&lattice), lattice })
     }
 
@@ -182,49 +198,38 @@ impl Audit {
         }
     }
 
-    /// Whether these two files are exactly what an earlier build made of this evidence, and not what this one makes of
-    /// it. If so, that build's losses are the ones that every later check uses.
-    pub fn adopt_earlier_losses(&mut self, losses: &str, forfeits: &str) -> bool {
-        let gives = |found: &Losses| {
-            first_difference(&losses_csv(&found.claims), losses).is_none()
-                && first_difference(&forfeits_csv(&found.forfeits), forfeits).is_none()
-        };
-        if gives(&self.losses) {
-            return false;
-        }
-        let earlier = LossSearch::whole_as_earlier(&self.lattice);
-        if !gives(&earlier) {
-            return false;
-        }
-        self.losses = earlier;
-        true
+    /// Whether this file of losses and this evidence are both from before a rejected send was a debt. Such losses and
+    /// forfeits were worked out in another way, and can be neither checked nor paid.
+    pub fn is_from_before_debts(&self, losses: &str) -> bool {
+        let lattice = &self.lattice;
+        let is_new = |at| lattice.purpose(at).is_some() || lattice.is_past_close(at);
+        losses.lines().next() == Some(EARLIER_LOSSES_HEADER) && !lattice.refs(0..lattice.len()).any(is_new)
     }
 
-    /// Requires exactly the losses, the caps and the shares that the blocks give.
+    /// Requires exactly the rejected payments and the debts that the blocks give.
     pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
-        match first_difference(&losses_csv(&self.losses.claims), file) {
+        match first_difference(&losses_csv(&self.losses.rejected), file) {
             Some((line, due)) => Err(Finding::Loss { line, due }),
             None => Ok(()),
         }
     }
 
-    /// Requires exactly the forfeits and their bearers that the blocks give.
+    /// Requires exactly the forfeits that the blocks give.
     pub fn check_forfeits(&self, file: &str) -> Result<(), Finding> {
-        match first_difference(&forfeits_csv(&self.losses.forfeits), file) {
+        match first_difference(&forfeits_csv(&Forfeit::all(&self.lattice)), file) {
             Some((line, due)) => Err(Finding::Forfeit { line, due }),
             None => Ok(()),
         }
     }
 
-    /// Requires each decision to be the agency's, within a loss, and the only one about that loss. Returns them.
+    /// Requires each decision to be the agency's, and the only one about its loss. Returns them.
     pub fn check_decisions(&self, file: &[u8]) -> Result<Vec<Decision>, Finding> {
         let decisions = Decision::read_all(self.lattice.network(), file).map_err(Finding::Decision)?;
         let mut decided = BTreeSet::new();
         if let Some(index) = decisions.iter().position(|decision| !decided.insert((decision.victim, decision.cheat))) {
             return Err(Finding::Repeated(index + 1));
         }
-        let overpaid = decisions.iter().position(|decision| decision.loss(&self.losses.claims).is_none());
-        overpaid.map_or(Ok(decisions), |index| Err(Finding::Overpaid(index + 1)))
+        Ok(decisions)
     }
 
     /// The file of claims whose send the evidence lacks. Only the send has the amount, so these are in no other file.
@@ -287,6 +292,36 @@ fn check_old_keys(lattice: &Lattice<impl BlockStore>, checkpoints: &[Checkpoint]
     let links: Vec<_> = checkpoints.iter().map(|it| (it.number, it.prev, it.hash(lattice.network()))).collect();
     let unbelieved = lattice.believes_checkpoints(&links).iter().rposition(|is_believed| !is_believed);
     unbelieved.map_or(Ok(()), |index| Err(Finding::ReplacedKey(checkpoints[index].number)))
+}
+
+/// Each `close` must be anchored within its order's term, while its heir is open, and every later send must pay that heir.
+fn check_closings(lattice: &Lattice<impl BlockStore>) -> Result<(), Finding> {
+    let mut closed_by = BTreeMap::new();
+    if lattice.closed_accounts().next().is_some() {
+        for number in 1..=lattice.last_checkpoint().0 {
+            for head in lattice.heads_anchored_by(number).into_iter().filter(|at| lattice.is_past_close(*at)) {
+                closed_by.entry(lattice.fields(head).account).or_insert(number);
+            }
+        }
+    }
+    for (&account, &number) in &closed_by {
+        let (Some(close), Some(heir)) = (lattice.close(account), lattice.heir(account)) else { continue };
+        let has_lapsed = lattice.closing_order(close).is_none_or(|order| order.last_checkpoint < number);
+        if has_lapsed && !lattice.network().is_repeat(number) {
+            return Err(Finding::Closing(lattice.id(close), "its order had lapsed"));
+        }
+        if closed_by.get(&heir).is_some_and(|closed| *closed <= number) && !lattice.network().is_repeat(number) {
+            return Err(Finding::Closing(lattice.id(close), "its heir was closed"));
+        }
+        for at in lattice.winners(account).iter_from(lattice.fields(close).seq + 1) {
+            match lattice.fields(at).body {
+                LocalBody::Receive { .. } => {}
+                LocalBody::Send { to, .. } if to == heir => {}
+                _ => return Err(Finding::Closing(lattice.id(at), "a closed account pays only its heir")),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Every block must be an `open`, which has its voucher, or lead up to one of `vouched`.

@@ -1,146 +1,199 @@
-//! What the agency pays for losses.
+//! What the agency pays for the debts of closed accounts, and for forfeits.
 //!
-//! The blocks cannot tell a cheat's accomplice from his victim, and he can sign her any number of losing payments. So
-//! what is paid for one cheat is capped by what he really had, and anything above needs a [`Decision`].
-//!
-//! Both files of this module are files of grants. Their `cents` is the total that a victim is to have had for one
-//! cheat, so that a later file pays only the difference: see [`crate::payout`].
+//! It repays an account's own payees, whose wallets pass that on. Every payment names the send that it is for, and a plan counts
+//! those on the agency's winning chain. So the agency needs no other record, and no crash, restore or fork pays anything twice.
 
-use std::collections::BTreeMap;
-use std::fmt::Write;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Domain, Hash, Network, SecretKey, Signature};
+use kestrel_lattice::debts::{Debt, Debts, forfeit_name};
+use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose, Ref};
 
-use crate::DoubleSpend;
-use crate::losses::Method;
+use crate::{Caps, Forfeit, sum};
 
-/// The first line of the file of losses.
-pub const LOSSES_HEADER: &str = "address,cents,double_spender,cap,lost";
-/// The first line of the file of decisions.
-pub const DECISIONS_HEADER: &str = "address,cents,double_spender,by,reason,time,signature";
+/// Unless a person sets a budget, it is this fraction of the money that the agency has issued.
+const DEFAULT_BUDGET_DIVISOR: u64 = 100;
+/// A repayment has no date, so a restored agency signs the very same block again.
+const MINUTE: u32 = 0;
 
-/// What one person has finally lost to one cheat, in cents and net of recovered money.
+/// What a person has decided for one run.
+#[derive(Debug, Clone, Default)]
+pub struct Terms {
+    /// The most that the agency is ever to pay, in cents, beyond what it has inherited.
+    pub budget: Option<u64>,
+    /// Pay only for this account.
+    pub account: Option<Address>,
+    /// Sends of closed accounts that are to be repaid in full, whatever the cap and whoever the heir.
+    pub approved: BTreeSet<BlockId>,
+}
+
+/// One closed account. All figures are in cents.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Loss {
-    /// Who signed twice.
-    pub cheat: Address,
-    /// Who lost.
-    pub victim: Address,
-    /// How much.
-    pub lost: u64,
-    /// The part of that which she has not sent on, so that no late claim and no late money can take it from her.
-    pub kept: u64,
-    /// The most that is payable to all of this cheat's victims together.
+pub struct Case {
+    /// The account.
+    pub account: Address,
+    /// What the ledger has forwarded from it to the agency.
+    pub inherited: u64,
+    /// How much more the agency pays for it without an approval.
     pub cap: u64,
-    /// Her share of that, but no more than she has kept.
+    /// What the agency has paid for it.
+    pub paid: u64,
+    /// What is still due from it.
+    pub due: u64,
+    /// The part of that which the plan pays.
     pub payable: u64,
 }
 
-impl Loss {
-    /// What only the cap keeps from her.
-    pub fn above_cap(&self) -> u64 {
-        self.kept - self.payable
-    }
-
-    /// What may still turn out to be her payees' loss.
-    pub fn set_aside(&self) -> u64 {
-        self.lost - self.kept
-    }
+/// What to pay in one state of a lattice.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// The closed accounts that owe something, or have been paid for.
+    pub cases: Vec<Case>,
+    /// The cents of forfeits to pay out. No account has that money, so it does not count against the budget.
+    pub forfeits: u64,
+    /// See [`Terms::budget`].
+    pub budget: u64,
+    /// How much of the budget is spent.
+    pub spent: u64,
+    /// How much more these payments would spend.
+    pub cost: u64,
+    /// The sends to sign. If only some are signed, the next plan has the rest.
+    pub payments: Vec<Body>,
 }
 
-/// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
-/// losses would let one accomplice take nearly all. What a victim has sent on keeps its share, for whoever ends up with it.
-pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>, method: Method) -> Vec<Loss> {
-    let mut sums: BTreeMap<(Address, Address), (u64, u64)> = BTreeMap::new();
-    for spend in spends {
-        for flow in spend.flows.iter().filter(|flow| flow.is_payable) {
-            let (lost, kept) = sums.entry((spend.account, flow.to)).or_default();
-            *lost = lost.saturating_add(flow.lost);
-            *kept = kept.saturating_add(flow.lost - flow.sent_on);
+impl Plan {
+    /// Plans every payment that is due, whether or not the budget and the reserve cover them.
+    pub fn of(lattice: &Lattice<impl BlockStore>, caps: &Caps, terms: &Terms) -> Self {
+        let debts = Debts::new(lattice).unbounded();
+        let budget = terms.budget.unwrap_or(lattice.minted() / DEFAULT_BUDGET_DIVISOR);
+        let mut plan = Self { budget, ..Self::default() };
+        let is_chosen = |account: &Address| terms.account.is_none_or(|chosen| chosen == *account);
+        let closed = BTreeMap::from_iter(lattice.closed_accounts().map(|account| (lattice.address(account), account)));
+        for (address, account) in closed {
+            let estate = Estate::of(lattice, &debts, account, caps.get(&address).copied().unwrap_or(0));
+            let own_money = estate.inherited.saturating_sub(estate.paid);
+            plan.spent = plan.spent.saturating_add(estate.paid.saturating_sub(estate.inherited));
+            if !is_chosen(&address) {
+                continue;
+            }
+            let due = estate.due(lattice, &debts, &terms.approved);
+            let repayments = estate.repayments(&due, |debt| terms.approved.contains(&lattice.id(debt.send)));
+            let [due, payable] = [&due, &repayments].map(|debts| sum(debts.iter().map(|debt| debt.cents)));
+            plan.cost = plan.cost.saturating_add(payable.saturating_sub(own_money));
+            let body = |debt: &Debt| Some(debt.repayment(lattice, Amount::try_from(debt.cents).ok()?, MINUTE));
+            plan.payments.extend(repayments.iter().filter_map(body));
+            if due > 0 || estate.paid > 0 {
+                let Estate { inherited, cap, paid, .. } = estate;
+                plan.cases.push(Case { account: address, inherited, cap, paid, due, payable });
+            }
         }
-    }
-    let mut losses = Vec::new();
-    for ((cheat, victim), (lost, kept)) in sums {
-        let payable = if method == Method::Earlier { kept } else { lost };
-        losses.push(Loss { cheat, victim, lost, kept, cap: caps.get(&cheat).copied().unwrap_or(0), payable });
-    }
-    losses.sort_by_key(|loss| (loss.cheat, loss.payable));
-    for victims in losses.chunk_by_mut(|one, other| one.cheat == other.cheat) {
-        let (mut left, count) = (victims[0].cap, victims.len() as u64);
-        for (loss, unpaid) in victims.iter_mut().zip((1..=count).rev()) {
-            let share = loss.payable.min(left / unpaid);
-            left -= share;
-            loss.payable = share.min(loss.kept);
+        for forfeit in Forfeit::all(lattice).into_iter().filter(|forfeit| is_chosen(&forfeit.send.account)) {
+            if let Ok(amount) = Amount::try_from(forfeit.payable)
+                && can_be_paid(lattice, &forfeit.payee)
+            {
+                let purpose = Some(Box::new(Purpose::Name(forfeit_name(lattice.network(), &forfeit.send))));
+                plan.payments.push(Body::Send { to: forfeit.payee, amount, minute: MINUTE, purpose });
+                plan.forfeits += forfeit.payable;
+            }
         }
+        plan
     }
-    losses
+
+    /// The sum of its payments.
+    pub fn total(&self) -> u64 {
+        sum(self.cases.iter().map(|case| case.payable).chain([self.forfeits]))
+    }
+
+    /// Whether it would take the spending past the budget.
+    pub fn is_over_budget(&self) -> bool {
+        self.cost > self.budget.saturating_sub(self.spent)
+    }
 }
 
-/// The file of losses.
-pub fn losses_csv(losses: &[Loss]) -> String {
-    let mut file = format!("{LOSSES_HEADER}\n");
-    for Loss { cheat, victim, lost, cap, payable, .. } in losses {
-        _ = writeln!(file, "{victim},{payable},{cheat},{cap},{lost}");
-    }
-    file
+/// A closed account, as the agency's chain has it.
+struct Estate {
+    account: Acct,
+    inherited: u64,
+    cap: u64,
+    paid: u64,
+    paid_by_payee: BTreeMap<Acct, u64>,
 }
 
-/// A person's decision to pay a victim more than her share of the cap. The agency's key signs it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Decision {
-    /// Who is to be paid.
-    pub victim: Address,
-    /// How much in all for this cheat, her share of the cap included.
-    pub cents: u64,
-    /// Who signed twice.
-    pub cheat: Address,
-    /// The name of the person who decided.
-    pub by: String,
-    /// Why she believes the victim.
-    pub reason: String,
-    /// When, as people read it.
-    pub time: String,
+impl Estate {
+    fn of<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, account: Acct, cap: u64) -> Self {
+        let paid_by_payee = totals(&debts.paid_by_agency(account), |debt| debt.to);
+        let is_heir =
+            lattice.heir(account).is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address());
+        let inherited = if is_heir { lattice.forwarded(account) } else { 0 };
+        Self { account, inherited, cap, paid: sum(paid_by_payee.values().copied()), paid_by_payee }
+    }
+
+    /// The debts that the agency may pay. If somebody else is the heir, those are only the approved ones.
+    fn due<S: BlockStore>(&self, lattice: &Lattice<S>, debts: &Debts<S>, approved: &BTreeSet<BlockId>) -> Vec<Debt> {
+        let mut due = Vec::new();
+        if debts.has_passed_to_agency(self.account) {
+            due = [debts.due(self.account), debts.stuck(self.account)].concat();
+        } else if approved.iter().any(|send| send.account == lattice.address(self.account)) {
+            let paid = paid_beside_heir(debts, self.account);
+            for debt in debts.lost(self.account).into_iter().filter(|debt| approved.contains(&lattice.id(debt.send))) {
+                due.push(Debt { cents: debt.cents.saturating_sub(paid.get(&debt.send).copied().unwrap_or(0)), ..debt });
+            }
+        }
+        due.retain(|debt| debt.to != self.account && can_be_paid(lattice, &lattice.address(debt.to)));
+        due
+    }
+
+    /// Each payee's share, and then the rest of the approved debts.
+    fn repayments(&self, due: &[Debt], is_approved: impl Fn(&Debt) -> bool) -> Vec<Debt> {
+        let (mut shares, mut repayments, mut above_cap) = (self.shares(due), Vec::new(), Vec::new());
+        for debt in due {
+            let share = shares.entry(debt.to).or_default();
+            let cents = debt.cents.min(*share);
+            *share -= cents;
+            repayments.push(Debt { cents, ..*debt });
+            if cents < debt.cents && is_approved(debt) {
+                above_cap.push(Debt { cents: debt.cents - cents, ..*debt });
+            }
+        }
+        [repayments, above_cap].concat()
+    }
+
+    /// Shares out what is left so that all payees have had the same, except those who are owed less. Shares in proportion to
+    /// the debts would let one accomplice take nearly all.
+    fn shares(&self, due: &[Debt]) -> BTreeMap<Acct, u64> {
+        let (left, owed) =
+            (self.inherited.saturating_add(self.cap).saturating_sub(self.paid), totals(due, |debt| debt.to));
+        let shares_at = |level: u64| {
+            owed.iter().map(move |(payee, owed)| {
+                (*payee, level.saturating_sub(self.paid_by_payee.get(payee).copied().unwrap_or(0)).min(*owed))
+            })
+        };
+        let mut level = 0;
+        for bit in (0..u64::BITS).rev() {
+            if sum(shares_at(level | 1 << bit).map(|(_, cents)| cents)) <= left {
+                level |= 1 << bit;
+            }
+        }
+        shares_at(level).collect()
+    }
 }
 
-impl Decision {
-    /// Its line in the file of decisions, with the signature.
-    pub fn signed_row(&self, network: &Network, agency: &SecretKey) -> Vec<u8> {
-        let signature = hex::encode(agency.sign(Domain::Decision, &self.subject(network)).0);
-        let Self { victim, cents, cheat, by, reason, time } = self;
-        let mut writer = csv::Writer::from_writer(Vec::new());
-        let row = [&victim.to_string(), &cents.to_string(), &cheat.to_string(), by, reason, time, &signature];
-        writer.write_record(row).expect("memory takes any text");
-        writer.into_inner().expect("memory takes any text")
+/// By send, what the agency has repaid for an account whose last heir is somebody else. [`Debts`] counts only the heirs' repayments.
+pub(crate) fn paid_beside_heir(debts: &Debts<impl BlockStore>, account: Acct) -> BTreeMap<Ref, u64> {
+    if debts.has_passed_to_agency(account) {
+        return BTreeMap::new();
     }
+    totals(&debts.paid_by_agency(account), |debt| debt.send)
+}
 
-    /// Reads a file of decisions. The error is the number of the first that the agency did not sign as it stands.
-    pub fn read_all(network: &Network, file: &[u8]) -> Result<Vec<Self>, usize> {
-        let mut reader = csv::Reader::from_reader(file);
-        let has_header = reader.headers().is_ok_and(|header| header.iter().eq(DECISIONS_HEADER.split(',')));
-        let read = |row: csv::StringRecord| Self::read(network, row.iter().collect::<Vec<_>>().try_into().ok()?);
-        let rows = reader.records().zip(1..);
-        rows.map(|(row, number)| row.ok().filter(|_| has_header).and_then(read).ok_or(number)).collect()
+fn totals<K: Ord>(debts: &[Debt], key: impl Fn(&Debt) -> K) -> BTreeMap<K, u64> {
+    let mut totals = BTreeMap::<K, u64>::new();
+    for debt in debts {
+        let total = totals.entry(key(debt)).or_default();
+        *total = total.saturating_add(debt.cents);
     }
+    totals
+}
 
-    /// The decision with these fields, in the order of [`DECISIONS_HEADER`], if the agency signed it as it stands.
-    pub(crate) fn read(
-        network: &Network,
-        [victim, cents, cheat, by, reason, time, signature]: [&str; 7],
-    ) -> Option<Self> {
-        let (victim, cents, cheat) = (victim.parse().ok()?, cents.parse().ok()?, cheat.parse().ok()?);
-        let decision = Self { victim, cents, cheat, by: by.into(), reason: reason.into(), time: time.into() };
-        let signature = Signature(hex::decode(signature).ok()?.try_into().ok()?);
-        network.agency().signed(Domain::Decision, &decision.subject(network), &signature).then_some(decision)
-    }
-
-    /// The loss that it is about, unless there is none or it is less than this pays.
-    pub fn loss<'a>(&self, losses: &'a [Loss]) -> Option<&'a Loss> {
-        losses.iter().find(|loss| (loss.cheat, loss.victim) == (self.cheat, self.victim) && self.cents <= loss.lost)
-    }
-
-    fn subject(&self, network: &Network) -> Hash {
-        let Self { victim, cents, cheat, by, reason, time } = self;
-        let bytes = postcard::to_stdvec(&(victim, cents, cheat, by, reason, time));
-        network.subject(&bytes.expect("plain data always serialises"))
-    }
+fn can_be_paid(lattice: &Lattice<impl BlockStore>, payee: &Address) -> bool {
+    *payee != lattice.network().agency_address() && lattice.enrolled(payee).is_some()
 }

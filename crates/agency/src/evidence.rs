@@ -4,7 +4,8 @@
 
 use std::io::Read;
 
-use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref};
+use kestrel_lattice::debts::WriteOff;
+use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref, Signature};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"kestrel evidence 1\n";
@@ -18,12 +19,15 @@ pub(crate) enum Piece {
     Block(Block, Option<Box<Proof>>),
     /// So that a file that was cut short is noticed.
     End,
+    /// The rejections that are no debts, under the signature of the ledger or the agency.
+    WriteOff(WriteOff, Signature),
 }
 
 /// Writes that file, a part at a time.
 pub struct Evidence {
     /// The latest handover, until it has been written.
     handover: Option<Checkpoint>,
+    write_offs: Vec<(WriteOff, Signature)>,
     /// Where in the store they are. Those that a handover has voided are left out.
     checkpoints: std::vec::IntoIter<u32>,
     blocks: std::ops::Range<u32>,
@@ -38,11 +42,17 @@ impl Evidence {
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         Self {
             handover: lattice.network().handover().cloned(),
+            write_offs: Vec::new(),
             checkpoints: Vec::from_iter(lattice.checkpoints_after(0)).into_iter(),
             blocks: 0..lattice.len(),
             anchored: (0..lattice.store().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
             unwritten: Some(MAGIC.to_vec()),
         }
+    }
+
+    /// The same, for a network that is older than debts.
+    pub fn with_write_offs(self, write_offs: Vec<(WriteOff, Signature)>) -> Self {
+        Self { write_offs, ..self }
     }
 
     /// About `most` more bytes of it.
@@ -63,6 +73,9 @@ impl Evidence {
     fn next_piece(&mut self, lattice: &Lattice<impl BlockStore>) -> Piece {
         if let Some(carrier) = self.handover.take() {
             return Piece::Checkpoint(carrier);
+        }
+        if let Some((write_off, signature)) = self.write_offs.pop() {
+            return Piece::WriteOff(write_off, signature);
         }
         if let Some(index) = self.checkpoints.next() {
             return Piece::Checkpoint(lattice.store().checkpoint(index));

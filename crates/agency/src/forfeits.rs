@@ -1,17 +1,12 @@
-//! Money that the lien took from a payer and that no account got, and who went short for want of it.
-//!
-//! It is listed apart from the losses to double spends, so that no loss is paid both from a forfeit and under a
-//! cheat's cap.
+//! Money that the lien took from a payer, and that no account got.
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use kestrel_lattice::{Address, BlockId};
-
-use crate::{Fate, Flow};
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, LocalBody};
 
 /// The first line of the file of forfeits.
-const HEADER: &str = "send,payee,forfeited,bearer,lost";
+const HEADER: &str = "send,payee,forfeited,payable";
 
 /// An anchored send whose money reached its payer only after the ledger had rejected it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,49 +17,31 @@ pub struct Forfeit {
     pub payee: Address,
     /// What it has forfeited so far, of money that is final.
     pub cents: u64,
-    /// Who bore that shortfall last, and how much of it. Nobody did if the payee never claimed the send.
-    /// If all of it is set aside, those who last held it bear nothing yet.
-    pub bearers: BTreeMap<Address, u64>,
-    /// Whether all the payments that took the shortfall to its bearers are final. Until then it is not exported.
-    pub is_final: bool,
+    /// The part of that which the agency has yet to pay the payee.
+    pub payable: u64,
 }
 
 impl Forfeit {
-    /// From the flow of the send itself, followed by those of the payments that fell short with it.
-    pub(crate) fn of(flows: &[Flow]) -> Self {
-        let mut bearers = BTreeMap::new();
-        for flow in flows {
-            // What was sent on counts as the payee's already, or her late claim would move money that has been paid out.
-            let is_sent_on = flow.parent.is_some() && flow.fate == Fate::Unclaimed;
-            let cents = if is_sent_on { flow.exposed } else { flow.lost - flow.sent_on };
-            if cents > 0 {
-                *bearers.entry(flow.to).or_default() += cents;
+    /// All that a lattice has, by payer and sequence number.
+    pub fn all(lattice: &Lattice<impl BlockStore>) -> Vec<Self> {
+        let (debts, mut forfeits) = (Debts::new(lattice), Vec::new());
+        for (at, _) in lattice.forfeits() {
+            if let (LocalBody::Send { to, .. }, cents @ 1..) = (lattice.fields(at).body, lattice.forfeited_for_good(at))
+            {
+                let payable = debts.payable_forfeit(at);
+                forfeits.push(Self { send: lattice.id(at), payee: lattice.address(to), cents, payable });
             }
         }
-        // With no bearer the payee would be paid, who may have passed all of it on in a waiting or a forced send.
-        if bearers.is_empty() && flows[0].fate == Fate::Taken {
-            bearers.extend(flows.iter().filter(|flow| flow.sent_on > 0).map(|flow| (flow.to, 0)));
-        }
-        let is_final = flows.iter().all(|flow| flow.is_final);
-        Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers, is_final }
-    }
-
-    /// Who is to be paid the forfeited money: those who bore the shortfall, or else the payee that it was meant for.
-    pub(crate) fn owed(&self) -> BTreeMap<Address, u64> {
-        if self.bearers.is_empty() { BTreeMap::from([(self.payee, self.cents)]) } else { self.bearers.clone() }
+        forfeits.sort_unstable_by_key(|forfeit| forfeit.send);
+        forfeits
     }
 }
 
-/// The file of forfeits: one row for each bearer of each final one, or one row with no bearer.
+/// The file of forfeits.
 pub fn forfeits_csv(forfeits: &[Forfeit]) -> String {
     let mut file = format!("{HEADER}\n");
-    for Forfeit { send, payee, cents, bearers, .. } in forfeits.iter().filter(|forfeit| forfeit.is_final) {
-        if bearers.is_empty() {
-            _ = writeln!(file, "{send},{payee},{cents},,0");
-        }
-        for (bearer, lost) in bearers {
-            _ = writeln!(file, "{send},{payee},{cents},{bearer},{lost}");
-        }
+    for Forfeit { send, payee, cents, payable } in forfeits {
+        _ = writeln!(file, "{send},{payee},{cents},{payable}");
     }
     file
 }

@@ -6,32 +6,36 @@
 //! | [`grants`] | reading a file of grants, and finding which are due |
 //! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
-//! | [`LossSearch`], [`DoubleSpend`] | what each double spend did, and who lost how much |
-//! | [`compensation`] | how much of that the agency pays |
-//! | [`payout`] | paying each loss once, over all files |
-//! | [`Forfeit`] | what the lien took, and who went short of it |
+//! | [`LossSearch`] | the rejected payments, and who owes what for them |
+//! | [`Forfeit`] | what the lien took |
+//! | [`compensation`], [`CapSearch`] | what the agency pays for closed accounts and forfeits |
 //! | [`Postings`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
 //!
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
 pub mod audit;
+mod caps;
 pub mod catalogue;
 pub mod compensation;
+mod decisions;
 pub mod enrolment;
 mod evidence;
 mod forfeits;
 pub mod grants;
 mod losses;
 mod money;
-pub mod payout;
 mod postings;
-mod search;
-mod trail;
 
+pub use caps::{CapSearch, Caps};
+pub use decisions::Decision;
 pub use evidence::Evidence;
 pub use forfeits::{Forfeit, forfeits_csv};
-pub use losses::{DoubleSpend, Fate, Flow, Losses};
+pub use losses::{Debtor, DoubleSpend, Loss, LossSearch, Losses, losses_csv};
 pub use money::{Money, sure_reserve};
 pub use postings::Postings;
-pub use search::LossSearch;
+
+/// A cheat can owe more than all the money there is.
+fn sum(cents: impl IntoIterator<Item = u64>) -> u64 {
+    cents.into_iter().fold(0, u64::saturating_add)
+}

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use kestrel_agency::grants::{BadFile, Fault, GrantFile, Purpose};
+use kestrel_agency::grants::{BadFile, Fault, GrantFile};
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Address, Network};
 
@@ -208,17 +208,23 @@ fn what_looks_like_a_mistake_gets_a_warning() {
 
 #[test]
 fn a_grants_key_depends_on_programme_payee_and_reference_alone() {
-    let key = |programme, text| match GrantFile::read(&NETWORK, programme, fill(text).as_bytes())
-        .unwrap()
-        .grants
-        .remove(0)
-        .purpose
-    {
-        Purpose::Programme(keys) => keys.current,
-        Purpose::Compensation(_) => panic!("it was read as compensation"),
-    };
+    let key =
+        |programme, text| GrantFile::read(&NETWORK, programme, fill(text).as_bytes()).unwrap().grants[0].keys.current;
     let may = key("May rice", "address,cents\n{A},5");
     assert_eq!(may, key(" may  Rice", "amount;address;reference\n\n9;{A}; "));
     assert_ne!(may, key("June rice", "address,cents\n{A},5"));
     assert_ne!(may, key("May rice", "address,cents,reference\n{A},5,second"));
+}
+
+#[test]
+fn no_list_of_an_export_is_read_as_grants() {
+    for header in [
+        "address,cents,double_spender,cap,lost",
+        "address,cents,double_spender,by,reason,time,signature",
+        "send,payee,forfeited,bearer,lost",
+        &kestrel_agency::losses_csv(&[]),
+        &kestrel_agency::forfeits_csv(&[]),
+    ] {
+        assert_eq!(GrantFile::read(&NETWORK, "losses", header.as_bytes()).err(), Some(BadFile::Losses), "{header}");
+    }
 }

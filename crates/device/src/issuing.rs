@@ -1,6 +1,6 @@
 //! What only the agency and its registrars do: mint, pay grants, and enrol.
 
-use kestrel_lattice::{Address, Block, Enrolment, PublicKey};
+use kestrel_lattice::{Block, BlockId, Body, Enrolment, PublicKey};
 use kestrel_store::{Disk, Log};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::{AgencyRecord, NamedOrder, sure_balance};
@@ -90,23 +90,20 @@ impl<D: Disk> Device<D> {
         outcome
     }
 
-    /// [`Device::pay`] for many losses, up to the first that is refused. One sync and one piece of news cover them all.
-    pub fn grant(&mut self, orders: &[Order]) -> Result<(), Refusal> {
+    /// Signs the agency's repayments of other accounts' debts, and its payouts of forfeits, up to the first that is refused. Returns the
+    /// last. They must have been worked out from [`Device::agency_record`] in this very turn. One sync and one piece of news cover them all.
+    pub fn pay_for_others(&mut self, sends: Vec<Body>) -> Result<Option<BlockId>, Refusal> {
+        if self.write_offs.is_awaited() || self.agency_record()?.lattice.is_disputed() {
+            return Err(Refusal::NotReady);
+        }
         let mut last = None;
-        let outcome = orders.iter().try_for_each(|order| {
-            if self.already_paid(order)?.is_none() {
-                last = Some(self.log_signed(self.propose(|owner, view| owner.grant(view, order))?)?);
-                self.insert_own_blocks(None);
-            }
+        let outcome = sends.into_iter().try_for_each(|send| {
+            last = Some(self.log_signed(self.propose(|owner, view| owner.pay_with_purpose(view, send, None))?)?);
+            self.insert_own_blocks(None);
             Ok(())
         });
         self.insert_own_blocks(last);
-        outcome
-    }
-
-    /// See [`kestrel_wallet::Owner::has_unrecorded_payment`].
-    pub fn has_unrecorded_payment(&mut self, payee: Option<Address>, seq: u32) -> Result<bool, Refusal> {
-        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.has_unrecorded_payment(&*self.role.view(), payee, seq)
+        outcome.map(|()| last)
     }
 
     /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.

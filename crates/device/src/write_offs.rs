@@ -14,7 +14,7 @@ use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::role::AnyRole;
-use crate::{Context, Message};
+use crate::{Context, Device, Message};
 
 const FILE: &str = "write-offs.log";
 const _: () =
@@ -87,7 +87,7 @@ impl WriteOffs {
             && let AnyRole::Full(full) = role
         {
             let write_off = WriteOff::of(&full.lattice);
-            let digest = digest(full.lattice.network(), &write_off);
+            let digest = write_off.digest(full.lattice.network());
             let seal = Seal { signer, digest, signature: cx.identity.key.sign(Domain::WriteOff, &digest) };
             write_offs.hold(role, seal, write_off);
             write_offs.save(&mut cx.disk)?;
@@ -131,7 +131,7 @@ impl WriteOffs {
                 cx.send(peer, Message::WriteOff(WriteOffMessage::Supply(seal, write_off)));
             }
             WriteOffMessage::Supply(seal, write_off)
-                if self.is_news(role.network(), &seal) && seal.digest == digest(role.network(), &write_off) =>
+                if self.is_news(role.network(), &seal) && seal.digest == write_off.digest(role.network()) =>
             {
                 self.hold(role, seal, write_off);
                 let saved = self.save(&mut cx.disk);
@@ -172,6 +172,9 @@ impl WriteOffs {
     }
 }
 
-fn digest(network: &Network, write_off: &WriteOff) -> Hash {
-    network.subject(&postcard::to_stdvec(write_off).expect("plain data always serialises"))
+impl<D: Disk> Device<D> {
+    /// The write-offs that it holds, each with its signer's signature, for an export.
+    pub fn signed_write_offs(&self) -> Vec<(WriteOff, Signature)> {
+        self.write_offs.held.iter().map(|(seal, write_off)| (write_off.clone(), seal.signature)).collect()
+    }
 }

@@ -77,6 +77,16 @@ impl Machine {
         self.request(data, "GET", path).send().unwrap().json().unwrap()
     }
 
+    /// The address of account 1 in a forged network.
+    fn cheat(&self) -> String {
+        self.read("net/accounts.csv").lines().nth(2).unwrap().split_once(',').unwrap().1.into()
+    }
+
+    fn close_cheat(&self) {
+        let close = format!("kestrel close {} --heir agency --data net/all", self.cheat());
+        PATIENCE.until(|| self.run(&close).starts_with("Closed"));
+    }
+
     fn write(&self, name: &str, text: &str) {
         fs::write(self.dir.path().join(name), text).unwrap();
     }
@@ -90,6 +100,7 @@ const LEDGER: &str = "kestrel ledger --network net/network.json --key net/keys/l
                       --listen 127.0.0.1:7701 --api 127.0.0.1:7781";
 const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.key --data net/all \
                       --listen 127.0.0.1:7702 --api 127.0.0.1:7782 --ledger 127.0.0.1:7701";
+const COMPENSATE: &str = "kestrel compensate --budget 5000 --data net/all --pay";
 
 #[test]
 fn the_operators_guide_works_as_it_is_written() {
@@ -215,7 +226,7 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
         machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
         PATIENCE.until(|| machine.get(&format!("net/{side}"), "status")["provisional"] == 0);
     }
-    PATIENCE.until(|| machine.get("net/ledger", "double-spends")["payable"] == 900);
+    PATIENCE.until(|| machine.get("net/ledger", "debtors")["debtors"][0]["lost"] == 900);
 
     machine.run("kestrel export out --network net/network.json --data net/ledger");
     let audit = "kestrel audit out --network net/network.json";
@@ -240,37 +251,25 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
     }
 
     machine.run("kestrel mint 5000 --name losses --data net/all");
-    let pay = "kestrel grants out/losses.csv --programme losses --data net/all --pay";
-    assert!(machine.run(pay).contains("Paid 2 grants") && machine.run(pay).contains("Paid 0 grants"));
+    machine
+        .refuses("kestrel grants out/losses.csv --programme losses --data net/all --pay", "cannot be paid as grants");
+    PATIENCE.until(|| machine.get("net/all", "debtors")["debtors"][0]["lost"] == 900);
+    assert!(machine.run(COMPENSATE).contains("Made 0 payments"));
+    machine.close_cheat();
+    machine.refuses("kestrel compensate --data net/all --pay", "--budget 900");
+    assert!(machine.run(COMPENSATE).contains("Made 1 payments") && machine.run(COMPENSATE).contains("Made 0 payments"));
     assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
+
+    // Account 3 passes on what it owes, and the console no longer calls anything lost.
+    let case = format!("double-spends/{}/2", machine.cheat());
+    PATIENCE.until(|| machine.get("net/ledger", &case)["flows"][1]["repaid"] == 600);
+    assert_eq!(machine.get("net/ledger", "double-spends")["lost"], 0);
+    machine.run("rm -r out && kestrel export out --network net/network.json --data net/ledger");
+    assert!(machine.run(audit).contains("and paid 9.00 for it: 0.00 above the cap"));
 }
 
 #[test]
-fn what_is_set_aside_is_not_called_above_the_cap_or_approved_by_default() {
-    let mut machine = Machine::new();
-    // Account 3 sends 6.00 of the bad money on, and nobody claims it.
-    let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,0\n";
-    machine.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
-    machine.run("kestrel forge trace.csv net --keys 0,1,2,3 --certify 0,2,3");
-    machine.start(LEDGER);
-    for (key, side) in [(2, "west"), (3, "east")] {
-        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/{side}"));
-        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
-        PATIENCE.until(|| machine.get(&format!("net/{side}"), "status")["provisional"] == 0);
-    }
-    PATIENCE.until(|| machine.get("net/ledger", "double-spends")["payable"] == 300);
-    assert_eq!(machine.get("net/ledger", "double-spends")["above_cap"], 0);
-    let said = machine.run("kestrel export out --network net/network.json --data net/ledger");
-    assert!(said.contains("6.00 is set aside") && !said.contains("above the caps"), "{said}");
-    machine.run("cp -r out copy");
-    let approve = "--victim $(kestrel key address --key net/keys/3.key) --by Amal --reason Receipt --double-spender \
-                   $(kestrel key address --key net/keys/1.key) --network net/network.json --key net/keys/0.key";
-    assert!(machine.run(&format!("kestrel approve-loss out {approve}")).contains("is to have 3.00"));
-    assert!(machine.run(&format!("kestrel approve-loss copy {approve} --cents 900")).contains("may have spent 6.00"));
-}
-
-#[test]
-fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
+fn a_cap_holds_over_all_runs_and_a_lost_disk_and_only_an_approval_pays_more() {
     let mut machine = Machine::new();
     // Account 1 pays its 9.00 to 2, to 3 and to 4. The ledger hears of each in turn.
     machine.write(
@@ -285,82 +284,40 @@ fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
         let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
         machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
         PATIENCE.until(|| machine.get(&format!("net/s{key}"), "status")["provisional"] == 0);
-        PATIENCE.until(|| machine.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
-        machine.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"))
     };
-    let pay = |file: &str| format!("kestrel grants {file}.csv --programme {file} --data net/all --pay");
+    let await_debt =
+        |machine: &Machine| PATIENCE.until(|| machine.get("net/all", "debtors")["debtors"][0]["lost"] == 900);
     hear(&mut machine, 2);
     hear(&mut machine, 3);
-    assert!(machine.run(&pay("out3/losses")).contains("Paid 1 grants"));
-    assert!(hear(&mut machine, 4).contains("9.00 of losses is payable.\n9.00 more is above the caps"));
-    machine.refuses(&pay("out4/losses"), "above his cap");
-    assert!(machine.run(&format!("{} --skip-faults", pay("out4/losses"))).contains("Paid 0 grants"));
-
-    let approve = |victim: u64, signer: u64| {
-        format!(
-            "kestrel approve-loss out4 --victim $(kestrel key address --key net/keys/{victim}.key) --double-spender \
-             $(kestrel key address --key net/keys/1.key) --by Amal --reason 'She has the receipt' \
-             --network net/network.json --key net/keys/{signer}.key"
-        )
-    };
-    machine.refuses(&approve(4, 4), "not the key");
-    machine.refuses(&approve(2, 0), "no final loss");
-    machine.refuses(&format!("{} --cents 901", approve(4, 0)), "lost only 9.00");
-    machine.run(&approve(4, 0));
-    machine.run(&approve(3, 0));
-    machine.refuses(&approve(4, 0), "already has a decision");
-    let audit = "kestrel audit out4 --network net/network.json";
-    assert!(machine.run(audit).contains("She has the receipt"));
-    assert!(machine.run(&pay("out4/decisions")).contains("Paid 1 grants"), "account 3 has had all that it lost");
-    assert!(
-        machine.run(&pay("out4/decisions")).contains("Paid 0 grants")
-            && machine.run(&pay("out4/losses")).contains("Paid 0")
-    );
-    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 3200);
-    machine.write("out4/decisions.csv", &machine.read("out4/decisions.csv").replace("Amal", "Badr"));
-    machine.refuses(audit, "FAILED");
-}
-
-#[test]
-fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
-    let mut machine = Machine::new();
-    machine.write(
-        "trace.csv",
-        &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,s2,1,2,900,1\n1,s3,1,3,900,1\n1,s4,1,4,900,1\n"),
-    );
-    machine.run("kestrel forge trace.csv net --keys 0,1,2,3,4 --certify 0,1,2,3,4");
-    machine.start(LEDGER);
-    machine.start(AGENCY);
-    machine.run("kestrel mint 5000 --name losses --data net/all");
-    // The agency's node pays only the losses that it finds to be final itself.
-    let has_caught_up = |machine: &Machine, lost: u64| {
-        let spends = machine.get("net/all", "double-spends");
-        spends["payable"] == lost.min(900) && spends["above_cap"] == lost.saturating_sub(900)
-    };
-    // The first export gives all of the cheat's cap to one victim, and the second gives half of it to another.
-    for key in [2, 3, 4] {
-        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
-        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
-        PATIENCE.until(|| machine.get(&format!("net/s{key}"), "status")["provisional"] == 0);
-        PATIENCE.until(|| machine.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
-        machine.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"));
-        PATIENCE.until(|| has_caught_up(&machine, 900 * (key - 2)));
-        if key == 3 {
-            machine.run("kestrel grants out3/losses.csv --programme losses --data net/all --pay");
+    await_debt(&machine);
+    machine.close_cheat();
+    assert!(machine.run(COMPENSATE).contains("Made 1 payments"));
+    PATIENCE.until(|| machine.get("net/all", "debtors")["count"] == 0);
+    hear(&mut machine, 4);
+    for is_disk_lost in [false, true] {
+        if is_disk_lost {
+            machine.kill("net/all");
+            machine.run("rm -r net/all");
+            machine.start(AGENCY);
         }
+        await_debt(&machine);
+        let said = machine.run(COMPENSATE);
+        assert!(said.contains("9.00 more is above the caps") && said.contains("Made 0 payments"), "{said}");
     }
-    // Only the second victim's row is kept, since the agency has never paid that account.
-    machine.run("grep -v ^$(kestrel key address --key net/keys/3.key) out4/losses.csv > june.csv");
-    let june = "kestrel grants june.csv --programme losses --data net/all --pay";
-    machine.refuses(june, "above his cap");
-
-    machine.kill("net/all");
-    machine.run("rm -r net/all");
-    machine.start(AGENCY);
-    PATIENCE.until(|| has_caught_up(&machine, 1800));
-    machine.refuses(june, "no record");
     machine.refuses("kestrel mint 5500 --name losses --data net/all", "another amount");
     assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
+
+    let case = machine.get("net/all", &format!("double-spends/{}/2", machine.cheat()));
+    let [winner, first, second] = [0, 1, 2].map(|index| case["branches"][index]["id"].as_str().unwrap());
+    machine.refuses(&format!("{COMPENSATE} --approve {winner}"), "not known here as a rejected payment");
+    let approve = format!("{COMPENSATE} --approve {first} --approve {second}");
+    machine.refuses(&approve.replace("5000", "1799"), "--budget 1800");
+    assert!(machine.run(&approve).contains("Made 1 payments"), "account 3 has had all that it lost");
+    assert!(machine.run(&approve).contains("Made 0 payments"));
+    machine.refuses(&COMPENSATE.replace("net/all", "net/ledger"), "only the agency");
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 3200);
+    machine.run("kestrel export out --network net/network.json --data net/all");
+    assert!(machine.run("kestrel audit out --network net/network.json").contains("9.00 above the cap"));
 }
 
 #[test]

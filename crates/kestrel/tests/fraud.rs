@@ -26,13 +26,13 @@ fn her_money(stall: &Process) -> Value {
     stall.get("wallet").1["money"].take()
 }
 
-/// Exports and audits the ledger, and returns the rows of the file of losses as (victim, payable, lost).
-fn audited_losses(cluster: &Cluster) -> Vec<(String, u64, u64)> {
+/// Exports and audits the ledger, and returns the losses for which something is due as (payee, due).
+fn audited_losses(cluster: &Cluster) -> Vec<(String, u64)> {
     cluster.command(&["export", "out", "--network", "network.json", "--data", "ledger"]);
     cluster.command(&["audit", "out", "--network", "network.json"]);
     let file = fs::read_to_string(cluster.folder().join("out/losses.csv")).unwrap();
     let rows = file.lines().skip(1).map(|row| row.split(',').collect::<Vec<_>>());
-    rows.map(|row| (row[0].into(), row[1].parse().unwrap(), row[4].parse().unwrap())).collect()
+    rows.map(|row| (row[1].into(), row[6].parse().unwrap())).filter(|(_, due)| *due > 0).collect()
 }
 
 /// A cheat pays the same 50.00 to a mule ten times, each with a lower hash, and the mule buys with it each time.
@@ -109,7 +109,9 @@ fn one_bad_cent_costs_a_stall_one_cent() {
     assert_eq!([&money["final"], &money["lost"]], [2 * GRANT, 1]);
     assert_eq!(ledger.get(&format!("accounts/{}", friend.head.account)).1["balance"], 0);
     assert!(cluster.command(&["history", "--data", "2"]).contains("50.00 was recovered; that is final"));
-    assert_eq!(audited_losses(&cluster), [(cluster.addresses[STALL].to_string(), 1, 1)]);
+    assert_eq!(audited_losses(&cluster), [(friend.head.account.to_string(), 1)]);
+    let row = format!("{paid},{},{},{GRANT},0,1,0\n", cluster.addresses[STALL], GRANT + 1);
+    assert!(fs::read_to_string(cluster.folder().join("out/losses.csv")).unwrap().contains(&row));
 }
 
 /// A cheat whose one grant is spent and final signs 400 rivals that pay it to a friend, who claims them all.
@@ -127,7 +129,7 @@ fn one_grant_cannot_be_farmed_into_payable_losses() {
     friend.give(&gateway, [friend.sign(&friend.head, claims).1]);
     eventually("the ledger has them all", || ledger.status()["blocks"] == gateway.status()["blocks"]);
     settle(&[&ledger, &gateway]);
-    assert_eq!(audited_losses(&cluster), [(friend.head.account.to_string(), GRANT, 400 * GRANT)]);
+    assert_eq!(audited_losses(&cluster), [(friend.head.account.to_string(), GRANT)]);
 }
 
 /// The payer shows the ledger his payment without the send that funds it, and has it forced. Only then does he show
@@ -166,10 +168,7 @@ fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) {
     assert_eq!(audited_losses(&cluster), [], "what a forfeit covers is not also payable under a cap");
     let read = |name: &str| fs::read_to_string(cluster.folder().join("out").join(name)).unwrap();
     let victim = cluster.addresses[STALL];
-    assert_eq!(
-        read("forfeits.csv"),
-        format!("send,payee,forfeited,bearer,lost\n{paid},{victim},{GRANT},{victim},{GRANT}\n")
-    );
+    assert_eq!(read("forfeits.csv"), format!("send,payee,forfeited,payable\n{paid},{victim},{GRANT},{GRANT}\n"));
     assert!(read("postings.csv").contains(&format!(",{source},-{GRANT},0,{GRANT}\n")));
 }
 
@@ -203,25 +202,22 @@ fn a_forfeit_is_paid_out_once_although_it_grows_and_the_agency_loses_its_disk() 
     stall.give(&gateway, [stall.sign(&stall.head, vec![Body::Receive { source: paid }]).1]);
 
     let run = |line: String| cluster.command(&Vec::from_iter(line.split(' ')));
-    let pay =
-        |export: &str| run(format!("grants {export}/forfeits.csv --programme forfeits --data 99 --pay --skip-faults"));
+    let pay = || run("compensate --data 99 --pay".into());
     let reserve = |agency: &Process| agency.get("console").1["money"]["reserve"].take();
     run("mint 10000 --name forfeits --data 99".into());
-    for (export, funds, forfeited) in [("may", first_funds, 2000), ("june", second_funds, 3000)] {
+    for (funds, forfeited) in [(first_funds, 2000), (second_funds, 3000)] {
         friend.give(&gateway, [funds]);
-        eventually("it is forfeited", || ledger.get("forfeits").1["forfeits"][0]["cents"] == forfeited);
-        run(format!("export {export} --network network.json --data ledger"));
-        assert!(pay(export).contains("Paid 1 grants") && pay(export).contains("Paid 0 grants"));
+        eventually("it is forfeited", || agency.get("forfeits").1["forfeits"][0]["cents"] == forfeited);
+        assert!(pay().contains("Made 1 payments") && pay().contains("Made 0 payments"));
         assert_eq!(reserve(&agency), 10_000 - forfeited);
     }
-    assert!(pay("may").contains("Paid 0 grants"));
 
     settle(&[&ledger, &agency]);
     let data = agency.data.clone();
     drop(agency);
     fs::remove_dir_all(data).unwrap();
     let agency = cluster.start(AGENCY, &[0]);
-    let said = pay("june");
-    assert!(said.contains("no record") && said.contains("Paid 0 grants"), "{said}");
+    let said = pay();
+    assert!(said.contains("Made 0 payments"), "{said}");
     assert_eq!(reserve(&agency), 7000);
 }

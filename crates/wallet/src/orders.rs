@@ -143,15 +143,6 @@ impl Orders {
         self.forgotten.get(&price).copied().or_else(|| view.lost_sends().into_iter().rfind(is_match))
     }
 
-    /// Whether her chain has a payment with no entry in the wallet log, to this payee or to anybody, from `seq` on.
-    pub fn has_unrecorded(&mut self, view: &dyn View, head: BlockId, payee: Option<Address>, seq: u32) -> bool {
-        self.search(view, head);
-        match payee {
-            Some(to) => self.forgotten.range((to, Amount::MIN)..=(to, Amount::MAX)).any(|(_, id)| id.seq >= seq),
-            None => self.forgotten.values().any(|id| id.seq >= seq),
-        }
-    }
-
     pub fn recorded(&self) -> &BTreeMap<Hash, (BlockId, Address, Amount)> {
         &self.by_request
     }

@@ -44,7 +44,6 @@ const REFERENCE_TITLES: &[&str] = &[
     "المرجع",
 ];
 const CURRENCY_TITLES: &[&str] = &["currency", "currencycode", "asset", "devise", "moneda", "العملة"];
-const FORFEIT_TITLES: [&str; 5] = ["send", "payee", "forfeited", "bearer", "lost"];
 /// So many rows are searched for addresses, to tell a wallet's address from a postal one.
 const SAMPLE_ROWS: usize = 100;
 
@@ -94,12 +93,13 @@ impl Columns {
 pub(super) fn is_header(row: &StringRecord) -> bool {
     let titles = Vec::from_iter(row.iter().map(words));
     let is_grants = titles.iter().any(|title| is_payee(title)) && titles.iter().any(|title| unit(title).is_some());
-    is_grants || is_forfeits(row)
+    is_grants || is_from_export(row)
 }
 
-/// Whether it is the header of an export's `forfeits.csv`.
-pub(super) fn is_forfeits(header: &StringRecord) -> bool {
-    named(header, "address").is_none() && FORFEIT_TITLES.iter().all(|title| named(header, title).is_some())
+/// Whether it is the header of an export's losses, decisions or forfeits, from any version.
+pub(super) fn is_from_export(header: &StringRecord) -> bool {
+    let has = |title| named(header, title).is_some();
+    has("double_spender") || has("send") && has("payee") && (has("owed") || has("forfeited"))
 }
 
 /// The column with just this title.

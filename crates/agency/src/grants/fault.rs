@@ -57,51 +57,12 @@ pub enum Fault {
     Rejected,
     /// It was signed, and the agency turned out not to have the money.
     #[error(
-        "it was paid, but from money that the agency had received and that was then rejected: unless losses.csv makes \
-         that good, pay what is missing as a grant with a new reference"
+        "it was paid, but from money that the agency had received and that was then rejected: pay what is missing as a grant with a new reference"
     )]
     Unfunded,
-    /// Earlier files have used up the cheat's cap.
-    #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
-    OverCap,
-    /// The payee, or somebody who passed the loss on, has been paid more than they now bear.
-    #[error(
-        "this loss may have been paid already, to somebody who held it earlier or under another cheat, forfeit or \
-         grant: if this account is still short, see `kestrel approve-loss`, or pay a grant with another reference"
-    )]
-    OverLoss,
-    /// It is a grant for a send, and includes some of the shortfall that a cheat or a forfeit now explains.
-    #[error(
-        "some or all of that send's loss is in the export now, and may have been paid: export again, pay those \
-         files, and grant only what they do not explain"
-    )]
-    InExport,
-    /// It is a grant for a send that was made to another account.
-    #[error("that send was made to another account: give as the reference the send that this account was paid by")]
-    NotPayee,
-    /// It is a grant for a send that has arrived, and has moved its money or still may.
-    #[error("that send has arrived, and has not fallen short by that much for good: look it up on the console")]
-    NotShort,
-    /// It is a grant for a send whose payee has spent some of the money that never came.
-    #[error(
-        "this account has passed some of that send's loss on: grant each of its payees their part, with the send to \
-         that payee as the reference, and this account only the rest, under another reference if its send is missing"
-    )]
-    PassedOn,
-    /// The paying node knows of later payments than the file does, or has yet to hear of some.
-    #[error("this node finds that some of this loss has been passed on to somebody else: export again")]
-    Moved,
-    /// The paying node's own blocks give less. The file is old or edited, or the node lags behind the one that exported it.
-    #[error("this node does not find that much payable: let it catch up, or export again")]
-    Unconfirmed,
-    /// It names a cheat, and nothing bounds it.
-    #[error("it has no cap, and is not a decision that the agency signed as it stands: see `kestrel approve-loss`")]
-    Unapproved,
-    /// It may have been paid, or its cap used up, from a disk that is since lost.
-    #[error(
-        "the agency has made earlier payments that could be for this, and this data folder has no record of what for"
-    )]
-    Doubtful,
+    /// Its reference is a send that has arrived. If that was rejected, its payer owes the money.
+    #[error("that send has arrived, so anything that it lacks is its payer's debt: see `kestrel compensate`")]
+    SendArrived,
 }
 
 impl Fault {
@@ -133,16 +94,7 @@ impl Fault {
             Self::Changed => "changed",
             Self::Rejected => "rejected",
             Self::Unfunded => "unfunded",
-            Self::OverCap => "over-cap",
-            Self::OverLoss => "over-loss",
-            Self::Moved => "moved",
-            Self::Unconfirmed => "unconfirmed",
-            Self::InExport => "in-export",
-            Self::NotPayee => "not-payee",
-            Self::NotShort => "not-short",
-            Self::PassedOn => "passed-on",
-            Self::Unapproved => "unapproved",
-            Self::Doubtful => "doubtful",
+            Self::SendArrived => "send-arrived",
         }
     }
 }
@@ -160,12 +112,16 @@ pub enum BadFile {
     /// Two columns could hold the same thing.
     #[error("either of the columns {0:?} and {1:?} could be meant: delete or rename one")]
     AmbiguousColumns(String, String),
+    /// It is one of an export's lists. The debtors' wallets repay those, so a grant would pay them twice.
+    #[error("a list of losses or forfeits cannot be paid as grants: see `kestrel compensate`")]
+    Losses,
 }
 
 impl BadFile {
     /// Its name over HTTP.
     pub fn code(&self) -> &'static str {
         match self {
+            Self::Losses => "list-of-losses",
             Self::NoHeader => "no-header",
             Self::AmbiguousColumns(..) => "ambiguous-columns",
         }

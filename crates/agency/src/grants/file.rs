@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, Amount, Hash, Network};
 use super::amounts::{Figure, Notation, Unit};
 use super::columns::{self, Columns};
 use super::sheet::{self, Row, Sheet};
-use super::{BadFile, Concern, Fault, Grant, Kind, Name, Purpose, Warnings, export};
+use super::{BadFile, Concern, Fault, Grant, Kind, Name, Warnings};
 
 const TOTAL_WORDS: &[&str] = &[
     "total",
@@ -35,7 +35,7 @@ pub struct GrantFile {
     pub faults: Vec<(u64, Fault)>,
     /// What looks like a mistake.
     pub warnings: Warnings,
-    /// How it was read, unless it is one of an export's files.
+    /// How it was read.
     pub layout: Option<Layout>,
 }
 
@@ -58,36 +58,31 @@ impl GrantFile {
         // A byte-order mark selects UTF-16. In an older encoding only the letters outside ASCII are lost.
         let (text, ..) = encoding_rs::UTF_8.decode(file);
         let sheet = Sheet::find(&text)?;
+        if columns::is_from_export(&sheet.header) {
+            return Err(BadFile::Losses);
+        }
         let mut rows = Rows::default();
         sheet.misplaced_lines().for_each(|line| rows.add(line, Err(Fault::AboveHeader)));
-        if columns::is_forfeits(&sheet.header) || columns::named(&sheet.header, "double_spender").is_some() {
-            export::read(network, &sheet, &mut rows);
-        } else {
-            OfficeReader::new(network, programme, &sheet)?.read(&mut rows);
-        }
+        OfficeReader::new(network, programme, &sheet)?.read(&mut rows);
         Ok(rows.file)
     }
 }
 
 /// A file that is being read.
 #[derive(Default)]
-pub(super) struct Rows {
+struct Rows {
     file: GrantFile,
     /// The line of each idempotency key. No two rows may share one.
     first_lines: BTreeMap<Hash, u64>,
 }
 
 impl Rows {
-    pub fn add(&mut self, line: u64, row: Result<Grant, Fault>) {
+    fn add(&mut self, line: u64, row: Result<Grant, Fault>) {
         let grant = match row {
             Ok(grant) => grant,
             Err(fault) => return self.file.faults.push((line, fault)),
         };
-        let key = match &grant.purpose {
-            Purpose::Programme(keys) => keys.current,
-            Purpose::Compensation(compensation) => compensation.request(&grant.to, 0),
-        };
-        match self.first_lines.entry(key) {
+        match self.first_lines.entry(grant.keys.current) {
             Entry::Occupied(first) => self.file.faults.push((line, Fault::Duplicate(*first.get()))),
             Entry::Vacant(first) => {
                 first.insert(line);
@@ -186,7 +181,7 @@ impl<'a> OfficeReader<'a> {
         let beside_amount = figure.map_or("", |figure| figure.currency);
         self.check_currency(self.columns.currency.map_or(beside_amount, |column| row.cell(column)), row.line)?;
         let reference = self.columns.reference.map_or("", |column| row.cells[column].trim_ascii());
-        Ok(Grant { line: row.line, to, amount, purpose: Purpose::Programme(self.programme.keys(&to, reference)) })
+        Ok(Grant { line: row.line, to, amount, keys: self.programme.keys(&to, reference) })
     }
 
     /// Empty cells at the end of the header or of a row do no harm, unless they come from an amount such as `12,50`.

@@ -9,12 +9,9 @@
 //! | `warnings` | notices what can be paid, but looks like a mistake |
 //! | `names` | derives the names on the chain and the idempotency keys from a programme's name |
 //! | `round` | compares the grants with what the agency has paid |
-//!
-//! An export's files of losses, decisions and forfeits are read by `export`. Their rows make losses good: see [`crate::payout`].
 
 mod amounts;
 mod columns;
-mod export;
 mod fault;
 mod file;
 mod names;
@@ -29,7 +26,6 @@ pub use self::file::{GrantFile, Layout};
 pub use self::names::{Kind, Name, RequestKeys};
 pub use self::round::{ConfirmedLines, Outcome, Round};
 pub use self::warnings::{Concern, Warning, Warnings};
-use crate::payout::Compensation;
 
 /// One sound row.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,24 +34,8 @@ pub struct Grant {
     pub line: u64,
     /// The payee.
     pub to: Address,
-    /// How much. For compensation this is a total, of which some may have been paid.
+    /// How much.
     pub amount: Amount,
-    /// What it is paid for.
-    pub purpose: Purpose,
-}
-
-/// What a row is paid for.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Purpose {
-    /// An ordinary grant.
-    Programme(RequestKeys),
-    /// A loss.
-    Compensation(Compensation),
-}
-
-impl Grant {
-    /// Whether it belongs to a programme. Any other row makes a loss good, and is the same in every programme.
-    pub fn is_of_programme(&self) -> bool {
-        matches!(&self.purpose, Purpose::Programme(keys) if keys.send.is_none())
-    }
+    /// What identifies it in the agency's wallet log.
+    pub keys: RequestKeys,
 }

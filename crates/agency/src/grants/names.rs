@@ -10,7 +10,6 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 use super::amounts::ascii_digit;
-use crate::payout;
 
 /// Its keys dropped every space, and so took "Food 1 11" and "Food 11 1" for one name.
 const FIRST_FORM: &str = "kestrel 2027 agency request";
@@ -120,7 +119,9 @@ impl Name {
         let mut earlier = Vec::from_iter(self.earlier.iter().map(|(context, name)| key(*context, name)));
         let Ok(send) = reference.parse::<BlockId>() else { return RequestKeys { current, earlier, send: None } };
         earlier.push(current);
-        RequestKeys { current: payout::grant_for_send(&send, to), earlier, send: Some(send) }
+        // It leaves out the programme, so that no other programme makes the same send good again.
+        let current = Hash(blake3::derive_key("kestrel 2027 grant for a send", &[send.hash.0, to.0].concat()));
+        RequestKeys { current, earlier, send: Some(send) }
     }
 
     /// Whether a series has this name, give or take accents, punctuation and the way that its numbers are written.

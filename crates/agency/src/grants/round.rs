@@ -10,9 +10,9 @@ use std::str::FromStr;
 
 use kestrel_lattice::{Amount, BlockStore};
 use kestrel_wallet::Order;
-use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName};
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 
-use super::{Fault, Grant, Name, Purpose, RequestKeys};
+use super::{Fault, Grant, Name};
 
 /// Another programme counts as recent for so many minutes.
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
@@ -51,7 +51,7 @@ impl Round {
         let Some(to) = rows.first().map(|row| row.to) else { return Vec::new() };
         let payments = record.payments(&self.programme.series(), &to);
         let mut matching = Matching { unmatched: payments.clone(), ..Matching::default() };
-        matching.by_reference(record, rows);
+        matching.by_reference(record, self.programme.series(), rows);
         // A confirmed row that has been paid must find its payment before a row that is still held back takes it.
         matching.unpaid.sort_by_key(|row| (!self.confirmed.contains(row.line), row.amount));
         matching.by_amount(record);
@@ -63,7 +63,9 @@ impl Round {
         let is_enrolled = record.lattice.enrolled(&to).is_some();
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
+            let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
             match held_back {
+                _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 Some(fault) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::Fault(fault))),
                 _ => due.push(row),
@@ -72,7 +74,7 @@ impl Round {
         let approved = u32::try_from(payments.len() + due.len()).unwrap_or(u32::MAX);
         for (row, ordinal) in due.into_iter().zip((0..).filter(|ordinal| !payments.contains_key(ordinal))) {
             let name = PaymentName { series: self.programme.series(), ordinal, approved };
-            let order = Order { request: keys(row).current, to, amount: row.amount, minute: self.minute };
+            let order = Order { request: row.keys.current, to, amount: row.amount, minute: self.minute };
             outcomes.push((row, Outcome::Due(NamedOrder { name, order })));
         }
         outcomes
@@ -138,12 +140,14 @@ struct Matching<'a> {
 }
 
 impl<'a> Matching<'a> {
-    fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, rows: &'a [Grant]) {
+    fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, series: Series, rows: &'a [Grant]) {
         for row in rows {
-            let signed = keys(row).all().find_map(|key| record.signed_for(key));
+            let signed = row.keys.all().find_map(|key| record.signed_for(key));
             let payment = match signed {
                 // If that block has lost, another has taken over its name.
-                Some(AgencyPayment { name: Some(name), .. }) => self.unmatched.remove(&name.ordinal),
+                Some(AgencyPayment { name: Some(name), .. }) if name.series == series => {
+                    self.unmatched.remove(&name.ordinal)
+                }
                 _ => {
                     self.unnamed.extend(signed);
                     signed
@@ -178,13 +182,6 @@ impl<'a> Matching<'a> {
             Some(Fault::Changed)
         };
         self.outcomes.push((row, fault.map_or(Outcome::Paid, Outcome::Fault)));
-    }
-}
-
-fn keys(row: &Grant) -> &RequestKeys {
-    match &row.purpose {
-        Purpose::Programme(keys) => keys,
-        Purpose::Compensation(_) => unreachable!("compensation belongs to no programme"),
     }
 }
 

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kestrel_agency::audit::{self, Summary};
-use kestrel_agency::compensation::{Decision, Loss, losses_csv};
-use kestrel_agency::{Postings, forfeits_csv};
+use kestrel_agency::compensation::{Case, Plan, Terms};
+use kestrel_agency::{CapSearch, Decision, Forfeit, Postings, forfeits_csv, losses_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::files;
 use reqwest::Method;
@@ -16,14 +16,12 @@ use crate::client::{print, words::money};
 use crate::folder;
 use crate::spinner::busy;
 
-pub(super) const EVIDENCE: &str = "evidence.bin";
+const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";
 const MISSING_SENDS: &str = "missing-sends.csv";
-pub(super) const DECISIONS: &str = "decisions.csv";
-pub(super) const EARLIER_EXPORT: &str =
-    "these losses are as an earlier build worked them out, and this one finds others. Export again before you pay";
+const DECISIONS: &str = "decisions.csv";
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -54,8 +52,8 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     busy("copying the evidence", || Ok(answer.copy_to(&mut File::create(dir.join(EVIDENCE))?)?))?;
 
     let audit = examine(dir, network)?;
-    fs::write(dir.join(LOSSES), losses_csv(&audit.losses.claims))?;
-    fs::write(dir.join(FORFEITS), forfeits_csv(&audit.losses.forfeits))?;
+    fs::write(dir.join(LOSSES), losses_csv(&audit.losses.rejected))?;
+    fs::write(dir.join(FORFEITS), forfeits_csv(&Forfeit::all(&audit.lattice)))?;
     fs::write(dir.join(MISSING_SENDS), audit.missing_sends_csv())?;
     busy("writing the postings", || {
         let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
@@ -71,16 +69,20 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
         "Wrote {POSTINGS}, {LOSSES}, {FORFEITS}, {MISSING_SENDS} and {EVIDENCE} in {}, through checkpoint {through}.",
         dir.display()
     );
-    print_caps(&audit)
+    print_debts(&audit)
 }
 
 pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
-    let mut audit = examine(dir, network)?;
+    let audit = examine(dir, network)?;
     let postings = open(dir, POSTINGS)?;
-    let is_earlier = adopt_earlier_losses(&mut audit, dir)?;
     let postings = busy("checking the postings", || audit.check_postings(postings).context("FAILED"))?;
-    audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
-    audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
+    let (losses, forfeits) =
+        (std::io::read_to_string(open(dir, LOSSES)?)?, std::io::read_to_string(open(dir, FORFEITS)?)?);
+    let is_earlier = audit.is_from_before_debts(&losses);
+    if !is_earlier {
+        audit.check_losses(&losses).context("FAILED")?;
+        audit.check_forfeits(&forfeits).context("FAILED")?;
+    }
     let path = dir.join(MISSING_SENDS);
     let listed = path.exists().then(|| fs::read_to_string(&path)).transpose().context(MISSING_SENDS)?;
     let unlisted = audit.check_missing_sends(listed.as_deref()).context("FAILED")?;
@@ -96,12 +98,14 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         print(&format!("{name:<12}{:>15}", money(cents)))?;
     }
     for spend in &audit.losses.double_spends {
-        print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.lost())))?;
+        print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.owed())))?;
     }
-    for forfeit in &audit.losses.forfeits {
+    for forfeit in Forfeit::all(&audit.lattice) {
         print(&format!("{} forfeited {}, which was meant for {}", forfeit.send, money(forfeit.cents), forfeit.payee))?;
     }
-    print_caps(&audit)?;
+    if !is_earlier {
+        print_debts(&audit)?;
+    }
     if let Some(file) = unlisted {
         print(&format!("This export has no {MISSING_SENDS}. The blocks give:\n{}", file.trim_end()))?;
     }
@@ -109,7 +113,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         print(&format!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents)))?;
     }
     if is_earlier {
-        print(&format!("Warning: {EARLIER_EXPORT}."))?;
+        print(&format!(
+            "Warning: an earlier version made this export. Its {LOSSES} and {FORFEITS} were not checked, and cannot be paid."
+        ))?;
     }
     if uncounted > 0 {
         print(&format!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need."))?;
@@ -125,43 +131,33 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     Ok(())
 }
 
-fn print_caps(audit: &audit::Audit) -> Result<()> {
-    let claims = || audit.losses.claims.iter();
-    let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
-    let above = claims().map(Loss::above_cap).fold(0, u64::saturating_add);
-    let set_aside = claims().map(Loss::set_aside).fold(0, u64::saturating_add);
-    print(&format!("{} of losses is payable.", money(payable)))?;
+fn print_debts(audit: &audit::Audit) -> Result<()> {
+    let debtors = &audit.losses.debtors;
+    let due = debtors.iter().flat_map(|debtor| [debtor.lost, debtor.short]).fold(0, u64::saturating_add);
+    print(&format!("{} is due from {} accounts.", money(due), debtors.len()))?;
+    let plan = Plan::of(&audit.lattice, &CapSearch::whole(&audit.lattice), &Terms::default());
+    for Case { account, inherited, cap, paid, .. } in plan.cases.into_iter().filter(|case| case.paid > 0) {
+        let [above, inherited, paid] = [paid.saturating_sub(inherited.saturating_add(cap)), inherited, paid].map(money);
+        print(&format!(
+            "The agency has inherited {inherited} from {account}, and paid {paid} for it: {above} above the cap."
+        ))?;
+    }
     let missing = audit.missing_sends_csv().lines().count() - 1;
     if missing > 0 {
         print(&format!(
             "{missing} claims name a payment that has not arrived. Each may be a loss: see {MISSING_SENDS}."
         ))?;
     }
-    if above > 0 {
-        print(&format!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above)))?;
-    }
-    if set_aside > 0 {
-        print(&format!(
-            "{} is set aside, since its victims may have spent it. A later export will show whose loss it is.",
-            money(set_aside)
-        ))?;
-    }
     Ok(())
 }
 
-/// See [`audit::Audit::adopt_earlier_losses`].
-pub(super) fn adopt_earlier_losses(audit: &mut audit::Audit, dir: &Path) -> Result<bool> {
-    let losses = std::io::read_to_string(open(dir, LOSSES)?)?;
-    Ok(audit.adopt_earlier_losses(&losses, &std::io::read_to_string(open(dir, FORFEITS)?)?))
-}
-
-/// Those that have been recorded in an export, checked.
-pub(super) fn decisions(audit: &audit::Audit, dir: &Path) -> Result<Vec<Decision>> {
+/// Those that an earlier version has recorded in an export, checked.
+fn decisions(audit: &audit::Audit, dir: &Path) -> Result<Vec<Decision>> {
     let file = if dir.join(DECISIONS).exists() { fs::read(dir.join(DECISIONS))? } else { Vec::new() };
     audit.check_decisions(&file).context("FAILED")
 }
 
-pub(super) fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
+fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
     let (network, evidence) = (files::read_network(network)?, open(dir, EVIDENCE)?);
     busy("checking the evidence", || audit::Audit::of(&network, evidence).context("FAILED"))
 }

@@ -2,7 +2,6 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
@@ -13,12 +12,9 @@ use serde_json::Value;
 use crate::client::api;
 use crate::client::words::{amount, list, money, text};
 
-/// The agency's node may be a moment behind the one that has just exported a file.
-const WAIT_FOR_LOSSES: Duration = Duration::from_secs(10);
-
 #[derive(clap::Args)]
 pub struct Args {
-    /// CSV with a column address, a column amount or cents, and perhaps reference; or the losses, decisions or forfeits of an export
+    /// CSV with a column address, a column amount or cents, and perhaps reference
     file: PathBuf,
     /// One of `kestrel programmes`, or a new name. A programme pays an account once, however often it is run
     #[arg(long, value_name = "TEXT")]
@@ -36,7 +32,7 @@ pub struct Args {
     /// Pay these lines although they are held back, as in 5,9-12
     #[arg(long, value_name = "LINES")]
     confirm: Vec<String>,
-    // Gains compensation after the agency has lost its folder, and grants to accounts that an earlier version paid; there
+    // Gains grants to accounts that an earlier version paid; there
     // is no gain to measure. Off because those blocks do not say what they were for, so a row could be paid twice. Give it
     // once a person or a backup has shown that these rows are unpaid. See journal/b08-agency-paid-twice.md.
     /// Pay a row even if the agency has made payments that could be for it, and has no record of what they were for
@@ -61,12 +57,7 @@ pub fn run(args: &Args) -> Result<()> {
         })
     };
 
-    let mut plan: Value = call("grants/check")?.json()?;
-    let deadline = Instant::now() + WAIT_FOR_LOSSES;
-    while list(&plan["faults"]).any(|row| row["code"] == "unconfirmed") && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_secs(1));
-        plan = call("grants/check")?.json()?;
-    }
+    let plan: Value = call("grants/check")?.json()?;
     print(&plan);
     if list(&plan["faults"]).count() > 0 && !args.skip_faults {
         bail!("nothing was paid. Correct those rows, or add --skip-faults to leave them out{}", advice(&plan));
@@ -94,7 +85,6 @@ fn advice(plan: &Value) -> String {
             ". If this programme is new, create it first with `kestrel programmes --create NAME`. If it began before the \
              upgrade, add --confirm with the lines that are unpaid",
         ),
-        ("doubtful", ". If you are sure that the earlier payments were not for these rows, add --even-if-doubtful"),
     ];
     let relevant = by_fault.into_iter().filter(|(code, _)| list(&plan["faults"]).any(|row| row["code"] == *code));
     relevant.map(|(_, advice)| advice).collect()

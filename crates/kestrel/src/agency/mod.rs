@@ -1,7 +1,7 @@
 //! The commands of the agency and its kiosks. See `docs/operators-guide.md`.
 
-mod approve;
 mod closing;
+mod compensate;
 mod export;
 mod founding;
 mod grants;
@@ -70,8 +70,8 @@ pub enum Command {
     Export(export::Export),
     /// Check an export against the network's public keys alone
     Audit(export::Audit),
-    /// As the agency, decide to pay a loss above its cheat's cap, and record that in an export
-    ApproveLoss(approve::Args),
+    /// At the agency's running node, repay the debts of accounts that are closed to the agency, and pay out forfeits
+    Compensate(compensate::Args),
 }
 
 #[derive(clap::Args)]
@@ -95,7 +95,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Closings(node) => closing::list_closings(&node.api()?),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),
-        Command::ApproveLoss(args) => approve::run(&args),
+        Command::Compensate(args) => compensate::run(&args),
     }
 }
 

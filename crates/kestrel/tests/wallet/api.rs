@@ -216,6 +216,9 @@ fn the_description_of_the_console_is_true() {
     api.get(&format!("double-spends/{cheat}/1"), 404);
     api.get("console", 200);
     api.get("forfeits", 200);
+    api.get("debtors", 200);
+    assert_eq!(api.post("compensation/check", json!({ "budget": 5 }), 200)["budget"], 5);
+    assert_eq!(api.post("compensation", json!({}), 200)["payments"], 0);
     let heir = town.run("key address --key net/keys/2.key");
     api.get(&format!("closings/{cheat}"), 404);
     assert_eq!(api.post("closings", json!({ "account": cheat, "heir": cheat }), 422)["code"], "bad-heir");

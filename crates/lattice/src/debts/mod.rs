@@ -11,8 +11,10 @@
 //! | `book` | one account's lost and short debts |
 //! | `excuses` | how much of a short debt is excused |
 //! | `heirs` | what an heir owes for a closed account |
+//! | `agency` | what the agency has paid for other accounts |
 //! | `write_off` | which rejections are from before the network had debts |
 
+mod agency;
 mod book;
 mod excuses;
 mod heirs;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Debts;
-use crate::{Address, BlockStore, Lattice};
+use crate::{Address, BlockStore, Hash, Lattice, Network};
 
 /// The sends that are written off. The default has none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,11 @@ impl WriteOff {
         self.accounts
             .get(&account.prefix())
             .is_some_and(|(last_seq, last_minute)| seq <= *last_seq && minute <= *last_minute)
+    }
+
+    /// What its signer signs.
+    pub fn digest(&self, network: &Network) -> Hash {
+        network.subject(&postcard::to_stdvec(self).expect("plain data always serialises"))
     }
 
     /// How many accounts it lists.

@@ -1,6 +1,6 @@
 //! Paying and claiming: the blocks that the owner proposes.
 
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Domain, Hash, Signed, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, Hash, Verdict};
 use kestrel_sync::Clock;
 
 use super::Owner;
@@ -23,22 +23,6 @@ impl Owner {
         Ok(self.orders.maybe_paid(view, self.ready_head(view)?, order))
     }
 
-    /// Whether her chain has a payment, of any amount, that her wallet log has no entry for: to this payee, or with none
-    /// to anybody. Blocks below `seq` do not count.
-    pub fn has_unrecorded_payment(
-        &mut self,
-        view: &dyn View,
-        payee: Option<Address>,
-        seq: u32,
-    ) -> Result<bool, Refusal> {
-        Ok(self.orders.has_unrecorded(view, self.ready_head(view)?, payee, seq))
-    }
-
-    /// The payments in her wallet log, by request: each one's block, payee and amount.
-    pub fn recorded_payments(&self) -> impl Iterator<Item = (&Hash, &(BlockId, Address, Amount))> {
-        self.orders.recorded().iter()
-    }
-
     /// Whether another device has this payment, if she remembers making it.
     pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
         self.orders.is_saved(id)
@@ -52,14 +36,6 @@ impl Owner {
     /// Proposes the send for an order that is not paid already.
     pub fn pay(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
         Ok(self.sign(view, self.send(view, order)?, Some(order.request), None))
-    }
-
-    /// [`Owner::pay`] without the BLS signature, which is most of the work. That saves bytes only where many
-    /// accounts have a head to prove, and all grants are in one.
-    pub fn grant(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
-        let block = self.send(view, order)?;
-        let signature = Signed { signature: self.key.sign(Domain::Block, &view.network().id(&block).hash), bls: None };
-        Ok(LogEntry::Signed { block, signature, request: Some(order.request), recovered: None })
     }
 
     /// Does what is due of comparing her chain and of tracing payments. `claimable` are the sends to her that may have

@@ -8,6 +8,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
 import { closings } from "./closings.js";
+import { compensation } from "./compensation.js";
 import { enrol } from "./enrol.js";
 import { grants } from "./grants.js";
 import { overview } from "./overview.js";
@@ -15,8 +16,8 @@ import { state } from "./parts.js";
 import { spend } from "./spend.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, enrol };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "closings", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "closings", "compensation", "enrol"] };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));
 let watchers = [];

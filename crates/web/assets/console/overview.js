@@ -57,22 +57,21 @@ function gatewayList({ gateways, now, role }) {
   ];
 }
 
-function spendList({ count: all, lost, payable, above_cap: above, spends }, first) {
+function spendList({ count: all, lost, repaid, spends }, first) {
   if (!all) return note("good", "yes", t("no-double-spends"));
   const row = (spend) => [h("a", { href: `#/spend/${spend.account}/${spend.seq}` }, person(spend.account)), finality(spend), count(spend.rejected), h("b", {}, money(spend.lost))];
   const next = first + spends.length;
   return [
-    table(["signer", "verdict", "rejected#", "lost#"], spends.map(row)),
+    table(["signer", "verdict", "rejected#", "owed#"], spends.map(row)),
     next < all && h("a.button.small", { href: `#/overview/${next}` }, t("next")),
-    h("p.soft", {}, t("losses-total", { lost: money(lost), payable: money(payable) })),
-    above > 0 && note("care", "warning", t("above-caps", { above: money(above) })),
+    h("p.soft", {}, t("losses-total", { lost: money(lost), repaid: money(repaid) })),
   ];
 }
 
 function forfeitList({ count: all, forfeits }) {
   if (!all) return h("p.soft", {}, t("no-forfeits"));
-  const row = (forfeit) => [person(forfeit.payer), person(forfeit.payee), h("b", {}, money(forfeit.cents))];
-  return [table(["forfeit-payer", "forfeit-payee", "forfeited#"], forfeits.map(row)), h("p.soft", {}, t("forfeits-means", { all: count(all) }))];
+  const row = (forfeit) => [person(forfeit.payer), person(forfeit.payee), money(forfeit.cents), h("b", {}, money(forfeit.payable))];
+  return [table(["forfeit-payer", "forfeit-payee", "forfeited#", "payable#"], forfeits.map(row)), h("p.soft", {}, t("forfeits-means", { all: count(all) }))];
 }
 
 function exports() {

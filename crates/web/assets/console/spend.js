@@ -17,7 +17,7 @@ export function spend([account, seq], watch) {
     const back = h("a.button.small", { href: "#/", "aria-label": t("back") }, icon("back"));
     show(
       screen,
-      h("div.row", {}, back, h("h1.grow", {}, t("spend-title", { lost: money(it.spend.lost) })), finality(it.spend)),
+      h("div.row", {}, back, h("h1.grow", {}, t("spend-title", { lost: money(it.spend.lost + it.spend.repaid) })), finality(it.spend)),
       !it.spend.final && note("care", "provisional", t("spend-can-flip")),
       card("picture", t("where-it-went"), picture(it)),
       card("losses", t("who-lost"), losses(it)),
@@ -35,9 +35,9 @@ function picture({ spend, branches: [winner], flows }) {
     return [shown.map((at) => limb(flows[at], onward(at, depth + 1))), hidden > 0 && h("li.more", {}, h("span.wire"), h("span.soft", {}, t("goes-on")))].flat().filter(Boolean);
   };
   const limb = (flow, children) => {
-    const fate = flow.lost ? t("lost-amount", { lost: money(flow.lost) }) : t(`fate-${flow.fate}`);
+    const fate = flow.owed ? t("fate-owed", { owed: money(flow.owed) }) : t(flow.repaid ? "fate-repaid" : "fate-written-off");
     const wire = h("span.wire", {}, stage("rejected", money(flow.cents)));
-    return h("li", {}, wire, holder(flow.to, flow.lost ? "loser" : "passer", fate), children.length > 0 && h("ul", {}, children));
+    return h("li", {}, wire, holder(flow.to, flow.owed ? "loser" : "passer", fate), children.length > 0 && h("ul", {}, children));
   };
   const kept = winner.to && winner.verdict === "applied" && h("li.won", {}, h("span.wire", {}, h("span.stage.final", {}, icon("yes"), money(winner.cents))), holder(winner.to, "winner", t("fate-won")));
   return h("div.tree", {}, holder(spend.account, "cheat", t("signed-twice")), h("ul", {}, kept, onward(null, 0)));
@@ -45,16 +45,12 @@ function picture({ spend, branches: [winner], flows }) {
 
 const holder = (address, kind, caption) => h(`div.holder.${kind}`, {}, person(address), h("b", {}, caption));
 
-function losses({ spend, losses, cap, above_cap: above }) {
-  if (!losses.length) return note("good", "yes", t("nobody-lost"));
-  const status = (loss) => (loss.final && !loss.payable ? stage("rejected", t("not-payable")) : finality(loss));
-  const row = (loss) => [person(loss.to), h("span.code.soft", {}, loss.to), status(loss), money(loss.cents), money(loss.recovered), h("b", {}, money(loss.lost))];
-  const listed = losses.reduce((sum, loss) => sum + loss.lost, 0);
+function losses({ spend, flows }) {
+  if (!flows.length) return note("good", "yes", t("nobody-lost"));
+  const row = (flow) => [person(flow.to), h("span.code.soft", {}, flow.id), finality(flow), money(flow.cents), money(flow.recovered), money(flow.repaid), h("b", {}, money(flow.owed))];
   return [
-    table(["account", "address", "verdict", "taken#", "recovered#", "lost#"], losses.map(row)),
-    listed < spend.lost && h("p", {}, t("more-losses", { lost: money(spend.lost - listed) })),
-    cap !== null && h("p", {}, t("within-cap", { cap: money(cap) })),
-    above > 0 && note("care", "warning", t("above-caps", { above: money(above) })),
+    table(["account", "payment", "verdict", "taken#", "recovered#", "repaid#", "owed#"], flows.map(row)),
+    h("p", {}, t("losses-total", { lost: money(spend.lost), repaid: money(spend.repaid) })),
     h("p.soft", {}, t("loss-means")),
   ];
 }

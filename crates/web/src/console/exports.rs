@@ -9,8 +9,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_agency::compensation::losses_csv;
-use kestrel_agency::{Evidence, Postings, forfeits_csv};
+use kestrel_agency::{Evidence, Forfeit, Postings, forfeits_csv, losses_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
@@ -42,26 +41,25 @@ pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl
     Ok((CSV, Body::from_stream(stream::iter([Ok(format!("{}\n", Posting::HEADER))]).chain(rows))))
 }
 
-/// The final losses of those who have not cheated, as a file of grants whose `cents` are within each cheat's cap
+/// The payments that are rejected for good, with what is owed for each
 #[utoipa::path(get, path = "/v1/export/losses.csv", responses(
-    (status = 200, description = "address,cents,double_spender,cap,lost", body = String, content_type = "text/csv"),
+    (status = 200, description = "send,payee,amount,recovered,repaid,owed,due", body = String, content_type = "text/csv"),
     (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
     console.handle.with(|device| may_export(device)).await??;
     let losses = console.search(true).await?;
-    Ok((CSV, super::aside(move || losses_csv(&losses.claims)).await?))
+    Ok((CSV, super::aside(move || losses_csv(&losses.rejected)).await?))
 }
 
-/// What the lien has taken, with a row for each person who bore a part of it
+/// What the lien has taken, and how much of that the agency has yet to pay out
 #[utoipa::path(get, path = "/v1/export/forfeits.csv", operation_id = "export_forfeits", responses(
-    (status = 200, description = "send,payee,forfeited,bearer,lost", body = String, content_type = "text/csv"),
+    (status = 200, description = "send,payee,forfeited,payable", body = String, content_type = "text/csv"),
     (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
 ))]
 pub(super) async fn forfeits(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    console.handle.with(|device| may_export(device)).await??;
-    let losses = console.search(true).await?;
-    Ok((CSV, super::aside(move || forfeits_csv(&losses.forfeits)).await?))
+    let forfeits = console.handle.with(|device| may_export(device).map(|()| Forfeit::all(device.lattice()))).await??;
+    Ok((CSV, super::aside(move || forfeits_csv(&forfeits)).await?))
 }
 
 /// Every checkpoint and block held here, with their proofs
@@ -74,7 +72,9 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
         if device.is_admitting() {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
         }
-        may_export(device).map(|()| (Evidence::start(device.lattice()), device.pause_compaction()))
+        may_export(device).map(|()| {
+            (Evidence::start(device.lattice()).with_write_offs(device.signed_write_offs()), device.pause_compaction())
+        })
     });
     let (evidence, pause) = start.await??;
     // A client that stops reading never runs the stream again, so a task of its own has to end the pause.
@@ -89,7 +89,7 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
 }
 
 /// No audit accepts what only a replaced ledger key proves, and it may yet be dropped.
-fn may_export(device: &Device<Folder>) -> Result<(), Problem> {
+pub(super) fn may_export(device: &Device<Folder>) -> Result<(), Problem> {
     if device.lattice().is_changing_key() {
         let why = "this node is still changing over to the new ledger key";
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));

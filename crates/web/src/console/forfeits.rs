@@ -1,4 +1,4 @@
-//! The money that the lien has taken, and who went short of it.
+//! The money that the lien has taken.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use kestrel_node::api::Problem;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Console;
+use super::{Console, has_history};
 
 const MOST_LISTED: usize = 50;
 
@@ -17,7 +17,7 @@ const MOST_LISTED: usize = 50;
 pub(super) struct Forfeits {
     /// How many there are in all.
     count: usize,
-    /// The 50 largest.
+    /// The 50 largest, those that are payable first.
     forfeits: Vec<Forfeit>,
 }
 
@@ -29,6 +29,8 @@ struct Forfeit {
     payee: String,
     /// What it has forfeited so far.
     cents: u64,
+    /// The part of that which the agency has yet to pay the payee.
+    payable: u64,
 }
 
 /// The sends whose money reached the payer only after the ledger had rejected them
@@ -37,14 +39,16 @@ struct Forfeit {
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Forfeits>, Problem> {
-    let losses = console.search(false).await?;
-    let mut all: Vec<_> = losses.forfeits.iter().collect();
-    all.sort_by_key(|forfeit| Reverse(forfeit.cents));
+    let found =
+        console.handle.with(|device| has_history(device).map(|()| kestrel_agency::Forfeit::all(device.lattice())));
+    let mut all = found.await??;
+    all.sort_by_key(|forfeit| Reverse((forfeit.payable, forfeit.cents)));
     let forfeits = all.iter().take(MOST_LISTED).map(|forfeit| Forfeit {
         id: forfeit.send.to_string(),
         payer: forfeit.send.account.to_string(),
         payee: forfeit.payee.to_string(),
         cents: forfeit.cents,
+        payable: forfeit.payable,
     });
     Ok(Json(Forfeits { count: all.len(), forfeits: forfeits.collect() }))
 }

@@ -10,7 +10,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
-use kestrel_agency::grants::{Concern, Fault, Grant, Layout, Warning};
+use kestrel_agency::grants::{Concern, Fault, Layout, Warning};
 use kestrel_lattice::Amount;
 use kestrel_node::Handle;
 use kestrel_node::api::Problem;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan::Plan;
-use super::{Console, payouts, refuse};
+use super::{Console, refuse};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
@@ -58,7 +58,7 @@ pub(super) struct DryRun {
     warnings: Vec<Oddity>,
     /// Whether paying would start a programme.
     new_programme: bool,
-    /// Which columns were read. Missing for an export's files.
+    /// Which columns were read.
     columns: Option<Columns>,
     /// Of the amounts that would be paid now, if there are any.
     amounts: Option<Spread>,
@@ -105,8 +105,7 @@ struct BadRow {
     line: u64,
     /// A row with `paid-before` or `paid-before-upgrade` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
-    /// `unknown-payee`, `changed`, `rejected`, `unfunded`, `over-cap`, `over-loss`, `moved`, `unconfirmed`, `in-export`,
-    /// `not-payee`, `not-short`, `passed-on`, `unapproved` and `doubtful`.
+    /// `unknown-payee`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,
     /// For `duplicate` and `currency`, the earlier line.
@@ -202,8 +201,6 @@ pub(super) async fn pay(
         handle: console.handle.clone(),
         grants: plan.due.into(),
         unnamed_payments: plan.unnamed_payments,
-        losses: plan.losses.due.into_iter().map(|(grant, _)| grant).collect(),
-        rules: plan.losses.rules,
         signed: 0,
     };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
@@ -220,23 +217,19 @@ struct Run {
     grants: VecDeque<NamedOrder>,
     /// See [`Plan::unnamed_payments`].
     unnamed_payments: usize,
-    losses: VecDeque<Grant>,
-    rules: payouts::Rules,
     signed: usize,
 }
 
 impl Run {
     async fn step(&mut self) -> Option<Progress> {
-        let outcome = if !self.grants.is_empty() {
-            self.pay_grants().await
-        } else if !self.losses.is_empty() {
-            self.pay_losses().await
-        } else {
+        let outcome = if self.grants.is_empty() {
             tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
             Ok(())
+        } else {
+            self.pay_grants().await
         };
         let unsaved = self.handle.with(|device| device.unsaved()).await.ok()?;
-        let left = self.grants.len() + self.losses.len();
+        let left = self.grants.len();
         Some(Progress {
             due: self.signed + left,
             signed: self.signed,
@@ -261,14 +254,6 @@ impl Run {
         });
         self.signed += turn.await??;
         self.grants.drain(..rows);
-        Ok(())
-    }
-
-    async fn pay_losses(&mut self) -> Result<(), Problem> {
-        let batch = Vec::from_iter(self.losses.iter().take(BATCH).cloned());
-        let (rows, rules) = (batch.len(), self.rules.clone());
-        self.signed += self.handle.with(move |device| payouts::pay_batch(device, rules, &batch)).await??;
-        self.losses.drain(..rows);
         Ok(())
     }
 }

@@ -1,13 +1,13 @@
 //! The console of the agency, the ledger and a kiosk, and the calls behind it.
 
 mod closings;
+mod compensation;
 mod enrol;
 mod exports;
 mod forfeits;
 mod gateways;
 mod grants;
 mod mint;
-mod payouts;
 mod plan;
 mod programmes;
 mod spends;
@@ -61,6 +61,9 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(enrol::enrol))
         .routes(routes!(closings::list, closings::close))
         .routes(routes!(closings::one))
+        .routes(routes!(compensation::debtors))
+        .routes(routes!(compensation::check))
+        .routes(routes!(compensation::pay))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
         .routes(routes!(forfeits::list))

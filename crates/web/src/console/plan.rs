@@ -9,7 +9,6 @@ use kestrel_node::api::{Problem, minute};
 use kestrel_wallet::names::NamedOrder;
 
 use super::grants::Terms;
-use super::payouts::PayoutPlan;
 use super::programmes::{parse_name, record};
 use super::{Console, SLICE, refuse};
 
@@ -22,8 +21,6 @@ pub(super) struct Plan {
     pub programme: Option<Name>,
     pub is_new_programme: bool,
     pub due: Vec<NamedOrder>,
-    /// The rows that make losses good. Those that are paid or faulty are in the lists below too.
-    pub losses: PayoutPlan,
     pub paid: Vec<Amount>,
     /// By line.
     pub faults: Vec<(u64, Fault)>,
@@ -44,16 +41,13 @@ impl Plan {
 
         let name = terms.programme.clone();
         let file = super::aside(move || GrantFile::read(&network, &name, &file)).await?;
-        let GrantFile { mut grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
-        let losses = Vec::from_iter(grants.extract_if(.., |grant| !grant.is_of_programme()));
-        let losses = PayoutPlan::of(console, &losses, terms.even_if_doubtful).await?;
+        let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
         let mut plan = Self {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
-            paid: losses.paid.clone(),
-            faults: [faults, losses.faults.clone()].concat(),
-            losses,
+            paid: Vec::new(),
+            faults,
             warnings,
             layout,
             unnamed_payments,
@@ -73,8 +67,7 @@ impl Plan {
     }
 
     pub fn due_amounts(&self) -> impl Iterator<Item = Amount> {
-        let losses = self.losses.due.iter().map(|(_, order)| order.amount);
-        self.due.iter().map(|due| due.order.amount).chain(losses)
+        self.due.iter().map(|due| due.order.amount)
     }
 
     /// Judges a programme's rows, a slice of its accounts in each turn.

@@ -1,15 +1,16 @@
 //! The double spends: the list, and each one's proof and flows.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use kestrel_agency::compensation::Loss;
 use kestrel_agency::enrolment::EnrolmentText;
-use kestrel_agency::{DoubleSpend, Fate, LossSearch, Losses};
+use kestrel_agency::{DoubleSpend, Loss, LossSearch, Losses};
+use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use super::{Console, SLICE};
 const PAGE: usize = 50;
 const MOST_BRANCHES: usize = 8;
 const MOST_FLOWS: usize = 500;
+/// So many blocks are read to find the payments that fell short after a double spend.
+const MOST_READ: usize = 100_000;
 /// How far along a branch its signature is looked for.
 const FURTHEST_PROOF: usize = 4096;
 
@@ -43,7 +46,7 @@ impl Console {
         }
         let losses = super::aside(move || {
             let mut losses = search.finish();
-            losses.double_spends.sort_by_cached_key(|spend| Reverse(spend.lost()));
+            losses.double_spends.sort_by_cached_key(|spend| Reverse(spend.owed()));
             Arc::new(losses)
         });
         let losses = losses.await?;
@@ -64,12 +67,10 @@ pub(super) struct Paging {
 pub(super) struct Spends {
     /// How many there are in all.
     count: usize,
-    /// All that was lost, in cents and net of what was recovered.
+    /// The cents that are still owed for their lost payments.
     lost: u64,
-    /// The part that the file of losses pays.
-    payable: u64,
-    /// The part that is final but above the caps, and so needs a person's decision.
-    above_cap: u64,
+    /// The cents that have been paid again.
+    repaid: u64,
     /// Up to 50, the largest loss first.
     spends: Vec<Spend>,
 }
@@ -81,29 +82,25 @@ struct Spend {
     /// Whether the ledger has chosen the winner.
     #[serde(rename = "final")]
     is_final: bool,
-    /// How many payments fell with it.
+    /// How many payments lost with it.
     rejected: usize,
-    /// In cents.
+    /// The cents that are still owed for those.
     lost: u64,
+    /// The cents that have been paid again.
+    repaid: u64,
 }
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Case {
     spend: Spend,
-    /// The most that is payable for all of this account's double spends. Missing until one has a final loss.
-    cap: Option<u64>,
-    /// The final losses to this account that are above that.
-    above_cap: u64,
     /// The key that signed twice.
     key: Option<String>,
     /// The registrar that enrolled it, unless the agency did.
     registrar: Option<String>,
     /// The winner first.
     branches: Vec<Branch>,
-    /// The first 500 rejected payments.
+    /// Up to 500: its lost payments, their payees' later payments that fell short, and so on.
     flows: Vec<Flow>,
-    /// The 500 largest losses.
-    losses: Vec<Flow>,
 }
 
 /// One of the blocks that have the same place.
@@ -131,16 +128,14 @@ struct Flow {
     cents: u64,
     /// How much of it was recovered for the payee.
     recovered: u64,
-    /// The place in `flows` of the payment that brought its payer the bad money.
+    /// The place in `flows` of a rejected payment that its payer had claimed before.
     parent: Option<usize>,
-    /// `taken` by the payee's phone, `unclaimed`, or `uncovered` even on the losing branch.
-    fate: &'static str,
-    /// How much of the rest the payee took and did not spend on.
-    lost: u64,
+    /// How much of the rest has been paid again.
+    repaid: u64,
+    /// How much the payee has yet to get.
+    owed: u64,
     #[serde(rename = "final")]
     is_final: bool,
-    /// Whether it is in the file of losses, where the cap applies.
-    payable: bool,
 }
 
 /// The double spends that this node knows of
@@ -153,12 +148,11 @@ pub(super) async fn list(
     Query(Paging { skip }): Query<Paging>,
 ) -> Result<Json<Spends>, Problem> {
     let losses = console.search(false).await?;
-    let Losses { double_spends: spends, claims, .. } = &*losses;
+    let spends = &losses.double_spends;
     Ok(Json(Spends {
         count: spends.len(),
-        lost: spends.iter().map(DoubleSpend::lost).fold(0, u64::saturating_add),
-        payable: claims.iter().map(|loss| loss.payable).fold(0, u64::saturating_add),
-        above_cap: claims.iter().map(Loss::above_cap).fold(0, u64::saturating_add),
+        lost: spends.iter().map(DoubleSpend::owed).fold(0, u64::saturating_add),
+        repaid: spends.iter().map(DoubleSpend::repaid).fold(0, u64::saturating_add),
         spends: spends.iter().skip(skip).take(PAGE).map(Spend::of).collect(),
     }))
 }
@@ -174,56 +168,65 @@ pub(super) async fn one(
     Path((account, seq)): Path<(String, u32)>,
 ) -> Result<Json<Case>, Problem> {
     let (address, all): (Address, _) = (account.parse()?, console.search(false).await?);
-    let claims = || all.claims.iter().filter(|loss| loss.cheat == address);
     let spend = all.double_spends.iter().find(|spend| (spend.account, spend.seq) == (address, seq));
     let spend = spend.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such double spend is known here"))?;
-    let mut losses: Vec<_> = spend.flows.iter().filter(|flow| flow.lost > 0).collect();
-    losses.sort_by_key(|flow| Reverse(flow.lost));
+    let sends = Vec::from_iter(spend.sends.iter().take(MOST_FLOWS).copied());
 
     let proof = console.handle.with(move |device| {
         let (lattice, account) = (device.lattice(), device.lattice().account(&address));
         let rivals = account.into_iter().flat_map(|account| lattice.at_seq(account, seq)).take(MOST_BRANCHES);
-        (account.and_then(|account| lattice.enrolment(account)), rivals.map(|at| Branch::of(lattice, at)).collect())
+        let branches = rivals.map(|at| Branch::of(lattice, at)).collect();
+        (account.and_then(|account| lattice.enrolment(account)), branches, flows(lattice, sends))
     });
-    let (enrolment, branches) = proof.await?;
+    let (enrolment, branches, flows) = proof.await?;
     Ok(Json(Case {
         spend: Spend::of(spend),
-        cap: claims().next().map(|loss| loss.cap),
-        above_cap: claims().map(Loss::above_cap).fold(0, u64::saturating_add),
         key: enrolment.as_ref().map(|enrolment| EnrolmentText::Key(enrolment.key).to_string()),
         registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),
         branches,
-        flows: spend.flows.iter().take(MOST_FLOWS).map(Flow::of).collect(),
-        losses: losses.into_iter().take(MOST_FLOWS).map(Flow::of).collect(),
+        flows,
     }))
+}
+
+/// These lost payments, and breadth first the payments that fell short after a claim of one that is listed.
+fn flows(lattice: &Lattice<impl BlockStore>, lost: Vec<Loss>) -> Vec<Flow> {
+    let mut flows = Vec::from_iter(lost.into_iter().map(|loss| (loss, None)));
+    let (debts, mut read_from, mut reads_left, mut next) = (Debts::new(lattice), BTreeMap::new(), MOST_READ, 0);
+    while next < flows.len() && flows.len() < MOST_FLOWS {
+        let Loss { send, payee, .. } = flows[next].0;
+        if let (Some(send), Some(payee)) = (lattice.find(&send), lattice.account(&payee))
+            && let Some(claim) = lattice.claim(send).or_else(|| lattice.claim_while_dead(send, payee))
+        {
+            let (from, end) = (lattice.fields(claim).seq, read_from.entry(payee).or_insert(lattice.height(payee)));
+            let count = reads_left.min(end.saturating_sub(from) as usize);
+            let short =
+                lattice.winners(payee).iter_from(from).take(count).filter_map(|at| Loss::of(lattice, &debts, at));
+            flows.extend(short.take(MOST_FLOWS - flows.len()).map(|loss| (loss, Some(next))));
+            (*end, reads_left) = (from.min(*end), reads_left - count);
+        }
+        next += 1;
+    }
+    flows.into_iter().map(|(loss, parent)| Flow::of(loss, parent)).collect()
 }
 
 impl Spend {
     fn of(spend: &DoubleSpend) -> Self {
-        let DoubleSpend { account, seq, is_final, ref flows } = *spend;
-        Self { account: account.to_string(), seq, is_final, rejected: flows.len(), lost: spend.lost() }
+        let DoubleSpend { account, seq, is_final, ref sends } = *spend;
+        Self {
+            account: account.to_string(),
+            seq,
+            is_final,
+            rejected: sends.len(),
+            lost: spend.owed(),
+            repaid: spend.repaid(),
+        }
     }
 }
 
 impl Flow {
-    fn of(flow: &kestrel_agency::Flow) -> Self {
-        let kestrel_agency::Flow { id, to, cents, recovered, parent, fate, lost, is_final, is_payable, .. } = *flow;
-        let fate = match fate {
-            Fate::Taken => "taken",
-            Fate::Unclaimed => "unclaimed",
-            Fate::Uncovered => "uncovered",
-        };
-        Self {
-            id: id.to_string(),
-            to: to.to_string(),
-            cents,
-            recovered,
-            parent,
-            fate,
-            lost,
-            is_final,
-            payable: is_payable,
-        }
+    fn of(Loss { send, payee, cents, recovered, owing, is_final }: Loss, parent: Option<usize>) -> Self {
+        let (id, to) = (send.to_string(), payee.to_string());
+        Self { id, to, cents, recovered, parent, repaid: owing.repaid, owed: owing.owed, is_final }
     }
 }
 

@@ -36,6 +36,7 @@ reserve-means = أُصدر، ولم يُصرف
 ## Standings
 
 standings = حسابات عليها تحذير
+column-address = العنوان
 column-standing = السبب
 no-flagged-accounts = لا يُعرف أي حساب.
 standings-mean = ينتظر الباعة حتى تصبح دفعات الحساب الذي عليه تحذير نهائية. عليها تحذير: { $flagged }. سُوِّي وضعها: { $cleared }.
@@ -75,9 +76,11 @@ column-backlog = المتراكم
 column-signer = وقّع مرتين
 column-verdict = الحالة
 column-rejected = الدفعات
-column-lost = الخسارة
+column-owed = المستحق
+column-repaid = المسدَّد
+column-payable = للدفع
+column-payment = الدفعة
 column-account = الحساب
-column-address = العنوان
 column-taken = استلم
 column-recovered = المسترد
 column-line = السطر
@@ -92,24 +95,20 @@ column-amount = المبلغ
 
 double-spends = الإنفاق المزدوج
 no-double-spends = لا توجد حالة معروفة.
-losses-total = خسر الناس { $lost } إجمالًا بعد ما استُرد، منها { $payable } نهائية ويمكن تعويضها.
-above-caps = و{ $above } أخرى تتجاوز ما كان لدى الغشاشين فعلًا. دفعها يحتاج إلى قرار: «kestrel approve-loss».
-within-cap = أقصى ما يُعوَّض عن هذا الحساب { $cap }، وهو ما كان لديه فعلًا.
-spend-title = إنفاق مزدوج كلّف الآخرين { $lost }
+losses-total = ما زال { $lost } مستحقًا عن الدفعات الخاسرة. وقد دُفع { $repaid } من جديد.
+above-caps = يزيد { $above } آخر على ما كانت تملكه الحسابات فعلًا. يحتاج دفعه إلى اعتماد كل دفعة.
+spend-title = إنفاق مزدوج بمبلغ { $lost }
 spend-can-flip = لم يحسم السجل بعد. قد تنقلب النتيجة.
 where-it-went = أين ذهب المال
 signed-twice = وقّع مرتين
 fate-won = وصله المال
-fate-taken = أنفقه بدوره
-fate-unclaimed = لم يستلمه
-fate-uncovered = بلا رصيد أصلًا
-lost-amount = خسر { $lost }
+fate-owed = له { $owed }
+fate-repaid = دُفع له من جديد
+fate-written-off = من قبل الترقية
 goes-on = ويستمر
 who-lost = من خسر وكم
 nobody-lost = لا يُعرف أن أحدًا خسر شيئًا.
-not-payable = لا يُعوَّض
-more-losses = وخسر آخرون { $lost }.
-loss-means = من أنفق المال المرفوض نقل الخسارة معه. لا تُعوَّض الوكالة، ولا من وقّع مرتين.
+loss-means = من أنفق المال الفاسد صار مدينًا بتلك الدفعة بدوره، ويسددها حين يصله ماله.
 proof = الدليل
 proof-means = وقّع مفتاح واحد هذه الكتل المختلفة، وكلها بالرقم { $seq }. يمكن لأي شخص التحقق بالأمر «kestrel audit».
 branch-won = الرابحة
@@ -133,7 +132,7 @@ forfeits = المبالغ المصادَرة
 no-forfeits = لم يُصادَر شيء.
 forfeit-payer = الدافع
 forfeit-payee = المستفيد المقصود
-forfeits-means = رُفضت هذه الدفعات نهائيًا قبل أن يصل مال الدافع. ثم أُخذ ذلك المال منه، وليس في أي حساب. يسرد ملف المصادَرات جميعها ({ $all })، ومن تحمّل النقص.
+forfeits-means = رفض السجل هذه الدفعات قبل وصول مال الدافع. ثم أُخذ ذلك المال من الدافع، وليس في أي حساب. يدفعه التعويض إلى المستفيد. مجموع الدفعات: { $all }.
 
 ## Export
 
@@ -141,7 +140,7 @@ export = التصدير
 export-postings = القيود، CSV
 export-losses = الخسائر، CSV
 export-forfeits = المصادَرات، CSV
-export-means = يمكن دفع ملف الخسائر كمنح. وللمدقق، يضيف الأمر «kestrel export» الأدلة.
+export-means = للمدقق، يضيف الأمر «kestrel export» الأدلة.
 
 ## Minting and grants
 
@@ -206,16 +205,8 @@ fault-unknown-payee = غير مسجّل، أو لم يتصل كشكه بالسج
 fault-changed = سبق أن دفع له هذا البرنامج مبلغًا مختلفًا.
 fault-rejected = رُفضت دفعته: وقّع مفتاح الوكالة على جهازين.
 fault-unfunded = دُفع من مال استلمته الوكالة ثم رُفض.
-fault-over-cap = مع ما دُفع سابقًا عن هذا الغشاش، يتجاوز هذا سقفه.
-fault-over-loss = ربما سبق دفع هذه الخسارة، لمن تحمّلها من قبل أو عن غشاش آخر أو مبلغ مصادَر أو منحة. إن بقي على هذا الحساب نقص، فالقرار لمسؤول.
-fault-in-export = خسارة هذه الدفعة، كلها أو بعضها، صارت في الملفات المصدَّرة. صدِّرها من جديد وادفعها، ولا تمنح إلا ما لا تفسّره.
-fault-not-payee = هذه الدفعة أُرسلت إلى حساب آخر.
-fault-not-short = وصلت هذه الدفعة، ولم تنقص نهائيًا بهذا القدر.
-fault-passed-on = نقل هذا الحساب بعض هذه الخسارة إلى غيره. امنحه ما بقي عليه فقط، وامنح الباقي لمن دفع لهم. إن كانت دفعته مفقودة، فاستعمل مرجعًا آخر.
-fault-unconfirmed = لا تجد هذه العقدة هذا المبلغ مستحقًا. انتظر حتى تُحدَّث، أو صدِّر الملف من جديد.
-fault-moved = انتقل بعض هذه الخسارة إلى شخص آخر. صدِّر الملف من جديد.
-fault-unapproved = ليس له سقف، وليس قرارًا وقّعته الوكالة.
-fault-doubtful = قد تكون دفعات سابقة عن هذا، ولا يعرف هذا الجهاز سببها.
+fault-send-arrived = وصلت تلك الدفعة، فما نقص منها دَين على دافعها.
+problem-list-of-losses = لا يمكن دفع قائمة الخسائر أو المصادرات كمنح. استخدم صفحة التعويض.
 more-faults = هناك المزيد. الأمر «kestrel grants» يعرضها كلها.
 short = ينقص الوكالة { $amount }. أصدِر أولًا ثم افحص من جديد.
 nothing-due = لا شيء للدفع.
@@ -250,6 +241,29 @@ problem-own-account = لا يمكن إغلاق حساب الوكالة نفسه�
 problem-already-closed = هذا الحساب مغلق من قبل، وله وريث آخر.
 problem-bad-heir = يجب أن يكون الوريث حسابًا آخر مفتوحًا.
 problem-not-enrolled = يجب أن يكون الحسابان مسجَّلين، وأن يكون كشكهما قد اتصل بالسجل بعد ذلك.
+
+## Compensation
+
+tab-compensation = التعويض
+debtors = الحسابات المدينة
+no-debtors = لا شيء مستحق على أحد.
+column-owes-lost = عن دفعات خاسرة
+column-owes-short = لم يُمرَّر
+debtors-mean = يسدد هاتف المالك الأمين من تلقاء نفسه حين يتصل. وإلى ذلك الحين يتوقف التعويض عند حسابه. لا تغلق إلا حساب غشاش أو من لن يعود. مجموع الحسابات: { $all }.
+close-to-agency = أغلقه لصالح الوكالة
+compensate = الدفع عن الحسابات المغلقة والمصادرات
+budget = الميزانية الكلية
+budget-means = أقصى ما تدفعه الوكالة فوق ما ترثه. إن تُركت فارغة فهي واحد في المئة من المال المُصدَر.
+approve = دفعات تُسدَّد كاملة
+approve-means = لا شيء عادةً. اكتب معرّف كل دفعة قررت سدادها فوق السقف.
+column-inherited = الموروث
+column-cap = السقف
+forfeits-payable = سيُدفع { $amount } من المصادرات.
+budget-spent = من الميزانية البالغة { $budget } أُنفق { $spent }، ويأخذ هذا { $cost }.
+needs-budget = هذا فوق الميزانية. يحتاج إلى ميزانية كلية قدرها { $amount }.
+compensation-unsaved = دُفعت كلها. لم تصل إلى جهاز آخر بعد، وستصل من تلقاء نفسها.
+problem-over-budget = صار هذا فوق الميزانية. افحصه من جديد.
+problem-not-a-debt = إحدى هذه ليست دفعة مرفوضة من حساب مغلق.
 
 ## Enrolling
 

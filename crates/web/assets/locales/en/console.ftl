@@ -36,6 +36,7 @@ reserve-means = Minted, and not paid out
 ## Standings
 
 standings = Flagged accounts
+column-address = Address
 column-standing = Why
 no-flagged-accounts = None is known.
 standings-mean = Stalls wait for a flagged account’s payments to be final. Flagged: { $flagged }. Cleared by the ledger: { $cleared }.
@@ -67,9 +68,11 @@ column-backlog = Backlog
 column-signer = Signed twice
 column-verdict = Stage
 column-rejected = Payments
-column-lost = Lost
+column-owed = Still owed
+column-repaid = Paid again
+column-payable = To pay
+column-payment = Payment
 column-account = Account
-column-address = Address
 column-taken = Took
 column-recovered = Recovered
 column-line = Line
@@ -84,24 +87,20 @@ column-amount = Amount
 
 double-spends = Double spends
 no-double-spends = None is known.
-losses-total = People lost { $lost } in all, after what was recovered. { $payable } of that is final and can be made good.
-above-caps = { $above } more is above what the cheats really had. Paying it needs a decision: “kestrel approve-loss”.
-within-cap = At most { $cap } is payable for this account, which is what it really had.
-spend-title = A double spend that cost others { $lost }
+losses-total = { $lost } is still owed for the payments that lost. { $repaid } has been paid again.
+above-caps = { $above } more is above what the accounts really had. Paying it needs an approval of each payment.
+spend-title = A double spend of { $lost }
 spend-can-flip = The ledger has not chosen yet. The winner can still flip.
 where-it-went = Where the money went
 signed-twice = Signed twice
 fate-won = Was paid
-fate-taken = Spent it on
-fate-unclaimed = Has not claimed it
-fate-uncovered = Never had cover
-lost-amount = Lost { $lost }
+fate-owed = Is owed { $owed }
+fate-repaid = Was paid again
+fate-written-off = From before the upgrade
 goes-on = and on
 who-lost = Who lost how much
 nobody-lost = Nobody is known to have lost anything.
-not-payable = Not payable
-more-losses = Others lost a further { $lost }.
-loss-means = Whoever spent the bad money on passed the loss on with it. The agency, and anybody who has signed twice, is not payable.
+loss-means = Whoever spent the bad money on owes that payment in turn, and repays it when her own money comes.
 proof = Proof
 proof-means = One key signed these different blocks, each as its number { $seq }. Anybody can check that with “kestrel audit”.
 branch-won = Wins
@@ -125,7 +124,7 @@ forfeits = Forfeits
 no-forfeits = Nothing has been forfeited.
 forfeit-payer = Payer
 forfeit-payee = Meant for
-forfeits-means = The ledger rejected these payments before the payer’s money arrived. That money was then taken from the payer, and is in no account. The file of forfeits lists them all ({ $all }), and who went short.
+forfeits-means = The ledger rejected these payments before the payer’s money arrived. That money was then taken from the payer, and is in no account. Compensation pays it to the payee. Payments in all: { $all }.
 
 ## Export
 
@@ -133,7 +132,7 @@ export = Export
 export-postings = Postings, CSV
 export-losses = Losses, CSV
 export-forfeits = Forfeits, CSV
-export-means = The losses file can be paid as grants. For an auditor, “kestrel export” adds the evidence.
+export-means = For an auditor, “kestrel export” adds the evidence.
 
 ## Minting and grants
 
@@ -198,16 +197,8 @@ fault-unknown-payee = Not enrolled, or its kiosk has not reached the ledger sinc
 fault-changed = This programme has already paid it a different amount.
 fault-rejected = Its payment was rejected: the agency’s key has signed on two machines.
 fault-unfunded = It was paid from money that the agency had received and that was then rejected.
-fault-over-cap = With what has been paid for this cheat before, that is above his cap.
-fault-over-loss = This loss may have been paid already, to somebody who held it earlier or under another cheat, forfeit or grant. If this account is still short, a person must decide.
-fault-in-export = Some or all of that send’s loss is in the export now. Export again, pay those files, and grant only what they do not explain.
-fault-not-payee = That send was made to another account.
-fault-not-short = That send has arrived, and has not fallen short by that much for good.
-fault-passed-on = This account has passed some of that loss on. Grant it only what it has kept, and its payees the rest. If its send is missing, give another reference.
-fault-unconfirmed = This node does not find that much payable. Let it catch up, or export again.
-fault-moved = Some of this loss has been passed on to somebody else. Export again.
-fault-unapproved = It has no cap, and is not a decision that the agency signed.
-fault-doubtful = Earlier payments could have been for this, and this node has no record of what for.
+fault-send-arrived = That payment has arrived, so anything that it lacks is its payer’s debt.
+problem-list-of-losses = A list of losses or forfeits cannot be paid as grants. Use the Compensation page.
 more-faults = There are more. “kestrel grants” lists them all.
 short = The agency is short by { $amount }. Mint first, and check again.
 nothing-due = There is nothing to pay.
@@ -242,6 +233,29 @@ problem-own-account = The agency’s own account cannot be closed.
 problem-already-closed = That account is closed already, with another heir.
 problem-bad-heir = The heir must be another account that is open.
 problem-not-enrolled = Both accounts must be enrolled, and their kiosk must have reached the ledger since.
+
+## Compensation
+
+tab-compensation = Compensation
+debtors = Accounts that owe money
+no-debtors = Nothing is due from anybody.
+column-owes-lost = For lost payments
+column-owes-short = Not passed on
+debtors-mean = An honest owner’s phone repays by itself when it is in reach. Until then, compensation stops at that account. Close only a cheat, or somebody who will not come back. Accounts in all: { $all }.
+close-to-agency = Close to the agency
+compensate = Pay for closed accounts and forfeits
+budget = Total budget
+budget-means = The most that the agency ever pays beyond what it inherits. If empty, a hundredth of the money issued.
+approve = Payments to repay in full
+approve-means = Usually none. Give the id of each payment that you have decided to repay above the cap.
+column-inherited = Inherited
+column-cap = Cap
+forfeits-payable = { $amount } of forfeits is to be paid out.
+budget-spent = Of the budget of { $budget }, { $spent } is spent, and this takes { $cost }.
+needs-budget = That is over the budget. It needs a total budget of { $amount }.
+compensation-unsaved = All are paid. No other device has them yet, and they go by themselves.
+problem-over-budget = That is now over the budget. Check it again.
+problem-not-a-debt = One of those is not a rejected payment of a closed account.
 
 ## Enrolling
 

@@ -1,0 +1,441 @@
+//! Compensation, on lattices that are built by hand. The wallets here pay what is due, as real ones do.
+
+use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::{CapSearch, Forfeit, LossSearch};
+use kestrel_lattice::debts::{Debts, WriteOff, up_to};
+use kestrel_lattice::fixture::{mint, send};
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, BlockId, Body, Estates, LocalBody};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const AGENCY: usize = 0;
+const CHEAT: usize = 1;
+
+/// The cheat has 100 and account 3 has 50. The cheat pays account 2 the 100, which is anchored, and is about to sign again.
+pub fn town() -> Town {
+    let mut town = Town::new(&[100, 0, 50, 0, 0, 0]);
+    spend_for_good(&mut town, CHEAT, 2, 100);
+    town
+}
+
+/// Has a payment anchored, so that whatever its payer signs next is a rival that has lost.
+fn spend_for_good(town: &mut Town, payer: usize, payee: usize, cents: u64) {
+    let before = town.heads[payer];
+    town.pay(payer, payee, cents);
+    town.anchor();
+    town.heads[payer] = before;
+}
+
+/// Signs one more rival, and its claim.
+fn pay_again(town: &mut Town, payer: usize, payee: usize, cents: u64) -> BlockId {
+    let fork = town.heads[payer];
+    let loser = town.pay(payer, payee, cents);
+    town.heads[payer] = fork;
+    loser
+}
+
+/// Adds a block that a later signature or checkpoint will cover, which is much quicker than signing it.
+fn append(town: &mut Town, account: usize, body: Body) -> BlockId {
+    let block = Block::after(&town.heads[account], body);
+    town.heads[account] = town.fixture.network.id(&block);
+    town.lattice.insert(&town.heads[account], &block, None);
+    town.heads[account]
+}
+
+fn plan(town: &Town, terms: &Terms) -> Plan {
+    let mut search = CapSearch::start(&town.lattice);
+    while !search.step(&town.lattice, 1 + town.lattice.len() as usize / 1000) {}
+    Plan::of(&town.lattice, &search.finish(), terms)
+}
+
+/// Pays a plan one payment at a time, planning again after each as if the agency had crashed. Returns the cents.
+fn pay_plan(town: &mut Town, terms: &Terms) -> u64 {
+    let whole = plan(town, terms);
+    for payment in &whole.payments {
+        assert_eq!(plan(town, terms).payments.first(), Some(payment));
+        town.sign(AGENCY, payment.clone());
+    }
+    assert_eq!(plan(town, terms).payments, []);
+    whole.total()
+}
+
+fn compensate(town: &mut Town, cheats: &[usize]) -> u64 {
+    town.anchor();
+    for cheat in cheats {
+        town.close(*cheat, AGENCY);
+    }
+    let cents = pay_plan(town, &Terms::default());
+    run_wallets(town, &[]);
+    cents
+}
+
+fn approving(sends: impl IntoIterator<Item = BlockId>) -> Terms {
+    Terms { approved: sends.into_iter().collect(), ..Terms::default() }
+}
+
+/// The ledger forwards, and every open wallet that is not `away` claims and repays, until nothing more happens.
+fn run_wallets(town: &mut Town, away: &[usize]) {
+    let mut blocks = 0;
+    while blocks < town.lattice.len() {
+        blocks = town.lattice.len();
+        town.anchor();
+        for (block, posting) in Estates::default().propose(&town.lattice, usize::MAX).into_blocks() {
+            town.lattice.insert(&posting.id, &block, None);
+        }
+        town.anchor();
+        for number in (0..town.heads.len()).filter(|number| !away.contains(number)) {
+            let (account, lattice) = (town.account(number), &town.lattice);
+            if lattice.heir(account).is_some() {
+                continue;
+            }
+            let is_hers = |at: &_| matches!(lattice.fields(*at).body, LocalBody::Send { to, .. } if to == account);
+            let income = lattice
+                .unclaimed_sends()
+                .filter(is_hers)
+                .filter(|at| lattice.is_anchored(*at) && lattice.moved(*at) > 0);
+            for source in Vec::from_iter(income.map(|at| lattice.id(at))) {
+                append(town, number, Body::Receive { source });
+            }
+            town.lattice.update();
+            if number != AGENCY {
+                for debt in up_to(town.lattice.balance(account), Debts::new(&town.lattice).due(account)) {
+                    append(town, number, debt.repayment(&town.lattice, debt.cents.try_into().unwrap(), 0));
+                }
+                town.lattice.update();
+            }
+        }
+    }
+}
+
+fn balances<const N: usize>(town: &Town, accounts: [usize; N]) -> [u64; N] {
+    accounts.map(|account| town.lattice.final_balance(town.account(account)))
+}
+
+fn debtors(town: &Town) -> Vec<usize> {
+    let debtors = LossSearch::whole(&town.lattice).debtors;
+    (0..town.heads.len()).filter(|number| debtors.iter().any(|it| it.account == town.heads[*number].account)).collect()
+}
+
+/// The payer claims a send of the funder's that is not signed yet. Returns that send's body.
+fn claim_early(town: &mut Town, payer: usize, funder: usize, cents: u64) -> Body {
+    let late = Block::after(&town.heads[funder], send(town.heads[payer].account, cents));
+    town.sign(payer, Body::Receive { source: town.fixture.network.id(&late) });
+    late.body
+}
+
+#[test]
+fn nothing_is_paid_for_an_open_account_and_then_the_money_reaches_the_last_bearer() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.pay(4, 5, 70);
+    town.pay(5, 6, 70);
+    town.pay(6, 5, 10);
+    town.anchor();
+    assert_eq!((plan(&town, &Terms::default()).total(), debtors(&town)), (0, vec![CHEAT]));
+    assert_eq!(compensate(&mut town, &[CHEAT]), 100);
+    assert_eq!((balances(&town, [4, 5, 6]), debtors(&town)), ([30, 10, 60], vec![]));
+    assert!(LossSearch::whole(&town.lattice).rejected.iter().all(|loss| loss.owing.owed == 0));
+}
+
+#[test]
+fn a_payment_that_mixed_good_money_with_bad_is_topped_up_and_no_more() {
+    let mut town = town();
+    town.pay(CHEAT, 3, 100);
+    town.pay(3, 2, 20);
+    town.pay(3, 4, 120);
+    assert_eq!(compensate(&mut town, &[CHEAT]), 100);
+    assert_eq!(balances(&town, [2, 3, 4]), [120, 10, 120]);
+}
+
+#[test]
+fn a_victim_who_had_spent_the_bad_money_in_a_cut_off_valley_passes_her_compensation_on() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    town.close(CHEAT, AGENCY);
+    pay_plan(&mut town, &Terms::default());
+    town.anchor();
+    town.send(4, 5, 70);
+    assert_eq!(compensate(&mut town, &[]), 0);
+    assert_eq!(balances(&town, [4, 5]), [30, 70]);
+}
+
+#[test]
+fn a_cascade_of_ten_thousand_payments_is_made_good_by_one() {
+    const HANDS: usize = 50;
+    let mut town = Town::new(&[&[2500][..], &[0; 2 + 4 * HANDS]].concat());
+    town.sign(AGENCY, mint(2500));
+    spend_for_good(&mut town, CHEAT, 2, 2500);
+    town.pay(CHEAT, 3, 2500);
+    let hand = |layer: usize, index: usize| 4 + layer * HANDS + index % HANDS;
+    for (layer, coin) in (0..4).flat_map(|layer| (0..2500).map(move |coin| (layer, coin))) {
+        let payer = if layer == 0 { 3 } else { hand(layer - 1, coin / HANDS) };
+        let payment = send(town.heads[hand(layer, coin)].account, 1);
+        let source = append(&mut town, payer, payment);
+        append(&mut town, hand(layer, coin), Body::Receive { source });
+    }
+    assert_eq!(compensate(&mut town, &[CHEAT]), 2500);
+    let losses = LossSearch::whole(&town.lattice).rejected;
+    assert_eq!((losses.len(), losses.iter().filter(|loss| loss.owing.owed > 0).count()), (10_001, 0));
+    assert!((0..HANDS).all(|index| balances(&town, [hand(2, index), hand(3, index)]) == [0, 50]));
+}
+
+#[test]
+fn compensation_stops_at_somebody_who_is_away_until_that_account_is_closed_too() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.pay(4, 5, 70);
+    town.anchor();
+    town.close(CHEAT, AGENCY);
+    pay_plan(&mut town, &Terms::default());
+    run_wallets(&mut town, &[4]);
+    assert_eq!((debtors(&town), balances(&town, [5])), (vec![4], [0]));
+
+    town.close(4, AGENCY);
+    run_wallets(&mut town, &[]);
+    assert_eq!(plan(&town, &Terms::default()).cost, 0, "it is paid from what the agency has inherited");
+    assert_eq!((compensate(&mut town, &[]), balances(&town, [5]), debtors(&town)), (70, [70], vec![]));
+}
+
+#[test]
+fn the_cap_is_shared_equally_so_that_an_accomplice_cannot_crowd_a_victim_out() {
+    let mut town = town();
+    for (payee, cents) in
+        [(4, 10), (5, 80), (6, 1_000_000), (CHEAT, 30)].into_iter().chain((81..100).map(|cents| (6, cents)))
+    {
+        pay_again(&mut town, CHEAT, payee, cents);
+    }
+    compensate(&mut town, &[CHEAT]);
+    assert_eq!(balances(&town, [4, 5, 6]), [10, 45, 45]);
+}
+
+#[test]
+fn a_later_victim_gets_what_is_left_of_the_cap_and_the_rest_by_an_approval() {
+    let mut town = town();
+    let fork = town.heads[CHEAT];
+    town.pay(CHEAT, 4, 70);
+    compensate(&mut town, &[CHEAT]);
+    town.heads[CHEAT] = fork;
+    let late = town.pay(CHEAT, 5, 80);
+    assert_eq!(compensate(&mut town, &[]), 30);
+    assert_eq!([(); 2].map(|()| pay_plan(&mut town, &approving([late]))), [50, 0]);
+    assert_eq!(plan(&town, &Terms::default()).spent, 150);
+}
+
+#[test]
+fn what_the_agency_inherits_is_paid_on_top_of_the_cap_and_outside_the_budget() {
+    let mut town = town();
+    pay_again(&mut town, CHEAT, 4, 100);
+    pay_again(&mut town, CHEAT, 5, 100);
+    town.send(3, CHEAT, 40);
+    town.anchor();
+    town.close(CHEAT, AGENCY);
+    run_wallets(&mut town, &[]);
+    let within = |budget| plan(&town, &Terms { budget: Some(budget), ..Terms::default() });
+    assert_eq!((within(99).total(), within(99).is_over_budget(), within(100).is_over_budget()), (140, true, false));
+}
+
+#[test]
+fn a_thiefs_purchase_is_paid_only_by_an_approval_and_only_once() {
+    let mut town = Town::new(&[100, 0, 0]);
+    let purchase = town.pay(1, 3, 60);
+    town.close(1, 2);
+    assert_eq!((compensate(&mut town, &[]), debtors(&town)), (0, vec![1]));
+    assert_eq!(LossSearch::whole(&town.lattice).double_spends, [], "the stolen key has signed only once");
+    assert_eq!([(); 2].map(|()| pay_plan(&mut town, &approving([purchase]))), [60, 0]);
+    run_wallets(&mut town, &[]);
+    assert_eq!((balances(&town, [2, 3]), debtors(&town)), ([100, 60], vec![]));
+}
+
+#[test]
+fn a_retry_is_not_compensated() {
+    let mut town = town();
+    let retry = Body::send(town.heads[2].account, 100.try_into().unwrap(), 1);
+    let source = town.sign(CHEAT, retry);
+    town.sign(2, Body::Receive { source });
+    assert_eq!(compensate(&mut town, &[CHEAT]), 0);
+}
+
+#[test]
+fn a_friend_who_pays_the_cheat_back_again_and_again_does_not_raise_the_cap() {
+    let mut town = Town::new(&[100, 500, 0]);
+    for _ in 0..5 {
+        town.pay(CHEAT, 2, 100);
+        town.pay(2, CHEAT, 100);
+    }
+    spend_for_good(&mut town, CHEAT, 2, 100);
+    for cents in [100, 99, 98] {
+        pay_again(&mut town, CHEAT, 3, cents);
+    }
+    assert_eq!(compensate(&mut town, &[CHEAT]), 100);
+}
+
+#[test]
+fn a_history_of_over_two_million_blocks_does_not_lower_the_cap() {
+    let mut town = Town::new(&[0, 500, 0, 0]);
+    for (payer, payee) in [(2, 3), (3, 2)].repeat(550_000) {
+        let to = town.heads[payee].account;
+        let source = append(&mut town, payer, send(to, 500));
+        append(&mut town, payee, Body::Receive { source });
+    }
+    town.pay(2, CHEAT, 100);
+    spend_for_good(&mut town, CHEAT, 3, 100);
+    town.pay(CHEAT, 4, 100);
+    town.close(CHEAT, AGENCY);
+    assert_eq!(plan(&town, &Terms::default()).total(), 100);
+}
+
+#[test]
+fn a_ring_that_passes_one_sum_around_through_mules_has_one_cap() {
+    // Cheats 1, 3 and 5 each hold all the money in turn, with 2 and 4 between them, and each "pays" it to 7 too.
+    let mut town = Town::new(&[100, 0, 10, 0, 0, 0, 0]);
+    for (cheat, cents) in [(1, 100), (3, 110), (5, 110)] {
+        spend_for_good(&mut town, cheat, cheat + 1, cents);
+        town.pay(cheat, 7, cents);
+        town.pay(cheat + 1, cheat + 2, cents);
+    }
+    town.anchor();
+    let paid = [5, 3, 1].map(|cheat| {
+        town.close(cheat, AGENCY);
+        pay_plan(&mut town, &Terms::default())
+    });
+    assert_eq!(paid, [0, 10, 100]);
+}
+
+#[test]
+fn wages_from_an_owner_who_has_forked_and_repaid_count_towards_the_cap() {
+    let mut town = Town::new(&[0, 500, 0, 0]);
+    spend_for_good(&mut town, 2, CHEAT, 100);
+    town.pay(2, 3, 7);
+    town.heads[2] = town.lattice.id(town.lattice.winners(town.account(2)).last().unwrap());
+    run_wallets(&mut town, &[]);
+    spend_for_good(&mut town, CHEAT, 3, 100);
+    town.pay(CHEAT, 4, 100);
+    assert_eq!(compensate(&mut town, &[CHEAT]), 100);
+}
+
+#[test]
+fn a_payment_that_two_cheats_made_fall_short_is_topped_up_as_each_is_paid_for() {
+    let mut town = Town::new(&[10, 40, 0, 0, 0]);
+    for (cheat, cents) in [(1, 10), (2, 40)] {
+        spend_for_good(&mut town, cheat, 5, cents);
+        town.pay(cheat, 3, cents);
+        town.close(cheat, AGENCY);
+    }
+    town.pay(3, 4, 50);
+    for (cheat, stall_has) in [(2, 40), (1, 50)] {
+        let terms = Terms { account: Some(town.heads[cheat].account), ..Terms::default() };
+        pay_plan(&mut town, &terms);
+        run_wallets(&mut town, &[]);
+        assert_eq!(balances(&town, [3, 4]), [0, stall_has]);
+    }
+}
+
+#[test]
+fn a_forfeit_is_paid_once_it_is_final_and_its_payee_passes_it_on() {
+    let mut town = Town::new(&[0, 0, 50, 0, 0, 0]);
+    let late = claim_early(&mut town, 4, 3, 50);
+    let forced = town.pay(4, 5, 40);
+    town.pay(5, 6, 15);
+    town.anchor();
+    town.sign(3, late);
+    assert_eq!(plan(&town, &Terms::default()).total(), 0, "the late money can still lose");
+    town.anchor();
+    assert_eq!(
+        Forfeit::all(&town.lattice),
+        [Forfeit { send: forced, payee: town.heads[5].account, cents: 40, payable: 40 }]
+    );
+    assert_eq!([(); 2].map(|()| compensate(&mut town, &[])), [40, 0]);
+    assert_eq!(balances(&town, [4, 5, 6]), [10, 25, 15]);
+}
+
+#[test]
+fn the_agency_keeps_the_forfeit_of_a_forced_send_that_it_has_repaid() {
+    let mut town = Town::new(&[0, 0, 50, 0, 0]);
+    let late = claim_early(&mut town, 4, 3, 30);
+    let forced = town.pay(4, 5, 40);
+    assert_eq!((compensate(&mut town, &[4]), debtors(&town)), (0, vec![4]));
+    assert_eq!(pay_plan(&mut town, &approving([forced])), 40);
+    town.sign(3, late);
+    assert_eq!((compensate(&mut town, &[]), balances(&town, [5])), (0, [40]));
+}
+
+#[test]
+fn nothing_from_before_the_upgrade_is_paid() {
+    let mut town = town();
+    let loser = town.pay(CHEAT, 6, 100);
+    let late = claim_early(&mut town, 4, 3, 50);
+    town.pay(4, 5, 40);
+    town.anchor();
+    town.sign(3, late);
+    town.anchor();
+    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    assert_eq!(compensate(&mut town, &[CHEAT, 4]) + pay_plan(&mut town, &approving([loser])), 0);
+}
+
+/// Accounts 1 and 2 cheat, 3 funds forced sends late, and the others spend whatever they believe that they have.
+#[test]
+fn in_any_order_and_though_the_agency_forks_everybody_ends_with_what_she_was_paid() {
+    for seed in 0..40 {
+        let (mut rng, mut town) = (ChaCha8Rng::seed_from_u64(seed), Town::new(&[100, 60, 500, 20, 0, 0, 30]));
+        let (mut believed, mut late) = ([0, 0, 0, 0, 20, 0, 0, 30], None);
+        town.sign(AGENCY, mint(1_000_000));
+        spend_for_good(&mut town, 1, 3, 100);
+        spend_for_good(&mut town, 2, 3, 60);
+        let forks = town.heads.clone();
+        for turn in 1..40 {
+            let (cheat, payer, payee) = (rng.random_range(1..3), rng.random_range(4..8), rng.random_range(4..8));
+            match rng.random_range(0..10) {
+                0 | 1 => {
+                    town.heads[cheat] = forks[cheat];
+                    town.pay(cheat, payee, turn);
+                    believed[payee] += turn;
+                }
+                2..6 if believed[payer] > 0 && payer != payee => {
+                    let cents = rng.random_range(1..=believed[payer]);
+                    town.pay(payer, payee, cents);
+                    (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
+                }
+                6 => match late.take() {
+                    Some(body) => _ = town.sign(3, body),
+                    None => (late, believed[payer]) = (Some(claim_early(&mut town, payer, 3, 9)), believed[payer] + 9),
+                },
+                7 if town.lattice.heir(town.account(cheat)).is_none() => _ = town.close(cheat, AGENCY),
+                8 => {
+                    let restored_at = town.heads[AGENCY];
+                    let winner = town.sign(AGENCY, mint(turn));
+                    town.anchor();
+                    town.heads[AGENCY] = restored_at;
+                    plan(&town, &Terms::default()).payments.into_iter().for_each(|lost| _ = town.sign(AGENCY, lost));
+                    town.heads[AGENCY] = winner;
+                }
+                _ => {
+                    town.anchor();
+                    pay_plan(&mut town, &Terms::default());
+                    run_wallets(&mut town, &[1, 2, 3, payer]);
+                }
+            }
+        }
+        late.map(|body| town.sign(3, body));
+        let open_cheats = Vec::from_iter((1..3).filter(|cheat| town.lattice.heir(town.account(*cheat)).is_none()));
+        compensate(&mut town, &open_cheats);
+        let everything = approving(LossSearch::whole(&town.lattice).rejected.iter().map(|loss| loss.send));
+        pay_plan(&mut town, &everything);
+        run_wallets(&mut town, &[]);
+        assert_eq!(balances(&town, [4, 5, 6, 7]), believed[4..], "seed {seed}");
+    }
+}
+
+/// The send was taken for lost. A grant names no send on the chain, so nothing can take it back.
+#[test]
+#[should_panic(expected = "the payee has both")]
+fn a_missing_send_that_comes_after_its_grant_is_not_had_twice() {
+    let mut town = Town::new(&[50, 0]);
+    let late = claim_early(&mut town, 2, 1, 50);
+    town.pay(AGENCY, 2, 50);
+    town.anchor();
+    town.sign(1, late);
+    compensate(&mut town, &[]);
+    assert_eq!(balances(&town, [2]), [50], "the payee has both");
+}

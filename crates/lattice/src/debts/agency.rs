@@ -1,0 +1,37 @@
+//! What the agency has paid for other accounts, and what it has yet to pay out of their forfeits.
+
+use super::{Debt, Debts};
+use crate::{Acct, BlockStore, Ref};
+
+impl<S: BlockStore> Debts<'_, S> {
+    /// Whether an account is closed, and its last heir is the agency.
+    pub fn has_passed_to_agency(&self, account: Acct) -> bool {
+        let lattice = self.lattice;
+        self.heirs(account).last().is_some_and(|heir| lattice.address(*heir) == lattice.network().agency_address())
+    }
+
+    /// The agency's winning repayments of an account's sends, each as the debt that it has paid.
+    pub fn paid_by_agency(&self, account: Acct) -> Vec<Debt> {
+        let winners = self.lattice.agency_payments_for(account).filter(|at| self.lattice.is_winner(*at));
+        let mut paid = Vec::new();
+        for repayment in winners.filter_map(|at| self.send(at)) {
+            if let Some(named) = self.named_by(&repayment).filter(|named| named.account == account) {
+                paid.push(named.debt(repayment.amount.cents()));
+            } else if repayment.repays().is_some_and(|named| named.account == self.lattice.address(account)) {
+                // A node that has lost its disk may never get that loser back. The money is spent all the same.
+                paid.push(repayment.debt(repayment.amount.cents()));
+            }
+        }
+        paid
+    }
+
+    /// The part of a forced send's final forfeit that its payee has yet to get. If the agency has repaid the send
+    /// before its money came, the agency keeps that money.
+    pub fn payable_forfeit(&self, send: Ref) -> u64 {
+        let Some(send) = self.send(send).filter(|send| !self.is_written_off(send)) else { return 0 };
+        let book = self.book(send.account);
+        let paid_out = self.forfeited(&send) - self.unpaid_forfeit(&book, &send);
+        let lacks = (send.amount.cents() - self.lattice.moved(send.at)).saturating_sub(book.repaid(send.at));
+        self.lattice.forfeited_for_good(send.at).min(lacks).saturating_sub(paid_out)
+    }
+}

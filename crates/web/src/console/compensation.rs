@@ -1,0 +1,219 @@
+//! Compensation: what the agency would pay for closed accounts and forfeits, and paying it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::{CapSearch, Caps, sure_reserve};
+use kestrel_lattice::{BlockId, BlockStore, Lattice, Verdict};
+use kestrel_node::api::{Problem, await_witness};
+use kestrel_wallet::Refusal;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::exports::may_export;
+use super::{Console, SLICE, refuse};
+
+const MOST_LISTED: usize = 100;
+/// So many are signed in one turn on the device's thread, under one sync.
+const BATCH: usize = 1000;
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct CompensationTerms {
+    /// The most that the agency is ever to pay beyond what it has inherited, in cents. By default, a hundredth of the money issued.
+    budget: Option<u64>,
+    /// Pay only for this account.
+    account: Option<String>,
+    /// The ids of closed accounts' sends that are to be repaid in full, whatever the cap and whoever the heir.
+    #[serde(default)]
+    approve: Vec<String>,
+}
+
+/// All figures are in cents.
+#[derive(Serialize, ToSchema)]
+pub(super) struct CompensationPlan {
+    /// The 100 closed accounts with the most to pay.
+    cases: Vec<CompensationCase>,
+    /// All that would be paid, forfeits included.
+    payable: u64,
+    /// The part of that which pays out forfeits.
+    forfeits: u64,
+    /// What would still be due, because of the caps.
+    above_caps: u64,
+    budget: u64,
+    /// How much of the budget is spent.
+    spent: u64,
+    /// How much more of it paying would spend.
+    cost: u64,
+    /// Whether paying would be refused for that.
+    over_budget: bool,
+    /// The agency's balance, less what it has received that is not final.
+    reserve: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CompensationCase {
+    account: String,
+    /// What the ledger has forwarded from it to the agency.
+    inherited: u64,
+    /// How much more the agency pays for it without an approval.
+    cap: u64,
+    paid: u64,
+    due: u64,
+    payable: u64,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct Compensated {
+    /// How many payments this call has signed.
+    payments: usize,
+    /// Whether a second device has all of the agency's payments.
+    saved: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Debtors {
+    /// How many there are in all.
+    count: usize,
+    /// The 100 who owe most.
+    debtors: Vec<Debtor>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Debtor {
+    account: String,
+    /// Missing while it is open.
+    heir: Option<String>,
+    /// The cents that it owes for lost sends.
+    lost: u64,
+    /// The cents that are due for short sends. Compensation that has reached it stops there until it passes this on.
+    short: u64,
+    /// The cents that it cannot pass on until it is closed, if one of its receives goes on waiting.
+    stuck: u64,
+}
+
+/// The accounts that have not paid what is finally due from them
+#[utoipa::path(get, path = "/v1/debtors", responses(
+    (status = 200, description = "As of a moment ago", body = Debtors),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn debtors(State(console): State<Arc<Console>>) -> Result<Json<Debtors>, Problem> {
+    let mut all = console.search(false).await?.debtors.clone();
+    all.sort_by_key(|debtor| Reverse(debtor.lost.saturating_add(debtor.short).saturating_add(debtor.stuck)));
+    let debtors = all.iter().take(MOST_LISTED).map(|&kestrel_agency::Debtor { account, heir, lost, short, stuck }| {
+        Debtor { account: account.to_string(), heir: heir.map(|heir| heir.to_string()), lost, short, stuck }
+    });
+    Ok(Json(Debtors { count: all.len(), debtors: debtors.collect() }))
+}
+
+/// A dry run of compensation
+#[utoipa::path(post, path = "/v1/compensation/check", operation_id = "check_compensation", responses(
+    (status = 200, description = "Nothing was signed", body = CompensationPlan),
+    (status = 422, description = "The terms cannot be used: see `code`"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn check(
+    State(console): State<Arc<Console>>,
+    Json(terms): Json<CompensationTerms>,
+) -> Result<Json<CompensationPlan>, Problem> {
+    let (terms, caps) = (terms.parse()?, caps(&console).await?);
+    let planned = console.handle.with(move |device| {
+        let lattice = device.lattice();
+        plan(lattice, &caps, &terms).map(|plan| Json(CompensationPlan::of(plan, sure_reserve(lattice))))
+    });
+    planned.await?
+}
+
+/// Repay the debts of the accounts that have been closed to the agency, and pay out forfeits
+///
+/// Hanging up stops it. Calling again pays only the rest.
+#[utoipa::path(post, path = "/v1/compensation", operation_id = "pay_compensation", responses(
+    (status = 200, description = "Nothing more is payable", body = Compensated),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "The rest was not paid: see `code`"),
+    (status = 503, description = "The wallet may not sign yet"),
+))]
+pub(super) async fn pay(
+    State(console): State<Arc<Console>>,
+    Json(terms): Json<CompensationTerms>,
+) -> Result<Json<Compensated>, Problem> {
+    console.require_agency()?;
+    let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
+    loop {
+        // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
+        let (run, saved) = (run.clone(), console.handle.saved());
+        let turn = console.handle.with(move |device| {
+            may_export(device)?;
+            let lattice = device.agency_record()?.lattice;
+            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice));
+            // Running out half way would favour whoever comes first.
+            if plan.is_over_budget() {
+                return Err(refuse("that would take compensation past its budget", "over-budget"));
+            }
+            if plan.total() > balance {
+                return Err(Refusal::TooLittle { balance }.into());
+            }
+            plan.payments.truncate(BATCH);
+            Ok((plan.payments.len(), device.pay_for_others(plan.payments)?))
+        });
+        let (count, Some(last)) = turn.await?? else { break };
+        payments += count;
+        await_witness(saved, last).await;
+    }
+    Ok(Json(Compensated { payments, saved: console.handle.with(|device| device.unsaved() == 0).await? }))
+}
+
+async fn caps(console: &Console) -> Result<Caps, Problem> {
+    let start = console.handle.with(|device| may_export(device).map(|()| CapSearch::start(device.lattice())));
+    let (mut search, mut is_whole) = (start.await??, false);
+    while !is_whole {
+        (is_whole, search) = console.handle.with(move |device| (search.step(device.lattice(), SLICE), search)).await?;
+    }
+    Ok(search.finish())
+}
+
+fn plan(lattice: &Lattice<impl BlockStore>, caps: &Caps, terms: &Terms) -> Result<Plan, Problem> {
+    for send in &terms.approved {
+        let verdict = lattice.find(send).map(|at| lattice.status(at).verdict);
+        if !lattice.is_closed(&send.account) || !matches!(verdict, Some(Verdict::Lost | Verdict::Unfunded)) {
+            return Err(refuse(
+                format!("{send} is not known here as a rejected payment of a closed account"),
+                "not-a-debt",
+            ));
+        }
+    }
+    Ok(Plan::of(lattice, caps, terms))
+}
+
+impl CompensationTerms {
+    fn parse(self) -> Result<Terms, Problem> {
+        Ok(Terms {
+            budget: self.budget,
+            account: self.account.map(|account| account.trim().parse()).transpose()?,
+            approved: self.approve.iter().map(|send| send.trim().parse::<BlockId>()).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+impl CompensationPlan {
+    fn of(mut plan: Plan, reserve: u64) -> Self {
+        plan.cases.sort_by_key(|case| Reverse((case.payable, case.due)));
+        let cases = plan.cases.iter().take(MOST_LISTED).map(|case| {
+            let kestrel_agency::compensation::Case { account, inherited, cap, paid, due, payable } = *case;
+            CompensationCase { account: account.to_string(), inherited, cap, paid, due, payable }
+        });
+        Self {
+            cases: cases.collect(),
+            payable: plan.total(),
+            forfeits: plan.forfeits,
+            above_caps: plan.cases.iter().map(|case| case.due - case.payable).fold(0, u64::saturating_add),
+            budget: plan.budget,
+            spent: plan.spent,
+            cost: plan.cost,
+            over_budget: plan.is_over_budget(),
+            reserve,
+        }
+    }
+}

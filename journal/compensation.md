@@ -1,0 +1,24 @@
+# Compensation by repaying a closed account's debts
+
+## The problem
+The agency used to follow each loss from hand to hand, and pay whoever held it last, as a grant. The blocks do not say whose bad money a payment spent,
+and a loss could move on after it was paid. Each patch added a case ([1](b08-agency-paid-twice.md), [2](b08-paid-loss-that-moves-on.md),
+[3](b18-loss-charged-to-the-wrong-cheat.md), [4](b18-forced-send-and-an-old-loss.md)), until tracing took 1,250 lines and still had three faults with no cure.
+It also paid a retry's loser, so one stall got 60.00 for a sale of 30.00. Only the agency's wallet log knew what had been paid.
+
+## What was chosen
+The agency repays a closed account's own payees, and [debts](debts.md) carry the money on. Nothing is traced, and the chain is the record. The other options were weighed by reading.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The cap | As before, with its search back to the agency's grants | The highest balance alone needs no search, but a ring then counts one sum for each member. |
+| Who is a cheat, for the cap | An account that has a conflict and is still flagged | Any fork. Honest forks are common, and each would lower the cap of everybody downstream. |
+| Debts above the limit | Equal totals for each payee, counting earlier runs | In order of sequence number and hash, as the model does. The cheat chooses that order. |
+| Where the budget is kept | Nowhere. Spending is read from the chain, and the budget is a term of the run. | A stored budget, which a restore would take back. |
+| A person's decision | `--approve SEND`, seen by the audit as a payment above the cap | A signed row with a name and a reason in the export, which could be taken out unnoticed. |
+
+## What it costs
+- A person who is away holds up the payees behind her, until the agency closes her account too.
+- A lost send that its own branch never covered now counts as a debt. It takes one payee's share of the cap, as a covered send to an accomplice always could.
+- No name or reason is recorded with an approval.
+- The audit cannot work out an earlier version's losses and forfeits any more. It checks everything else in such an export, and says so.
