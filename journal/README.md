@@ -28,6 +28,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [notaries](notaries.md) | Three of four notaries store each checkpoint first, by Paxos, so a start waits for no gateway. |
 | | [standby-position](standby-position.md) | A commit counts once PostgreSQL's standby has flushed it, and not once no warning has come. |
 | | [closing](closing.md) | The ledger closes an account on the agency's order, in a checkpoint of its own, and forwards its money. |
+| | [compensation](compensation.md) | The agency repays a closed account's own payees, and traces no loss. |
 | | [pruning-removed](pruning-removed.md) | Every node keeps every block. The next four entries describe what that replaced. |
 | | [pruning](pruning.md) | A snapshot that the ledger has stamped stands for settled history. |
 | | [segments](segments.md) | Forget in place, and give up the log 20 MB at a time. The whole month, measured. |

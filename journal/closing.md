@@ -21,3 +21,17 @@ in which the quota holds it up and the agency's node is gone. A note is checked 
 
 The quota is a note for each of the day's closings. Counting them from the chain would survive a restore, but checkpoints carry no time. So a restore from a backup
 can renew the quota once, and only the ledger's operator can cause that.
+
+## What a closed key loses
+A `closed` standing first had only the ledger's signature. Once links ended on it, a thief of the ledger's key could have cut every gateway off, and with them the
+news of a new ledger key. So the standing carries the agency's order, which adds about 100 bytes.
+
+A kiosk's vouchers were the hard part, because they have no date. An honest resident of a cut-off valley looks just like a thief's sham.
+
+| Option | Why not |
+|---|---|
+| Refuse every `open` of a closed kiosk that is not anchored | Nodes that had taken one would hold different blocks for good, and that valley's payments would never be final. |
+| Refuse the links of such accounts | A light wallet cannot tell when an account was anchored, and the honest ones could not even hand in their payments. |
+| Admit their blocks, and give them none of the agency's money | Chosen. Whether an `open` was anchored after the `close` follows from the checkpoints, so all full nodes agree on it. |
+
+So a thief can still make keys that use links and disk, until each is closed. Ending that needs a date in each voucher.

@@ -3,8 +3,10 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rigs.cases import case, main
+from rigs.programme import Programme
 from rigs.waiting import need, poll
 from rigs.world import GRANT, has, running, settled
 
@@ -48,6 +50,10 @@ def stolen_phone(binary, trigger, old_name, new_name, stall_name):
             assert not mesh.run("create-ledger", "--network", "network.json", "--data", ledger.data).returncode
             ledger.start()
             new.restart()
+        theft = old.order(stall, GRANT - 1)[1]["id"]
+        mesh.heal()
+        need(lambda: (old.call("wallet") or {}).get("standing") == "closed", "news at the stolen phone")
+        assert old.order(stall, 1)[1]["code"] == "closed" and not stall.payment(theft)
         stall.pay(old, 300)
         has(new, 2 * GRANT + 300)
         new.pay(stall, 2 * GRANT + 100)
@@ -109,6 +115,56 @@ def new_ledger_key_repeats_a_void_closing(binary, trigger):
         need(lambda: is_closed(ledger, old), "closing")
         stall.see_final(new.pay(stall, 2 * GRANT - 5, until=(201,)))
         return end_with({new: 5, stall: 3 * GRANT - 5})
+
+
+@case
+def two_colluding_keys_are_stopped(binary, trigger):
+    """A light wallet and a full phone pay each other as fast as they can. With the trigger, the agency closes both."""
+    with running(binary, "A-G x-G fy-G x-fy") as mesh, ThreadPoolExecutor(2) as pool:
+        x, y, agency, ledger = mesh["x fy A L"]
+        end = time.monotonic() + 20
+
+        def flood(payer, payee):
+            while time.monotonic() < end:
+                payer.order(payee, 1, seconds=1)
+
+        floods = [pool.submit(flood, *pair) for pair in ((x, y), (y, x))]
+        time.sleep(3)
+        for key in (x, y) if trigger else ():
+            close(mesh, key, agency)
+        has(agency, 2 * GRANT * trigger)
+        time.sleep(3)
+        before, end = ledger.status()["blocks"], time.monotonic() + 5
+        for running_flood in floods:
+            running_flood.result()
+        grown = ledger.status()["blocks"] - before
+        return (grown == 0) == trigger, f"the ledger's history grew by {grown} blocks in five seconds"
+
+
+@case
+def closed_kiosk_enrols_nobody_whom_the_agency_pays(binary, trigger):
+    """A thief runs the kiosk's key with no link, and enrols a sham resident after the agency has closed it."""
+    with Programme(binary) as office:
+        office.kiosk("village")
+        resident = office.enrol("resident", kiosk="village")
+        office.start("resident", "--light", near="kiosk")
+        office.grant(["resident"], 5000)
+        need(lambda: office.get("ledger", f"accounts/{resident}").get("final_balance"), "settled grant")
+        office.stop("village")
+        if trigger:
+            office.ok("close", office.address("village"), "--heir", "agency", "--data", "agency")
+        office.start("village")
+        sham = office.enrol("sham", kiosk="village")
+        office.start("sham", near="kiosk")
+        need(lambda: office.get("agency", f"accounts/{sham}"), "news of the account")
+        office.pay("resident", "sham", 100)
+        paid = office.grants(f"address,cents\n{resident},7\n{sham},7\n", "June", "--pay", "--skip-faults").stdout
+        office.stop("village")
+        office.start("village", uplink=True)
+        need(lambda: (office.get("village", "wallet").get("standing") == "closed") == trigger, "news at the kiosk")
+        refuses = office.run("enrol", office.public("sham"), "--data", "village").returncode != 0
+        need(lambda: len({office.get(node, "status")["digest"] for node in ("ledger", "kiosk", "sham")}) == 1, "digest")
+        return f"Paid {2 - trigger} grants" in paid and refuses == trigger, f"the kiosk refuses: {refuses}. {paid}"
 
 
 if __name__ == "__main__":

@@ -139,6 +139,7 @@ impl Estate {
             }
         }
         due.retain(|debt| debt.to != self.account && can_be_paid(lattice, &lattice.address(debt.to)));
+        due.retain(|debt| !lattice.has_void_voucher(debt.to) || approved.contains(&lattice.id(debt.send)));
         due
     }
 

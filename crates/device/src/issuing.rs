@@ -108,6 +108,9 @@ impl<D: Disk> Device<D> {
 
     /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.
     pub fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> {
+        if self.is_owner_closed() {
+            return None;
+        }
         let enrolment = self.cx.identity.enrol(self.full()?.lattice.network(), key)?;
         let open = Block::open(enrolment.clone());
         let id = self.network().id(&open);

@@ -106,6 +106,9 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
+        if self.is_owner_closed() {
+            return Err(Refusal::Closed);
+        }
         // A send at the price of a debt that is still due would be taken for its retry.
         if self.repay_due() {
             return Err(Refusal::Checking);
@@ -212,7 +215,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether its owner can sign now without a risk of forking that she could have known of.
     pub fn may_sign(&self) -> bool {
-        self.readiness() == Some(Readiness::Ready)
+        self.readiness() == Some(Readiness::Ready) && !self.is_owner_closed()
     }
 
     /// Whether another device has this payment, if the owner remembers making it.
@@ -389,6 +392,9 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
         self.poll_earlier_finality();
+        if self.is_owner_closed() {
+            return;
+        }
         let may_have_more = (0..CLAIMS_A_FLUSH).all(|_| self.claim_next());
         if may_have_more || self.repay_due() {
             self.cx.clock.wake_after(Timer::FollowUp);
@@ -431,6 +437,9 @@ impl<D: Disk> Device<D> {
         &self,
         propose: impl FnOnce(&Owner, &dyn View) -> Result<LogEntry, Refusal>,
     ) -> Result<LogEntry, Refusal> {
+        if self.is_owner_closed() {
+            return Err(Refusal::Closed);
+        }
         propose(self.owner().ok_or(Refusal::NotReady)?, &*self.role.view())
     }
 

@@ -213,3 +213,27 @@ fn two_processes_that_crash_forward_every_cent_of_an_unruly_economy_once() {
         }
     }
 }
+
+#[test]
+fn only_those_whom_a_kiosk_enrolled_before_it_was_closed_can_be_heirs() {
+    let mut office = Office::new();
+    let enrol = |office: &mut Office, account| {
+        let (network, kiosk) = (&office.fixture.network, office.fixture.key(STALL));
+        let certificate = network.certify(&office.fixture.key(0), kiosk.public());
+        let open = Block::open(network.enrol(&kiosk, Some(certificate), office.fixture.key(account).public()));
+        office.ledger.lattice.insert(&network.id(&open), &open, None);
+        office.ledger.lattice.update();
+        office.finish();
+    };
+    enrol(&mut office, 10);
+    office.order(STALL, 0);
+    office.finish();
+    enrol(&mut office, 11);
+    office.restart(200, MINUTE);
+    office.order(OWNER, 11);
+    office.finish();
+    assert_eq!(office.heir_of(OWNER), None);
+    office.order(OWNER, 10);
+    office.finish();
+    assert_eq!(office.heir_of(OWNER), Some(office.account(10)));
+}

@@ -38,6 +38,9 @@ pub enum Refusal {
     /// A light wallet is asking whether the payee is enrolled. It is worth asking again.
     #[error("this wallet is still asking whether the payee is enrolled, which can take a minute; nothing was paid")]
     CheckingPayee,
+    /// The agency has closed the account.
+    #[error("the agency has closed this account, and its money has gone to its heir; nothing was paid")]
+    Closed,
     /// The block could not be made durable.
     #[error("this device's storage is full; nothing was paid")]
     StorageFull,

@@ -49,6 +49,9 @@ pub enum Fault {
     /// Its payee's `open` is not held.
     #[error("that account is not known here: it is not enrolled, or its kiosk has not reached the ledger since")]
     UnknownPayee,
+    /// A thief of a kiosk's key may have enrolled its payee.
+    #[error("that account became known only after its kiosk was closed: enrol its owner again, with a new key")]
+    VoidVoucher,
     /// Its amount was edited after it was paid.
     #[error("this programme has already paid that account a different amount")]
     Changed,
@@ -91,6 +94,7 @@ impl Fault {
             Self::PaidBeforeUpgrade => "paid-before-upgrade",
             Self::Duplicate(_) => "duplicate",
             Self::UnknownPayee => "unknown-payee",
+            Self::VoidVoucher => "void-voucher",
             Self::Changed => "changed",
             Self::Rejected => "rejected",
             Self::Unfunded => "unfunded",

@@ -61,12 +61,14 @@ impl Round {
 
         let held_back = self.reason_to_hold_back(record, &payments, &matching);
         let is_enrolled = record.lattice.enrolled(&to).is_some();
+        let has_void_voucher = record.lattice.enrolled(&to).is_some_and(|payee| record.lattice.has_void_voucher(payee));
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
             let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
             match held_back {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
+                _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
                 Some(fault) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::Fault(fault))),
                 _ => due.push(row),
             }

@@ -1,4 +1,4 @@
-//! Broken promises that have no cure offline, or whose cure is a feature that is not built. Each test asserts what a user
+//! Broken promises that have no cure offline. Each test asserts what a user
 //! would want, and is expected to fail. `journal/no-cure-offline.md` has the arguments.
 
 use kestrel_device::Message;
@@ -79,18 +79,6 @@ fn a_wallet_that_can_ask_nobody_refuses_a_payee_who_is_not_enrolled() {
     let mut mesh = Mesh::new("LGlll");
     let order = Order { to: mesh.town.fixture.address(1000), ..mesh.order(STALL, 700) };
     assert!(mesh.submit(PAYER, &order).is_err(), "it paid an address that nobody has enrolled");
-}
-
-/// The owner and the agency both reach the ledger first, but there is nothing that either could sign to stop the thief.
-#[test]
-#[should_panic(expected = "the thief has spent the balance")]
-fn a_stolen_key_can_be_stopped_from_spending() {
-    let mut mesh = Mesh::new("LGlll");
-    reconnect(&mut mesh);
-    let theft = mesh.town.send(PAYER, OTHER, BALANCE);
-    mesh.publish_to(GATEWAY);
-    mesh.wait(60);
-    assert!(!mesh.is_final(LEDGER, &theft), "the thief has spent the balance");
 }
 
 /// P58. The wallet log has every block that the owner has signed, and nothing compacts it.

@@ -232,7 +232,7 @@ fn a_good_standing_does_not_cover_a_payment_on_a_branch_that_the_ledger_did_not_
         mesh.within(60, |mesh| advice(mesh, STALL, &replayed) == Some(ACCEPTED));
 
         let head = mesh.town.fork(PAYER, &replayed, true);
-        let good = Finding { head, checkpoint: 2, flag: None, is_forked: true, dead_forks: Vec::new() };
+        let good = Finding { head, checkpoint: 2, flag: None, is_forked: true, dead_forks: Vec::new(), order: None };
         let network = mesh.town.fixture.network.clone();
         let good = AccountStanding::sign(&network, &mesh.town.fixture.ledger, good);
         mesh.meddle(move |_, _, message| vec![message, StandingMessage::of(&network, vec![good.clone()]).into()]);
@@ -319,15 +319,16 @@ fn a_new_ledger_key_voids_what_a_thief_of_the_old_one_signed_and_repeats_the_tru
         lose_a_send(&mut mesh, PAYER, 300);
         settle(&mut mesh);
         let network = mesh.town.fixture.network.clone();
-        let lies = [(PAYER, None), (BAKER, Some(Flag::Closed))].map(|(account, flag)| {
+        let lies = [(PAYER, None), (BAKER, Some(Flag::Cheat))].map(|(account, flag)| {
             let head = mesh.town.heads[account];
-            let lie = Finding { head, checkpoint: u64::MAX, flag, is_forked: true, dead_forks: Vec::new() };
+            let lie =
+                Finding { head, checkpoint: u64::MAX, flag, is_forked: true, dead_forks: Vec::new(), order: None };
             AccountStanding::sign(&network, &mesh.town.fixture.ledger, lie)
         });
         mesh.meddle(move |_, _, message| vec![message, StandingMessage::of(&network, lies.to_vec()).into()]);
         mesh.join(WALKER, STALL);
         let flags = |mesh: &Mesh| [PAYER, BAKER].map(|account| flag(mesh, WALKER, account));
-        mesh.within(5, |mesh| flags(mesh) == [None, Some(Flag::Closed)]);
+        mesh.within(5, |mesh| flags(mesh) == [None, Some(Flag::Cheat)]);
 
         replace_ledger(&mut mesh);
         mesh.join(LEDGER, GATEWAY);

@@ -133,12 +133,15 @@ fn phones_with_different_dead_branches_exchange_all_else_fall_quiet_and_take_wha
 
 /// The control is `a_flood_within_the_caps_reaches_everybody…`.
 #[test]
-#[should_panic(expected = "their digests differ")]
-fn phones_with_different_dead_branches_end_with_one_digest() {
+fn phones_with_different_dead_branches_end_with_one_digest_once_the_account_is_closed() {
     let (mut mesh, _) = valleys_with_different_branches();
+    let head = SHARED.heads[&CHEAT];
+    let close = mesh.fixture.close(head.account, mesh.fixture.address(AGENCY));
+    let closed = give(&mut mesh, 0, CHEAT, head, [close])[0];
+    anchor(&mut mesh, 0, closed);
     mesh.join(0, 1, FAST);
     wait(&mut mesh, 300);
-    assert!(mesh.agrees(), "their digests differ");
+    assert_eq!(mesh.phones[0].lattice().digest(), mesh.phones[1].lattice().digest());
 }
 
 #[test]

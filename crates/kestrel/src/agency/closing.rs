@@ -47,5 +47,8 @@ pub fn list_closings(api: &Api) -> Result<()> {
         println!("{state:<10} {account} to {heir} {:>12}", amount(&closing["forwarded"]));
     }
     println!("{} accounts are closed.", answer["closed"]);
+    for account in list(&answer["void_vouchers"]) {
+        println!("{} is open, and became known only after its kiosk was closed.", text(account));
+    }
     Ok(())
 }

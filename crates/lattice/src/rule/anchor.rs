@@ -189,6 +189,9 @@ impl<S: BlockStore> Lattice<S> {
                 self.to_review.push(at);
             }
         }
+        if record.seq == 0 {
+            self.index_voucher(account);
+        }
         self.of_mut(account).anchored += 1;
         self.statuses.set_anchored(at);
         self.review_claims();

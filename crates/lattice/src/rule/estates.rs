@@ -25,8 +25,8 @@ pub enum Unclosable {
     /// The order's last checkpoint has passed.
     #[error("the order has lapsed")]
     Lapsed,
-    /// The heir is the account itself, or is closed. Money could then circle for ever.
-    #[error("the heir must be another account that is open")]
+    /// The heir is the account itself, or is closed, so that money could circle for ever; or its voucher is void.
+    #[error("the heir must be another account that is open, and that no closed kiosk has enrolled")]
     BadHeir,
     /// The `open` of the account or of its heir is not anchored yet.
     #[error("the account and its heir must both be enrolled, and known to the ledger")]
@@ -173,7 +173,8 @@ impl<S: BlockStore> Lattice<S> {
         if self.last_checkpoint().0 >= order.last_checkpoint {
             return Err(Unclosable::Lapsed);
         }
-        if order.heir == *account || self.is_closed(&order.heir) {
+        let may_be_sham = self.account(&order.heir).is_some_and(|heir| self.has_void_voucher(heir));
+        if order.heir == *account || self.is_closed(&order.heir) || may_be_sham {
             return Err(Unclosable::BadHeir);
         }
         let enrolled = |address| self.account(address).filter(|account| self.anchored(*account) > 0);

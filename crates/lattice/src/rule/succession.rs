@@ -17,6 +17,8 @@ pub(super) struct Succession {
     closes: BTreeSet<(Acct, Acct)>,
     /// The agency's repayments and payouts of forfeits, each after the address prefix of the account that it pays for.
     agency_payments: BTreeSet<(u64, Ref)>,
+    /// The accounts whose `open` was anchored after their registrar's `close`.
+    void_vouchers: BTreeSet<Acct>,
 }
 
 impl<S: BlockStore> Lattice<S> {
@@ -30,6 +32,33 @@ impl<S: BlockStore> Lattice<S> {
     pub(crate) fn agency_payments_for(&self, account: Acct) -> impl Iterator<Item = Ref> {
         let prefix = self.address(account).prefix();
         self.succession.agency_payments.range((prefix, Ref(0))..=(prefix, Ref(u32::MAX))).map(|(_, at)| *at)
+    }
+
+    /// The accounts that a registrar's key has enrolled, and that reached the ledger only after that key was closed. A voucher has no
+    /// date, so a thief may have signed theirs. Their blocks count like any others, but the agency gives them nothing.
+    pub fn void_vouchers(&self) -> impl ExactSizeIterator<Item = Acct> {
+        self.succession.void_vouchers.iter().copied()
+    }
+
+    /// Whether an account is one of those, or will be once its `open` is anchored.
+    pub fn has_void_voucher(&self, account: Acct) -> bool {
+        self.succession.void_vouchers.contains(&account)
+            || self.anchored(account) == 0 && self.is_registrar_closed(account)
+    }
+
+    fn is_registrar_closed(&self, account: Acct) -> bool {
+        if self.past_close.is_empty() {
+            return false;
+        }
+        let registrar = self.enrolment(account).and_then(|enrolment| enrolment.registrar);
+        registrar.is_some_and(|registrar| self.is_closed(&registrar.key.address()))
+    }
+
+    /// Notes an `open` that is being anchored.
+    pub(super) fn index_voucher(&mut self, account: Acct) {
+        if self.is_registrar_closed(account) {
+            self.succession.void_vouchers.insert(account);
+        }
     }
 
     /// The rejections that are no debts.

@@ -89,6 +89,7 @@ impl From<Refusal> for Problem {
             Refusal::NotReady | Refusal::Checking => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
             Refusal::CheckingPayee => (StatusCode::SERVICE_UNAVAILABLE, "checking-payee"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
+            Refusal::Closed => (StatusCode::UNPROCESSABLE_ENTITY, "closed"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),

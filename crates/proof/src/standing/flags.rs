@@ -98,7 +98,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
             dead_forks.truncate(Finding::MOST_DEAD_FORKS);
         }
         let (checkpoint, is_forked) = (lattice.last_checkpoint().0, lattice.is_forked(account));
-        Finding { head, checkpoint, flag, is_forked, dead_forks }
+        let order = lattice.close(account).and_then(|close| lattice.closing_order(close)).map(Box::new);
+        Finding { head, checkpoint, flag, is_forked, dead_forks, order }
     }
 
     /// The flag that the lattice's own blocks need not show.

@@ -15,7 +15,7 @@ mod table;
 pub use conflict::{Conflict, ConflictingPair};
 pub use flags::Flags;
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, BlockId, Domain, Hash, Network, SecretKey, Signature};
+use kestrel_lattice::{Address, BlockId, ClosingOrder, Domain, Hash, Network, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 pub use table::Standings;
 
@@ -59,6 +59,8 @@ pub struct Finding {
     /// The hashes of the blocks beyond `head` at which a dead branch forks again. Their height alone would not clear them.
     #[serde(deserialize_with = "at_most::<_, _, { Finding::MOST_DEAD_FORKS }>")]
     pub dead_forks: Vec<Hash>,
+    /// For a closed account, the agency's order. Its key's links end, and a thief of the ledger's key must not be able to cause that.
+    pub order: Option<Box<ClosingOrder>>,
 }
 
 impl Finding {
@@ -97,6 +99,10 @@ impl AccountStanding {
 
     /// Whether the ledger's present key signed it. A replaced key may have been stolen, so its standings are void.
     pub fn is_authentic(&self, network: &Network) -> bool {
+        let is_ordered = || self.finding.order.as_ref().is_some_and(|order| order.closes(network, &self.account()));
+        if self.finding.flag == Some(Flag::Closed) && !is_ordered() {
+            return false;
+        }
         network.ledger().signed(Domain::Standing, &subject(network, &self.finding), &self.signature)
     }
 

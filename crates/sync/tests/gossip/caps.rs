@@ -129,18 +129,23 @@ fn payments_to_invented_addresses_stop_at_the_cap() {
     assert_eq!(pair.taker.lattice.store().addresses() - before, MOST_NEW_PAYEES);
 }
 
-/// The taker stands for the ledger. B27 in docs/known-issues.md.
+/// The taker stands for the ledger, which closes the account once it has anchored the first flood.
 #[test]
-#[should_panic(expected = "it took them all")]
-fn two_keys_cannot_grow_the_history_with_payments_that_the_ledger_anchors() {
+fn two_keys_cannot_grow_the_history_once_their_account_is_closed() {
     let mut pair = Pair::new();
     let (mut head, cent) = (pair.giver.open(CHEAT), pair.pay(1));
+    let close = pair.giver.fixture.close(head.account, pair.giver.fixture.address(0));
     let mut took_all = true;
-    for _ in 0..3 {
+    for round in 0..2 {
         head = pages(&mut pair.giver, head, MOST_UNANCHORED / 2, |_| cent.clone());
         took_all &= fetches(&mut pair, head, 60);
         let heads = pair.taker.lattice.propose(usize::MAX).heads;
+        assert_eq!(heads.iter().any(|it| it.account == head.account), round == 0);
         pair.taker.anchor(heads);
+        if round == 0 {
+            let closed = pair.taker.extend(head, [close.clone()], None);
+            pair.taker.anchor(closed);
+        }
     }
     assert!(!took_all, "it took them all");
 }

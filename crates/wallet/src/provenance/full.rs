@@ -12,7 +12,7 @@ use super::{Chains, Funds, Lookup, Opening, Origin, Search, Step};
 pub enum Horizon {
     /// To the last checkpoint. A final send cannot flip, whoever signed it. This is the payee's question.
     Checkpoint,
-    /// To the agency, through final blocks only. This is the question when losses are made good.
+    /// To the agency, through final blocks only. This is the question for a closed account's cap.
     Agency,
 }
 
@@ -51,7 +51,7 @@ impl<S: BlockStore> FullChains<'_, S> {
     fn flag(&self, account: Acct) -> Option<Flag> {
         match self.horizon {
             Horizon::Checkpoint => self.flags.of(account),
-            Horizon::Agency if self.lattice.has_conflict(account) => Some(Flag::Conflict),
+            Horizon::Agency if self.lattice.has_conflict(account) => self.flags.of(account),
             Horizon::Agency => None,
         }
     }

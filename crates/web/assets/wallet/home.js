@@ -16,7 +16,13 @@ const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
 export function home(_, { watch, left }) {
   const [near, balance, kind] = [h("span.row.near"), h("section.stack.balance"), h("div.stack.kind")];
+  const actions = h("nav.actions", {},
+    h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
+    h("a.button.main", { href: to("request") }, icon("code"), t("request")),
+  );
   watch(() => {
+    // A closed wallet has no links, so it never sees its balance leave.
+    actions.hidden = balance.hidden = state.wallet.standing === "closed";
     const peers = state.trouble ? 0 : state.wallet.peers;
     show(near, icon(peers ? "near" : "alone"), t("phones-near", { count: peers }));
     show(balance, balanceOf(state.wallet));
@@ -30,10 +36,7 @@ export function home(_, { watch, left }) {
     h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
     unansweredNotices({ watch, left }),
     balance,
-    h("nav.actions", {},
-      h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
-      h("a.button.main", { href: to("request") }, icon("code"), t("request")),
-    ),
+    actions,
     debtNotices({ watch, left }),
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),

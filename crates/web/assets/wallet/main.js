@@ -38,6 +38,7 @@ function notices() {
   const { wallet, trouble } = state;
   if (trouble) return note("bad", "alone", explain(trouble));
   if (!wallet) return null;
+  if (wallet.standing === "closed") return note("bad", "warning", t("notice-closed"));
   return [
     wallet.equivocation && note("bad", "warning", t("notice-equivocation")),
     wallet.storage_full && note("bad", "warning", t("problem-storage-full")),

@@ -45,6 +45,8 @@ pub(super) struct Closings {
     closed: usize,
     /// Up to 100: this node's orders that are not carried out yet, and then the latest closings.
     closings: Vec<Closing>,
+    /// Up to 100 open accounts that became known only after the kiosk that enrolled them was closed.
+    void_vouchers: Vec<String>,
 }
 
 /// Close an account for good, and forward its money to an heir
@@ -105,7 +107,9 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Clo
         let waiting = device.ordered_closings().filter(|account| !lattice.is_closed(account));
         let accounts = waiting.chain(closes.iter().rev().map(|(_, account)| lattice.address(*account)));
         let closings = accounts.take(MOST_LISTED).filter_map(|account| Closing::of(device, account)).collect();
-        Ok(Json(Closings { closed: closes.len(), closings }))
+        let open = lattice.void_vouchers().filter(|account| lattice.heir(*account).is_none());
+        let void_vouchers = open.take(MOST_LISTED).map(|account| lattice.address(account).to_string()).collect();
+        Ok(Json(Closings { closed: closes.len(), closings, void_vouchers }))
     });
     closings.await?
 }

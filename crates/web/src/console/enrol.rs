@@ -46,6 +46,6 @@ pub(super) async fn enrol(
         let voucher = EnrolmentText::Voucher(device.enrol(key)?.into()).to_string();
         Some(Enrolled { address: key.address().to_string(), voucher, new: device.lattice().len() > before })
     });
-    let advice = "this node's key is not a registrar's: the agency must certify it, with `kestrel certify`";
+    let advice = "this node's key is not a registrar's, or has been closed: the agency must certify a key, with `kestrel certify`";
     enrolled.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, advice))
 }

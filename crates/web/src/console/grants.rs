@@ -105,7 +105,7 @@ struct BadRow {
     line: u64,
     /// A row with `paid-before` or `paid-before-upgrade` is held back, and can be confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
-    /// `unknown-payee`, `changed`, `rejected`, `unfunded` and `send-arrived`.
+    /// `unknown-payee`, `void-voucher`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,
     /// For `duplicate` and `currency`, the earlier line.

@@ -197,6 +197,7 @@ fault-unknown-payee = Not enrolled, or its kiosk has not reached the ledger sinc
 fault-changed = This programme has already paid it a different amount.
 fault-rejected = Its payment was rejected: the agency’s key has signed on two machines.
 fault-unfunded = It was paid from money that the agency had received and that was then rejected.
+fault-void-voucher = It became known only after its kiosk was closed. Enrol its owner again, with a new key.
 fault-send-arrived = That payment has arrived, so anything that it lacks is its payer’s debt.
 problem-list-of-losses = A list of losses or forfeits cannot be paid as grants. Use the Compensation page.
 more-faults = There are more. “kestrel grants” lists them all.
@@ -231,7 +232,7 @@ closing-over-quota = Not closed yet. The ledger’s daily quota is used up, and 
 closing-lapsed = Not closed. The order has lapsed, or its heir was closed. Give it again.
 problem-own-account = The agency’s own account cannot be closed.
 problem-already-closed = That account is closed already, with another heir.
-problem-bad-heir = The heir must be another account that is open.
+problem-bad-heir = The heir must be another account that is open, and that no closed kiosk has enrolled.
 problem-not-enrolled = Both accounts must be enrolled, and their kiosk must have reached the ledger since.
 
 ## Compensation

@@ -46,6 +46,7 @@ notice-conflict = Your account was used on two phones, and is not cleared yet. U
 notice-arrears = You owe money for a rejected payment. Until that is paid again and final, stalls wait for your payments to be final.
 notice-cheat = Your account claimed one payment twice. Stalls will always wait for your payments to be final. If that was not you, tell the agency.
 notice-closed = The agency has closed this account. Its money has gone to the account that replaces it.
+problem-closed = The agency has closed this account. Nothing was paid.
 notice-equivocation = The agency’s records disagree. Tell the agency now.
 notice-too-old = Kestrel on this phone is too old to talk to a phone nearby. Ask at an agency kiosk for an update.
 notice-peer-too-old = Kestrel on a phone nearby is too old to talk to yours. Its owner needs an update from an agency kiosk.

@@ -1,0 +1,147 @@
+//! What a key can no longer do once its account is closed.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_device::{Message, StandingMessage};
+use kestrel_lattice::Verdict;
+use kestrel_proof::{AccountStanding, Finding, Flag};
+use kestrel_wallet::{Check, Refusal};
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const STOLEN: usize = 2;
+const HEIR: usize = 3;
+const STALL: usize = 4;
+
+/// The ledger closes the stolen key's account, and the heir and the stall hear of that.
+fn close(mesh: &mut Mesh) {
+    mesh.redials = true;
+    mesh.town.close(STOLEN, HEIR);
+    mesh.publish_to(LEDGER);
+    mesh.chain(&[LEDGER, GATEWAY, HEIR, STALL]);
+    mesh.within(30, |mesh| mesh[STALL].is_closed(&mesh.address(STOLEN)) && mesh.balance(HEIR) == 2 * BALANCE);
+    mesh.wait(3);
+}
+
+#[test]
+fn a_stolen_key_can_be_stopped_from_spending() {
+    for kinds in ["LGlll", "LGFFF", "LGFll", "LGlFF"] {
+        let mut mesh = Mesh::new(kinds);
+        let theft = mesh.pay(STOLEN, STALL, BALANCE - 1);
+        close(&mut mesh);
+        mesh[STALL].sync().unwrap();
+        mesh.cut_power(STALL);
+        mesh.chain(&[GATEWAY, STALL, STOLEN]);
+        mesh.throughout(25, |mesh| mesh[STALL].peers().len() == 1 && !mesh.is_applied(STALL, &theft));
+        assert!(!mesh.is_saved(STOLEN, &theft), "{kinds}");
+
+        mesh.cut_power(STOLEN);
+        let order = mesh.order(STALL, 1);
+        assert_eq!((mesh[STOLEN].pay(&order), mesh[STOLEN].may_sign()), (Err(Refusal::Closed), false), "{kinds}");
+        let purchase = mesh.pay(HEIR, STALL, 2 * BALANCE);
+        mesh.within(30, |mesh| mesh.is_final(STALL, &purchase));
+    }
+}
+
+#[test]
+fn a_link_that_is_up_ends_and_the_closed_wallet_is_told_why() {
+    for kinds in ["LGlll", "LGFFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(STOLEN, STALL);
+        mesh.wait(1);
+        close(&mut mesh);
+        assert_eq!(
+            (mesh[STALL].peers().len(), mesh[STOLEN].view().unwrap().own_flag()),
+            (1, Some(Flag::Closed)),
+            "{kinds}"
+        );
+    }
+}
+
+#[test]
+fn an_heir_is_asked_about_a_late_send_of_the_old_key_and_pays_it_once() {
+    for kinds in ["LGlll", "LGFFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(STOLEN, STALL);
+        mesh.wait(1);
+        let late = mesh.pay(STOLEN, STALL, 700);
+        mesh.within(90, |mesh| mesh.is_claimed(STALL, &late));
+        mesh.cut_off(STOLEN);
+        close(&mut mesh);
+        mesh.within(120, |mesh| {
+            mesh[HEIR].owner().unwrap().debts().any(|debt| debt.send == late && debt.is_question())
+        });
+        assert_eq!((mesh.verdict(GATEWAY, &late), mesh.balance(HEIR)), (Some(Verdict::Lost), 2 * BALANCE));
+        while !mesh[HEIR].review_history() {}
+        mesh[HEIR].repay(&late).unwrap();
+        mesh.wait(30);
+        while !mesh[HEIR].review_history() {}
+        assert_eq!(mesh[HEIR].repay(&late), Err(Refusal::NothingOwed));
+        assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [2 * BALANCE - 700, BALANCE + 700], "{kinds}");
+    }
+}
+
+/// The thief keeps the news from his node, and from a relay that would otherwise drop its answers.
+#[test]
+fn a_closed_nodes_certificate_passes_no_check_even_through_a_relay() {
+    const RELAY: usize = 5;
+    const PAYER: usize = 6;
+    for is_closed in [false, true] {
+        let mut mesh = Mesh::new("LGGllll");
+        if is_closed {
+            close(&mut mesh);
+            mesh.cut_off(STALL);
+        }
+        mesh.meddle(|_, _, message| if matches!(message, Message::Standings(_)) { Vec::new() } else { vec![message] });
+        mesh.chain(&[STOLEN, RELAY, STALL, PAYER]);
+        mesh.wait(10);
+        let send = mesh.pay(PAYER, STALL, 700);
+        mesh.within(5, |mesh| mesh.is_applied(STALL, &send));
+        mesh.wait(70);
+        assert_eq!(mesh.check(STALL, &send) == Check::Passed, !is_closed, "{:?}", mesh.check(STALL, &send));
+    }
+}
+
+#[test]
+fn a_closed_keys_queries_go_no_further_than_the_first_device_that_has_heard() {
+    const RELAY: usize = 5;
+    let (mut mesh, furthest) = (Mesh::new("LGllll"), Rc::new(Cell::new(RELAY)));
+    close(&mut mesh);
+    let (stolen, seen) = (mesh.address(STOLEN), furthest.clone());
+    mesh.meddle(move |_, to, message| {
+        let asker = match &message {
+            Message::Standings(_) => return Vec::new(),
+            Message::Light(kestrel_light::Message::Query { query, .. }) => Some(query.question.asker),
+            Message::Light(kestrel_light::Message::FloodedQuery(flooded)) => Some(flooded.query.question.asker),
+            _ => None,
+        };
+        if asker == Some(stolen) {
+            seen.set(seen.get().min(to));
+        }
+        vec![message]
+    });
+    mesh.chain(&[STOLEN, RELAY, STALL]);
+    mesh.wait(200);
+    assert_eq!(furthest.get(), STALL);
+}
+
+#[test]
+fn a_thief_of_the_ledgers_key_cannot_end_anybodys_links() {
+    let mut mesh = Mesh::new("LGlll");
+    mesh.redials = true;
+    let (network, head) = (mesh.town.fixture.network.clone(), mesh.town.heads[GATEWAY]);
+    let lie = Finding {
+        head,
+        checkpoint: 9,
+        flag: Some(Flag::Closed),
+        is_forked: false,
+        dead_forks: Vec::new(),
+        order: None,
+    };
+    let lie = StandingMessage::of(&network, vec![AccountStanding::sign(&network, &mesh.town.fixture.ledger, lie)]);
+    mesh.meddle(move |from, _, message| if from == STOLEN { vec![lie.clone().into()] } else { vec![message] });
+    mesh.chain(&[GATEWAY, STALL, STOLEN]);
+    mesh.throughout(5, |mesh| !mesh[STALL].is_closed(&mesh.address(GATEWAY)));
+}
