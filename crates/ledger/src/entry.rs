@@ -97,6 +97,11 @@ impl Entry {
         Tip { number: self.checkpoint().number, hash: self.checkpoint().hash(network) }
     }
 
+    /// The blocks that it anchors, in the order applied.
+    pub fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.content.anchored.iter().map(|anchored| &anchored.block)
+    }
+
     /// One posting for each block that it anchors, in the order applied.
     pub fn postings(&self, network: &Network) -> impl ExactSizeIterator<Item = Posting> {
         let checkpoint = self.checkpoint().number;

@@ -74,6 +74,8 @@ pub struct Plan {
     pub withholds_receipts: bool,
     /// How often a disk has little room, and is not yet full.
     pub shortages: u64,
+    /// How many orders the agency signs to close the account of a cheat or an accomplice.
+    pub closings: u64,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -104,6 +106,9 @@ impl Plan {
             plan.shortages = rare.within(1..=6);
         }
         plan.trusts_replaced_key = plan.key_rotations > 0 && rare.percent(25);
+        if plan.cheats > 0 && rare.percent(25) {
+            plan.closings = rare.within(1..=4);
+        }
         (plan, random)
     }
 
@@ -129,7 +134,6 @@ impl Plan {
             agency_cheats: cheats > 0 && random.percent(15),
             is_mirrored: random.percent(60),
             settings: Settings {
-                daily_closings: Settings::DEFAULT.daily_closings,
                 interval: random.millis(300..=4000),
                 most: random.skewed(2..=500) as usize,
                 deadline: if random.percent(50) {
@@ -189,6 +193,7 @@ impl Plan {
             trusts_replaced_key: false,
             withholds_receipts: false,
             shortages: 0,
+            closings: 0,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -106,6 +106,7 @@ impl World {
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.scatter(self.plan.calendar_faults, Self::set_calendar_back);
         self.scatter(self.plan.shortages, Self::shorten_disk);
+        self.scatter(self.plan.closings, Self::order_closing);
         if self.plan.withholds_receipts {
             self.after(Duration::from_secs(3), Self::part_full_nodes);
         }

@@ -15,6 +15,9 @@ impl World {
     /// At most once. Runs when an honest wallet has signed a send, and the oracle has registered that.
     pub(super) fn check_paid_at_most_once(&mut self, name: &str, id: &BlockId) -> Checked {
         let oracle = &self.oracle;
+        if let Some(named) = repaid_by(&oracle.blocks[id]).filter(|named| named.account != id.account) {
+            return self.check_inherited_repayment(name, id, &named);
+        }
         let Some((price, _)) = priced(&oracle.blocks[id]) else { return Ok(()) };
         let at_price = |send: &BlockId| priced(&oracle.blocks[send]).is_some_and(|(other, _)| other == price);
         let sends = oracle.blocks_of(id.account).filter(at_price);
@@ -23,7 +26,7 @@ impl World {
         ensure!(promised <= ordered, "with {id:?}, {name} has paid {promised} cents for orders of {ordered}");
 
         let Some(named) = repaid_by(&oracle.blocks[id]) else { return Ok(()) };
-        let terms = oracle.blocks.get(&named).filter(|_| named.account == id.account).and_then(priced);
+        let terms = oracle.blocks.get(&named).and_then(priced);
         let Some((_, mut missing)) = terms.filter(|(other, _)| *other == price) else {
             return Err(Violation(format!("{name} repays {named:?} with {id:?}, and made no such payment")));
         };
@@ -73,10 +76,11 @@ impl Oracle {
         self.requests.contains_key(id)
     }
 
-    /// The cents that a branch sends at a price, apart from the top-ups of its own short sends.
+    /// The cents that a branch sends at a price, apart from the top-ups of short sends.
     fn promised(&self, tip: &BlockId, price: Price) -> u64 {
         let branch = BTreeSet::from_iter(self.chain(tip).map(|(id, _)| *id));
-        let sends = self.chain(tip).filter(|(_, block)| repaid_by(block).is_none_or(|named| !branch.contains(&named)));
+        let is_own_loser = |named: BlockId| named.account == tip.account && !branch.contains(&named);
+        let sends = self.chain(tip).filter(|(_, block)| repaid_by(block).is_none_or(is_own_loser));
         sends.filter_map(|(_, block)| priced(block)).filter(|(other, _)| *other == price).map(|(_, cents)| cents).sum()
     }
 }

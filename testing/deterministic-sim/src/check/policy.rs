@@ -92,6 +92,9 @@ impl World {
         if number != view.number {
             return Ok(());
         }
+        if self.touches_closed_account(entry) {
+            return self.check_closing_entry(entry);
+        }
         let postings: Vec<Posting> = entry.postings(&network).collect();
         let (mut decision, mut posted) = (Decision::default(), BTreeSet::new());
         let (mut forced_alone, mut are_past_grace) = (0, true);

@@ -1,0 +1,22 @@
+//! The agency orders the accounts of cheats and accomplices closed. They go on signing, and others go on paying them.
+
+use kestrel_lattice::ClosingOrder;
+
+use crate::Checked;
+use crate::world::World;
+
+impl World {
+    /// The order may replace an earlier one, lapse before a ledger hears of it, or name an heir who is closed too.
+    pub fn order_closing(&mut self) -> Checked {
+        let first = usize::from(self.plan.agency_cheats);
+        let account = self.cheats[first + self.random.below(self.cheats.len() - first)].address;
+        let (wallet, other) = (self.wallet(1), self.cheats[self.random.below(self.cheats.len())].address);
+        let heir = if other != account && self.random.percent(40) { other } else { self.hosts[wallet].address };
+        let lifetime = if self.random.percent(25) { self.random.within(0..=3) } else { 100_000 };
+        let (network, agency) = (&self.fixture.network, self.fixture.key(0));
+        let order = ClosingOrder::sign(network, &agency, account, heir, self.oracle.released() + lifetime);
+        trace!(self, "THE AGENCY CLOSES {account:?} to {heir:?}, by checkpoint {}", order.last_checkpoint);
+        self.oracle.closing_orders.entry(account).or_default().push(order);
+        Ok(())
+    }
+}
