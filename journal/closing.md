@@ -35,3 +35,14 @@ A kiosk's vouchers were the hard part, because they have no date. An honest resi
 | Admit their blocks, and give them none of the agency's money | Chosen. Whether an `open` was anchored after the `close` follows from the checkpoints, so all full nodes agree on it. |
 
 So a thief can still make keys that use links and disk, until each is closed. Ending that needs a date in each voucher.
+
+## Tests that changed
+These were expected failures, for want of a way to close an account. Each now closes it, and must pass.
+- `a_stolen_key_can_be_stopped…`, which has moved to `crates/device/tests/closing.rs`.
+- `two_keys_cannot_grow_the_history…`.
+- `phones_with_different_dead_branches_end_with_one_digest`, which compares only digests, since the dead branches may still differ.
+
+In the test of a thief of the ledger's key who signs standings, he now calls his victim a cheat, as he can no longer call her closed.
+
+The deterministic simulation used to refuse any repayment of another account's send. It now allows an heir's, of an anchored send, up to what she has inherited.
+It closes only cheats and accomplices, so the closing of an honest host's key is tested only in `crates/device/tests` and `regressions/closing.py`.

@@ -22,3 +22,11 @@ The agency repays a closed account's own payees, and [debts](debts.md) carry the
 - A lost send that its own branch never covered now counts as a debt. It takes one payee's share of the cap, as a covered send to an accomplice always could.
 - No name or reason is recorded with an approval.
 - The audit cannot work out an earlier version's losses and forfeits any more. It checks everything else in such an export, and says so.
+
+## Tests that changed
+- `crates/agency/tests/payout.rs` and the tracing tests of `losses.rs` are ported to `compensation.rs` and `audit.rs`. Two checks have no successor: that an uncovered
+  loser gets nothing, and that a decision does not overpay. The expected failure for a decision that is taken out of an export went with the decisions.
+- Three tests of caps in `crates/kestrel/tests/agency.rs` are one, and `fraud.rs` asserts what is due.
+- Seven cases of `regressions/ledger.py`, and `retry_after_a_wipe_is_paid_again_by_the_agency`, close the cheat and run `kestrel compensate`. Their faults are the same.
+
+By hand, on real processes: 4dd88e3a paid a loss and a decision, and both of its exports passed this audit. After the upgrade, closing that cheat paid nothing.
