@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::debts::{Debts, Owing};
-use kestrel_lattice::{Address, BlockId, Body, Network};
+use kestrel_lattice::{Address, BlockId, Body, Network, Purpose};
 use kestrel_light::{LightWallet, Lookup};
 use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
@@ -410,9 +410,18 @@ impl<D: Disk> Device<D> {
             return false;
         }
         self.write_offs.tell_wallet(&mut self.role);
+        let mut last = None;
         for _ in 0..CLAIMS_A_FLUSH {
-            let repayment = self.account.as_mut().and_then(|account| account.owner.repay_next(&*self.role.view()));
+            let repayment = self.account.as_mut().and_then(|account| {
+                let (owner, view) = (&mut account.owner, self.role.view());
+                last.and_then(|last| owner.top_up_after(&*view, &last)).or_else(|| owner.repay_next(&*view))
+            });
             let Some(repayment) = repayment else { return false };
+            if let LogEntry::Signed { block, .. } = &repayment
+                && let Some(Purpose::Repays { send, .. }) = block.body.purpose()
+            {
+                last = Some(send);
+            }
             if self.sign(repayment).is_err() {
                 self.cx.clock.wake_after(Timer::Retry);
                 return false;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::debts::Liability;
+use kestrel_lattice::debts::{Liability, LiabilityKind};
 use kestrel_lattice::{Amount, Block, BlockId, Body, Purpose};
 
 use super::Owner;
@@ -46,7 +46,19 @@ impl Owner {
     /// Proposes a repayment of as much of her first due debt as her balance covers.
     pub fn repay_next(&mut self, view: &dyn View) -> Option<LogEntry> {
         self.review_debts(view);
-        let debt = self.debts().find(|debt| debt.due > 0)?;
+        self.repay_due(view, self.debts().find(|debt| debt.due > 0)?)
+    }
+
+    /// The same with no review, if nothing has happened since she topped up the short send `last`, and another comes next.
+    /// One top-up does not change what is due for another, and a review for each would take quadratic time.
+    pub fn top_up_after(&self, view: &dyn View, last: &BlockId) -> Option<LogEntry> {
+        let due = self.debts().filter(|debt| debt.due > 0).skip_while(|debt| debt.send != *last);
+        let next = due.take_while(|debt| debt.kind == LiabilityKind::Short).nth(1);
+        // A lying certified node can list one send twice.
+        self.repay_due(view, next.filter(|debt| debt.send.seq > last.seq)?)
+    }
+
+    fn repay_due(&self, view: &dyn View, debt: &Liability) -> Option<LogEntry> {
         let (head, balance) = (self.ready_head(view).ok()?, view.balance());
         if balance.has_waiting_send || balance.cents < debt.due && view.is_proving_balance() {
             return None;
