@@ -45,4 +45,5 @@ These were expected failures, for want of a way to close an account. Each now cl
 In the test of a thief of the ledger's key who signs standings, he now calls his victim a cheat, as he can no longer call her closed.
 
 The deterministic simulation used to refuse any repayment of another account's send. It now allows an heir's, of an anchored send, up to what she has inherited.
+It also lets a light heir of a short send stay flagged, since no client there taps to pay.
 It closes only cheats and accomplices, so the closing of an honest host's key is tested only in `crates/device/tests` and `regressions/closing.py`.

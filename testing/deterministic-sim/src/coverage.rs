@@ -206,8 +206,9 @@ kinds! {
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. All but the first count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 19] = [
+/// These take a few thousand seeds. All but the first two count the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Event; 20] = [
+    Event::RepaidByHeir,
     Event::ToppedUp,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,

@@ -27,6 +27,12 @@ impl Oracle {
         self.closing_orders.get(&account)?;
         self.heir_on(&self.blocks_of(account).filter(|id| self.is_anchored(id)).last()?)
     }
+
+    /// The closed accounts whose money has come to this one, directly or through others.
+    pub(super) fn closed_to(&self, heir: Address) -> impl Iterator<Item = Address> {
+        let heirs = move |closed: Address| std::iter::successors(self.heir_of(closed), move |it| self.heir_of(*it));
+        self.closing_orders.keys().copied().filter(move |closed| heirs(*closed).any(|it| it == heir))
+    }
 }
 
 impl World {
@@ -81,8 +87,8 @@ impl World {
     /// An honest wallet has repaid another account's send unasked. She must be its heir, and pay only with what she has inherited.
     pub(super) fn check_inherited_repayment(&mut self, name: &str, id: &BlockId, named: &BlockId) -> Checked {
         let oracle = &self.oracle;
-        let mut heirs = std::iter::successors(oracle.heir_of(named.account), |heir| oracle.heir_of(*heir));
-        ensure!(heirs.any(|heir| heir == id.account), "{name} repays {named:?} with {id:?}, and is not its heir");
+        let is_heir = oracle.closed_to(id.account).any(|closed| closed == named.account);
+        ensure!(is_heir, "{name} repays {named:?} with {id:?}, and is not its heir");
         ensure!(oracle.is_anchored(named), "{name} repays {named:?} unasked, which a thief may have signed");
 
         let cents = |block: &Block| if let Body::Send { amount, .. } = block.body { amount.cents() } else { 0 };

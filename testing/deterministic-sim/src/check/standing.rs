@@ -136,11 +136,15 @@ impl World {
     pub(super) fn are_solvent_owners_cleared(&self) -> Checked {
         let ledger = self.hosts[self.plan.wallets].process.as_ref().expect("all are up");
         let (observed, lattice) = (&ledger.observed, ledger.device.lattice());
-        for owner in &self.hosts[..self.plan.wallets] {
+        for (index, owner) in self.hosts[..self.plan.wallets].iter().enumerate() {
             let is_rejected_send =
                 |held: &Held| matches!(held.block.body, Body::Send { .. }) && held.outcome.verdict != Verdict::Applied;
             let has_money = lattice.account(&owner.address).is_some_and(|account| lattice.balance(account) > 0);
-            if !has_money && observed.of_account(owner.address).any(is_rejected_send) {
+            // A light wallet pays an inherited debt only at its owner's tap, which no client here gives.
+            let inherited = self.oracle.closed_to(owner.address).filter(|_| self.plan.is_light(index));
+            let is_short = |held: &Held| held.outcome.verdict == Verdict::Unfunded;
+            let needs_tap = inherited.flat_map(|closed| observed.of_account(closed)).any(is_short);
+            if needs_tap || !has_money && observed.of_account(owner.address).any(is_rejected_send) {
                 continue;
             }
             for host in &self.hosts[..self.plan.honest()] {
