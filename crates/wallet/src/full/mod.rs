@@ -152,6 +152,11 @@ impl<'a, S: BlockStore> FullView<'a, S> {
     }
 
     fn payment_at(&self, at: Ref) -> Option<Payment> {
+        let payment = self.unflagged_payment_at(at)?;
+        Some(Payment { payer_flag: self.flag(self.lattice.fields(at).account), ..payment })
+    }
+
+    fn unflagged_payment_at(&self, at: Ref) -> Option<Payment> {
         let (lattice, fields) = (self.lattice, self.lattice.fields(at));
         let (payee, amount, minute, claim) = match fields.body {
             LocalBody::Send { to, amount, minute } => (to, amount, Some(minute), lattice.claim(at)),
@@ -170,7 +175,7 @@ impl<'a, S: BlockStore> FullView<'a, S> {
             repays: Repayment::of(lattice.purpose(at)),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
-            payer_flag: self.flag(fields.account),
+            payer_flag: None,
         })
     }
 }
@@ -248,6 +253,10 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn payment(&self, id: &BlockId) -> Option<Payment> {
         self.payment_at(self.lattice.find(id)?)
+    }
+
+    fn judgement_of(&self, id: &BlockId) -> Option<Judgement> {
+        Some(self.unflagged_payment_at(self.lattice.find(id)?)?.judgement)
     }
 
     fn lost_sends(&self) -> Vec<BlockId> {

@@ -46,7 +46,8 @@ impl Owner {
     /// Proposes a repayment of as much of her first due debt as her balance covers.
     pub fn repay_next(&mut self, view: &dyn View) -> Option<LogEntry> {
         self.review_debts(view);
-        self.repay_due(view, self.debts().find(|debt| debt.due > 0)?)
+        let debt = self.debts().find(|debt| debt.due > 0)?;
+        self.repay_due(view, debt)
     }
 
     /// The same with no review, if nothing has happened since she topped up the short send `last`, and another comes next.
