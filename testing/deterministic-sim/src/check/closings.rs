@@ -25,7 +25,7 @@ impl Oracle {
     /// The heir of an account that a released checkpoint has closed.
     fn heir_of(&self, account: Address) -> Option<Address> {
         self.closing_orders.get(&account)?;
-        self.heir_on(&self.blocks_of(account).filter(|id| self.is_anchored(id)).last()?)
+        self.heir_on(&self.blocks_of(account).rfind(|id| self.is_anchored(id))?)
     }
 
     /// The closed accounts whose money has come to this one, directly or through others.
