@@ -44,6 +44,19 @@ The stall knows which provisional sends the payment needs, and the kiosk knows w
 That deleted the search for the last waiting receive, the test for settled money, and two waits that existed only to keep Risky off the screen for a while. A node that lacks
 what it could take now gives `delayed`, which is never accepted. `pending` could not serve for that, since it promises an end within 60 s.
 
+## A long download
+A full node stopped waiting for a backlog after half an hour, though a month's takes eight. Its test sent no piece at all, and differed from the test of a liar only in blocks that the node never sees,
+so no rule passes both. What can be told apart is progress. Each 2 KB that arrives now gives a second back, up to 12 hours. A liar with a newer root must send 86 MB to hold a stall up for that long.
+The stalled download stays an expected failure.
+
+## The limit after a wipe
+| Option | Result |
+|---|---|
+| Zero after every empty disk | Safe, but a wiped stall that never set a limit then calls every sale Risky. |
+| A lower default after a wipe | It still raises any limit that was below it. |
+| The limit in the owner's chain | It would outlast a drowned phone, and tell every cheat how much to take. It needs a new kind of block. |
+| A copy beside the key, and zero where there can be none | Chosen. A key file that is copied without `KEY.limit` still starts at 100.00. |
+
 ## Tests that were replaced
 | Test | Was | Is | As strict, because |
 |---|---|---|---|

@@ -4,7 +4,8 @@
 //! their way it passes no new payment, for its owner or for a light wallet.
 //!
 //! A signed state root proves that checkpoints are missing, but a walker may have brought it, so alone it stops no trade.
-//! That somebody can supply them is hearsay, which gets a bounded wait. Only catching up renews that.
+//! That somebody can supply them is hearsay, which gets a bounded wait. Only catching up renews that. But a real backlog can take
+//! hours, so the time in which a download goes at a useful rate is given back.
 
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ use super::Full;
 use super::serving::BEHIND;
 use crate::{Context, Device};
 
+/// A download is given back at most so much time. A month of everybody's payments takes about eight hours of one radio link.
+const MOST_GIVEN_BACK: Duration = Duration::from_hours(12);
+
 /// What a node has seen of its lag in this run.
 #[derive(Default)]
 pub(super) struct LagWatch {
@@ -28,6 +32,7 @@ pub(super) struct LagWatch {
     awaited: Option<(u64, Duration)>,
     /// The wait for a bundle that is arriving while a signed root is ahead.
     download: Wait,
+    progress: DownloadProgress,
     /// The wait for a neighbour's claim to have that root's checkpoint, or for a bundle that no root speaks for.
     hearsay: Wait,
     /// A pause ends the links on which the backlog was coming, and that must not end the wait for it.
@@ -41,6 +46,24 @@ struct Wait {
     /// When there was last a reason for it, and whether there still was at the last review.
     needed_at: Duration,
     is_needed: bool,
+}
+
+/// How far the awaited download had got when it was last looked at, and the time that its progress has earned in all.
+#[derive(Default)]
+struct DownloadProgress {
+    looked_at: Duration,
+    bytes: u64,
+    earned: Duration,
+}
+
+impl DownloadProgress {
+    /// The time that the bytes since the last look would have taken at the least useful rate.
+    fn earn(&mut self, now: Duration, bytes: u64, least_bytes_a_second: u32) -> Duration {
+        let time = Duration::from_secs(bytes.saturating_sub(self.bytes)) / least_bytes_a_second;
+        let time = time.min(MOST_GIVEN_BACK - self.earned);
+        *self = Self { looked_at: now, bytes, earned: self.earned + time };
+        time
+    }
 }
 
 impl Wait {
@@ -100,6 +123,11 @@ impl<D: Disk> Full<D> {
 
         let is_downloading = is_overdue && is_merging;
         let has_hearsay = !is_downloading && (is_overdue && is_offered || has_backlog);
+        if is_downloading && clock.now() >= watch.progress.looked_at + Timer::UsualLag.period() {
+            let bytes = self.sessions.progress(clock.now()).map_or(0, |progress| progress.held);
+            let earned = watch.progress.earn(clock.now(), bytes, cx.config.least_backlog_rate);
+            watch.download.spent = watch.download.spent.saturating_sub(earned);
+        }
         let awaits_download = watch.download.poll(clock, is_downloading, Timer::ClaimedCheckpoints);
         let awaits_hearsay = watch.hearsay.poll(clock, has_hearsay, Timer::Hearsay);
         let mut waits_from = None;
@@ -115,7 +143,7 @@ impl LagWatch {
         // A new ledger key may have voided the awaited root.
         self.awaited.take_if(|(number, _)| counted >= signed.min(*number));
         if self.awaited.is_none() && self.counted != counted {
-            (self.download, self.hearsay) = Default::default();
+            (self.download, self.progress, self.hearsay) = Default::default();
         }
         // Two valleys that are both cut off may exchange many backlogs, and count no checkpoint.
         if !self.hearsay.is_needed && clock.now() >= self.hearsay.needed_at + Timer::ClaimedCheckpoints.period() {

@@ -1,5 +1,7 @@
 //! What a full node says while it knows that it is behind.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{Lookup, Message};
@@ -249,8 +251,41 @@ fn a_bundle_that_never_ends_gets_a_bounded_wait() {
 /// The stall cannot tell this from the last test.
 #[test]
 #[should_panic(expected = "spent money is accepted")]
-fn spent_money_is_not_accepted_after_half_an_hour_of_one_download() {
+fn spent_money_is_not_accepted_after_half_an_hour_in_which_no_piece_of_the_backlog_has_come() {
     assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
+}
+
+/// The backlog and the rates are both about a thousandth of real ones.
+#[test]
+fn spent_money_is_not_accepted_during_a_download_that_takes_over_half_an_hour() {
+    const PIECES_IN_30_S: u32 = 3;
+    let mut mesh = village('F', |mesh| {
+        make_backlog(mesh);
+        spend_all(mesh);
+    });
+    mesh.configure(TOWN, Config { inline_bytes: 1024, piece_bytes: 128, ..Config::DEFAULT });
+    mesh.configure(NODE, Config { least_backlog_rate: 2, ..Config::DEFAULT });
+    let allowance = Rc::new(Cell::new(PIECES_IN_30_S));
+    let pieces_left = allowance.clone();
+    mesh.meddle(move |_, _, message| {
+        if let Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) = message {
+            if pieces_left.get() == 0 {
+                return Vec::new();
+            }
+            pieces_left.set(pieces_left.get() - 1);
+        }
+        vec![message]
+    });
+    mesh.join(TOWN, NODE);
+    mesh.within(20, |mesh| mesh[NODE].merge_progress().is_some());
+    let (began, send) = (mesh.now, mesh.pay(PAYER, NODE, 49));
+    while advice(&mut mesh, NODE, &send) != Some(Advice::Refuse) {
+        allowance.set(PIECES_IN_30_S);
+        mesh.wait(30);
+        assert!(!is_accepted(&mut mesh, NODE, &send) && !mesh.is_claimed(NODE, &send), "after {:?}", mesh.now - began);
+        assert!(mesh.now < began + Duration::from_hours(3), "the download does not end");
+    }
+    assert!(mesh.now > began + Duration::from_mins(40), "the download took only {:?}", mesh.now - began);
 }
 
 /// The ledger was in reach for long enough to start a stand-in. It has gone, and the backlog is still arriving.
