@@ -13,6 +13,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
+| | [one-wallet](one-wallet.md) | Every owner should read one kind of wallet, with a full node as its nearest server. The first step is built. |
 | | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [named-grants](named-grants.md) | The agency's chain records which programme has paid which account, and a second row for an account needs a person's word. |
