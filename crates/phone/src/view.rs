@@ -317,8 +317,10 @@ impl<'a> View<'a> {
             return Err(Error::NotCaughtUp);
         }
         let (trace, advice) = advice.unzip();
-        // A full node has a check only while it waits for a backlog.
-        let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check == Check::Pending);
+        // A full node has a check only while it is behind.
+        let checked = trace.filter(|trace| {
+            self.device.owners_wallet().is_some() || matches!(trace.check, Check::Pending | Check::Unchecked)
+        });
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(HistoryEntry {

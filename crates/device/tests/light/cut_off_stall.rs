@@ -386,6 +386,16 @@ fn village_money_is_not_risky_because_she_has_also_received_some_in_town() {
 }
 
 #[test]
+fn kiosk_accepts_village_money_from_a_payer_who_has_also_received_some_in_town() {
+    let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
+    pay_and_await_claim(&mut mesh, PAYER, FRIEND, BALANCE);
+    pay_and_await_claim(&mut mesh, NEIGHBOUR, PAYER, 500);
+    let send = mesh.pay(PAYER, STALL, 400);
+    assert_accepted(&mut mesh, 5, &send);
+    assert_eq!((mesh.check(STALL, &send), mesh[STALL].has_stand_in()), (Check::Unchecked, false));
+}
+
+#[test]
 fn an_order_that_the_kiosk_has_refused_does_not_make_her_money_from_town_risky() {
     let mut mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
     make_village_busy(&mut mesh);

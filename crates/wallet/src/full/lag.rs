@@ -16,7 +16,7 @@ pub struct Lag {
 impl Lag {
     /// Sets both fields.
     pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>) {
-        self.changes += u64::from(self.waits_from != waits_from);
+        self.changes += u64::from((self.is_behind, self.waits_from) != (is_behind, waits_from));
         (self.is_behind, self.waits_from) = (is_behind, waits_from);
     }
 

@@ -309,6 +309,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
     }
 
     fn trace(&self, send: &BlockId) -> Trace {
+        self.search.borrow_mut().set_is_behind(self.lag.is_behind);
         let mut funds = match self.lattice.find(send) {
             Some(at) => self.search.borrow_mut().of(at),
             None => Funds::none(Origin::Untraced),
@@ -317,8 +318,13 @@ impl<S: BlockStore> View for FullView<'_, S> {
             funds.origin = Origin::Untraced;
         }
         let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
-        let check = self.account.warnings.check(self.lattice, send);
-        Trace { funds, check: if is_delayed && check == Check::Passed { Check::Pending } else { check } }
+        let is_final = self.lattice.find(send).is_some_and(|at| self.lattice.status(at).is_final);
+        let check = match self.account.warnings.check(self.lattice, send) {
+            Check::Passed if is_delayed => Check::Pending,
+            Check::Passed if self.lag.is_behind && !is_final => Check::Unchecked,
+            check => check,
+        };
+        Trace { funds, check }
     }
 
     fn is_payer_far_ahead(&self, send: &BlockId) -> bool {

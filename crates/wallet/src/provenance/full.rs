@@ -26,6 +26,8 @@ pub struct FullChains<'a, S> {
     horizon: Horizon,
     agency: Option<Acct>,
     all_is_clean: OnceCell<bool>,
+    /// See [`Provenance::set_is_behind`].
+    is_behind: bool,
 }
 
 impl<'a, S: BlockStore> Provenance<'a, S> {
@@ -38,7 +40,16 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
     pub fn with_flags(flags: Flags<'a, S>, horizon: Horizon, budget: u32) -> Self {
         let lattice = flags.lattice();
         let agency = lattice.account(&lattice.network().agency().address());
-        Self::through(FullChains { lattice, flags, horizon, agency, all_is_clean: OnceCell::new() }, budget)
+        Self::through(
+            FullChains { lattice, flags, horizon, agency, all_is_clean: OnceCell::new(), is_behind: false },
+            budget,
+        )
+    }
+
+    /// Says, before the first trace, whether the node knows that it lacks checkpoints. A receive that waits then counts against
+    /// no payment, as on a light wallet, since its source may simply have been settled elsewhere.
+    pub fn set_is_behind(&mut self, is_behind: bool) {
+        self.chains.is_behind = is_behind;
     }
 
     /// The flags that it goes by.
@@ -94,7 +105,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
             let source = if moved > 0 { lattice.source(at, &record) } else { None };
             match source {
                 Some(source) => (record.seq, Step::Receive(source, lattice.sure_credit(at))),
-                None => (record.seq, without_money(lattice, at)),
+                None => (record.seq, without_money(lattice, at, self.is_behind)),
             }
         });
         Opening { next_seq: lattice.anchored(account), settled: lattice.final_balance(account), late: late.collect() }
@@ -108,7 +119,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
             return Step::Pay(at, moved);
         }
         let source = if moved > 0 { lattice.source(at, &record) } else { None };
-        let Some(source) = source else { return without_money(lattice, at) };
+        let Some(source) = source else { return without_money(lattice, at, self.is_behind) };
         match (self.horizon, lattice.status(source).is_final) {
             (Horizon::Checkpoint, true) => Step::Settled(moved),
             (Horizon::Checkpoint, false) | (Horizon::Agency, true) => Step::Receive(source, moved),
@@ -143,8 +154,8 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
 }
 
 /// What a block does that is no send and brings nothing.
-fn without_money(lattice: &Lattice<impl BlockStore>, at: Ref) -> Step<Ref> {
-    if lattice.status(at).verdict == Verdict::Waiting { Step::Waiting } else { Step::Settled(0) }
+fn without_money(lattice: &Lattice<impl BlockStore>, at: Ref, is_behind: bool) -> Step<Ref> {
+    if !is_behind && lattice.status(at).verdict == Verdict::Waiting { Step::Waiting } else { Step::Settled(0) }
 }
 
 /// The proof of an account's last winner covers all before it. It is missing only while a bundle is admitted.
