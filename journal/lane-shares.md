@@ -28,3 +28,5 @@ A carried bundle leaves out what its reader has itself brought to the packer. Th
 which the reader then could not verify. They are now kept apart (`sync/src/bundle/extract.rs`). The test is `an_account_whose_chain_comes_in_two_segments_does_not_spoil_an_aggregate`.
 
 We first suspected pointers into forked chains, colliding prefixes and garbled BLS signatures. It was none of those.
+
+The same 200 phones at about b1b7d65b logged it no more, and settled in 82 s on a busy machine. The whole scenario of 1,000 phones has not been run again.

@@ -32,6 +32,18 @@ The feed now costs a road the same however many full nodes are behind it. With o
 
 Wallets' queries still cost the road 5 to 6 KB outward for each payment, which is 20 times all the rest. At 230 payments a minute they fill it, and light payers then pay for the live feed with 4 s. Only serving wallets from the nearest full node will end that.
 
+### On 1,000 real processes
+`bench/catchment.py --phones 1000 --warm --phases cut --seed 6113 --rest 20`, three times on a quiet machine with 32 cores. "After" (b1b7d65b) also has lane shares and signed freshness.
+
+| Once the trunk road has healed | Before (586cf216) | After |
+|---|---|---|
+| Trunk roads outward, KB/s | 19.9, 21.0, 23.0 | 15.7, 15.9 |
+| Until final, p99, s | 105, 91, 87 | 83, 69 |
+| Until final, the worst, s | over 120, 99, 87 | over 120, 118 |
+| Roads quiet within 20 s after that | two runs of three | neither |
+
+The third run after was stopped at 270 s with no figures, when the others took 206 to 250 s. So the slowest payment got no better, and may be worse. We have not found why. No finished run had a wrong answer.
+
 ## What failed
 - The first tree left seven copies of the feed on the road for twelve nodes. Nodes that had started cut off kept the circuits of that time, and a new circuit to the same node was refused as a duplicate. A circuit of the tree now replaces such a one, once it has brought its backlog.
 - A node that was told of a nearer parent tried once, while routes were still changing, and then kept to its route for good. It now tries five times, and keeps its old parent meanwhile.
