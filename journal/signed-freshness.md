@@ -37,9 +37,11 @@ The gain needs routes that end at the nearest full node. Stamps cost 8 B/s for e
 ## What failed
 A heartbeat at first came back to life when the distance became finite again. A false distance then held up a village that had just been cut off, which two tests forbid. So a lapse is final, and the ledger signs a new heartbeat for each new link.
 
+A new neighbour was at first given the last heartbeat. A walker then brought one into a village that was cut off, where honest payments were Risky for 10 s. Now only a new heartbeat is passed on.
+
 ## What remains
 - A wallet sees the gateway's signature on her head, and not the ledger's stamp. A certified gateway that lies is believed, as before.
-- For up to a minute after a road heals, no heartbeat counts beyond it.
+- For up to a minute after a road heals, no heartbeat counts beyond it. Nor does one on a wallet that has just started.
 - A device whose calendar is over five minutes wrong cannot tell a heartbeat from a replay, and ignores it. Kiosks sign none, so a cut-off village has no such protection. Both are a [known issue](../docs/known-issues.md).
 - Routes and distances are still read as hearsay: they begin a check, and hold up a start. An owner whose head query is silenced still signs after 120 s, even while she hears heartbeats.
 

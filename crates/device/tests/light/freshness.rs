@@ -219,3 +219,20 @@ fn a_forged_or_old_heartbeat_does_not_stop_a_stall_from_trading() {
     let (mesh, paid) = pay_behind_liar(|heartbeat| heartbeat, MINUTE + 10);
     assert_eq!(mesh.check(STALL, &paid), Check::Unchecked);
 }
+
+#[test]
+fn a_walker_whose_old_link_lingers_brings_no_heartbeat_to_a_village_that_is_cut_off() {
+    let (mut mesh, walker) = (Mesh::new("LGlll"), RELAY);
+    mesh.chain(&[LEDGER, GATEWAY, walker]);
+    mesh.join(STALL, PAYER);
+    mesh.wait(20);
+    mesh.meddle(move |from, to, message| {
+        let is_out_of_range = [from, to].contains(&walker) && [from, to].contains(&GATEWAY);
+        if is_out_of_range { Vec::new() } else { vec![message] }
+    });
+    mesh.join(walker, STALL);
+    mesh.wait(1);
+    let paid = mesh.pay(PAYER, STALL, 5);
+    mesh.within(65, |mesh| super::floor::has_advice(mesh, STALL, &paid));
+    assert_eq!(mesh.check(STALL, &paid), Check::Unchecked);
+}

@@ -64,8 +64,10 @@ struct Link {
 }
 
 impl Heartbeats {
+    /// It gets only later heartbeats. This device may have walked away from the ledger, and its old link not have timed out yet.
     pub fn link_up(&mut self, peer: Peer) {
-        self.links.insert(peer, Link::default());
+        let told = self.newest.as_ref().map(|newest| newest.heartbeat.number()).unwrap_or_default();
+        self.links.insert(peer, Link { told, ..Link::default() });
     }
 
     pub fn link_down(&mut self, peer: Peer) {
