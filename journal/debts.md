@@ -57,6 +57,7 @@ Four checkers demanded that a client had ordered every send of an honest wallet.
 Two tests in `late_blocks.rs` expected a payment straight after a forgotten block. They now expect one repayment for each lost send first, and that the forgotten block is final.
 
 The deterministic simulation seldom forks an honest owner over a send: 1,000 seeds had 7 repayments of a lost send, and none of a short one.
+Seed 447 catches the planted `never-repaid`. 1,500 seeds did not catch `repaid-twice`, and `repaid-though-retried` has not had a full sweep. It needs a plan that makes such forks common.
 
 ## The guard
 It is off unless a folder is named. It costs one more sync in each flush that signs. If the last block never left the phone, a restored wallet waits for it until

@@ -147,6 +147,28 @@ fn a_repayment_that_loses_in_its_turn_is_signed_again_and_is_no_second_debt() {
     }
 }
 
+/// The stall hears of the send only once it has lost for good, so she never relies on it.
+#[test]
+fn a_payee_who_never_claimed_a_lost_send_sees_it_repaid() {
+    let mut mesh = Mesh::new("LGFFF");
+    mesh.join(PAYER, SUPPLIER);
+    mesh.wait(10);
+    let lost = mesh.pay(PAYER, STALL, PRICE);
+    mesh.within(30, |mesh| mesh.is_saved(PAYER, &lost));
+    mesh.cut_off(PAYER);
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    pay_for_good(&mut mesh, PAYER, GATEWAY, BALANCE);
+    for node in [STALL, SUPPLIER] {
+        mesh.join(GATEWAY, node);
+        mesh.wait(60);
+    }
+    assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: PRICE, due: PRICE, repaid: 0 });
+
+    pay_for_good(&mut mesh, GATEWAY, PAYER, PRICE);
+    mesh.wait(60);
+    assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE });
+}
+
 #[test]
 fn a_retry_cancels_its_lost_original_unless_the_payer_says_that_there_were_two_purchases() {
     for kinds in KINDS {

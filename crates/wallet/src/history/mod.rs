@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use advice::{Advice, AdviceContext};
 use kestrel_lattice::debts::Owing;
-use kestrel_lattice::{Address, BlockStatus, Verdict};
+use kestrel_lattice::{Address, Amount, BlockStatus, Verdict};
 use kestrel_proof::Flag;
 pub(crate) use observe::observe;
 
-use crate::{Listing, View};
+use crate::{Listing, Payment, View};
 
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -125,6 +125,12 @@ pub struct Money {
     pub at_risk: u64,
 }
 
+/// A payer and the amount of an order. A send, its retries and its repayments share these.
+type Purchase = (Address, Amount);
+
+/// A payment wakes the dormant debt that it names, and so many others for the same purchase.
+const MOST_WOKEN: usize = 16;
+
 /// One account's payments, each with a number that counts them in order of arrival.
 #[derive(Default)]
 pub struct History {
@@ -133,6 +139,8 @@ pub struct History {
     order: BTreeSet<(u32, u32)>,
     /// The numbers of those that can still change.
     unsettled: Vec<u32>,
+    /// The debts to her that are not among those. One is reviewed only when a payment that could make it good changes.
+    dormant: BTreeSet<(Purchase, u32)>,
     money: Money,
     /// What was lost in the payments that are not among those.
     lost_in_closed: u64,
@@ -152,6 +160,7 @@ impl History {
                 self.order.remove(&(entry.turn, number));
             }
             (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), 0);
+            self.dormant.clear();
         }
         for (number, turn) in listing.payments {
             if self.entries.contains_key(&number) {
@@ -189,7 +198,7 @@ impl History {
         unlisted_losses: u64,
         mut observe: impl FnMut(u32, &Entry) -> Observation,
     ) {
-        let (next, mut money) = (self.version + 1, Money::default());
+        let (next, mut money, mut incomes) = (self.version + 1, Money::default(), Vec::new());
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
             let Observation { state, turn, relied_on, is_due } = observe(*number, entry);
@@ -206,15 +215,41 @@ impl History {
             // A cheat can send her any number of worthless payments, so a debt to her is followed only if she has relied on it.
             let is_owed = state.owing.owed > 0 && (entry.direction == Direction::Out || entry.relied_on > 0);
             let is_open = !state.status.is_final || is_unclaimed || is_owed || state.saved == Some(false);
+            if entry.direction == Direction::In && entry.changed == next {
+                incomes.push(*number);
+            }
             if is_open {
                 money.count(entry, is_due);
             } else {
                 self.lost_in_closed = self.lost_in_closed.saturating_add(entry.lost());
+                if state.owing.owed > 0 {
+                    self.dormant.extend(view.listed(*number).map(|payment| (purchase(&payment), *number)));
+                }
             }
             is_open
         });
+        for number in self.woken_by(view, &incomes) {
+            let Some(entry) = self.entries.get_mut(&number) else { continue };
+            entry.update(State { owing: observe(number, entry).state.owing, ..entry.state }, next);
+        }
         money.count_unlisted(view.unlisted_provisional());
         self.money = money.complete(view.balance().cents, self.lost_in_closed.saturating_add(unlisted_losses));
+    }
+
+    /// The dormant debts that these payments could make good.
+    fn woken_by(&self, view: &dyn View, incomes: &[u32]) -> BTreeSet<u32> {
+        let mut woken = BTreeSet::new();
+        if self.dormant.is_empty() {
+            return woken;
+        }
+        for payment in incomes.iter().filter_map(|number| view.listed(*number)) {
+            let purchase = purchase(&payment);
+            let alike = self.dormant.range((purchase, 0)..=(purchase, u32::MAX));
+            woken.extend(alike.rev().take(MOST_WOKEN).map(|(_, number)| number));
+            let named = payment.repays.and_then(|repays| view.number_of(&repays.send));
+            woken.extend(named.filter(|number| self.dormant.contains(&(purchase, *number))));
+        }
+        woken
     }
 
     /// The payments that come before a turn and a number, latest first, with their numbers.
@@ -257,6 +292,10 @@ impl History {
     pub fn version(&self) -> u64 {
         self.version
     }
+}
+
+fn purchase(payment: &Payment) -> Purchase {
+    payment.repays.map_or((payment.payer, payment.amount), |repays| (repays.send.account, repays.face))
 }
 
 impl Money {
