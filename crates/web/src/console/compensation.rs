@@ -118,8 +118,14 @@ pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Json(terms): Json<CompensationTerms>,
 ) -> Result<Json<CompensationPlan>, Problem> {
+    let has_approvals = !terms.approve.is_empty();
     let (terms, caps) = (terms.parse()?, caps(&console).await?);
+    let is_agency = console.require_agency().is_ok();
     let planned = console.handle.with(move |device| {
+        // After a lost disk, the node may not hold an approved send yet.
+        if is_agency && has_approvals {
+            device.agency_record()?;
+        }
         let lattice = device.lattice();
         plan(lattice, &caps, &terms).map(|plan| Json(CompensationPlan::of(plan, sure_reserve(lattice))))
     });
