@@ -46,4 +46,6 @@ In the test of a thief of the ledger's key who signs standings, he now calls his
 
 The deterministic simulation used to refuse any repayment of another account's send. It now allows an heir's, of an anchored send, up to what she has inherited.
 It also lets a light heir of a short send stay flagged, since no client there taps to pay.
+It does not expect a closing if faults have destroyed the `open` of the account or of its heir.
+Seed 10627, which has closings, fails with "has failed its check on no certified node's word". Its cause is not known.
 It closes only cheats and accomplices, so the closing of an honest host's key is tested only in `crates/device/tests` and `regressions/closing.py`.

@@ -30,3 +30,13 @@ The agency repays a closed account's own payees, and [debts](debts.md) carry the
 - Seven cases of `regressions/ledger.py`, and `retry_after_a_wipe_is_paid_again_by_the_agency`, close the cheat and run `kestrel compensate`. Their faults are the same.
 
 By hand, on real processes: 4dd88e3a paid a loss and a decision, and both of its exports passed this audit. After the upgrade, closing that cheat paid nothing.
+
+## A cascade on real processes
+`regressions/ledger.py KESTREL compensation_stops_in_a_cascade_of_ten_thousand` sends a bad 100.00 through two shops, in 5,000 payments each. **It does not finish in time,** so it
+is not in `cases.txt`. Its control, with five payments each, passes, and so does the cascade of 10,000 on a bare lattice. These figures are from a debug build on a loaded machine.
+
+| Cause, by `perf` | State |
+|---|---|
+| A wallet worked out all its debts again for each repayment. | Fixed. The first shop took over four minutes, and now takes under one. |
+| It did so again for each payment that it marked as saved. | Fixed. |
+| `Claims::next` asks for the payer's flag, and `Flags` remembers one only for the life of a view. | Open. The second shop had passed nothing on after 150 s. |
