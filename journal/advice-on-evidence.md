@@ -57,6 +57,26 @@ The stalled download stays an expected failure.
 | The limit in the owner's chain | It would outlast a drowned phone, and tell every cheat how much to take. It needs a new kind of block. |
 | A copy beside the key, and zero where there can be none | Chosen. A key file that is copied without `KEY.limit` still starts at 100.00. |
 
+## What it gained
+These are the honest sales in the two cut-off places that were not accepted, in `bench/travel.py`. Each seed was run once for each build.
+
+| Seeds | At 4dd88e3a | With the changes to light wallets | With the next change too |
+|---|---|---|---|
+| 1, 3 and 9, no fault | 24 of 263, all `outdated` | 0 of 263 | |
+| 7101 to 7105, fresh | | 12 of 489 | |
+| 8201 to 8205, fresh | | | 0 of 494 |
+| 2 and 6, with restores | 54 of 187, by the review | 41 of 187 | |
+| 4 and 10, with wipes | 87 of 193, by the review | 43 of 193 | |
+
+The first row suggested, wrongly, that the work was done. Seven of the next row's 12 were the kiosk's own advice: a traveller's receive from town waited in its lattice, which made her village money untraced.
+A full node that knows it is behind now ignores such a receive, as a light wallet does, and calls the payment unchecked.
+
+The other five were `outdated` in the hamlet, and are not cured. In four the payer had lately come from the village, so her money probably rested on leaves older than any there, but that was not traced.
+Over both sets of fresh seeds, they come to one sale in 200.
+
+With restores, 34 of the 41 were payers whose old disk withheld their balance until a newer leaf came. With wipes, 37 of the 43 were a wiped payer or payee who was waiting for the ledger. Neither is advice.
+Four were `outdated`, and the other nine were money from an account that had really forked. Those runs came before wallets repaid their lost sends.
+
 ## Tests that were replaced
 | Test | Was | Is | As strict, because |
 |---|---|---|---|

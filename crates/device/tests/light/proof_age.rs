@@ -108,3 +108,15 @@ fn visitors_root_does_not_outdate_a_cut_off_kiosks_own_payment() {
     let send = pay_stall(&mut mesh);
     assert_accepted_unchecked(&mut mesh, &send);
 }
+
+/// The stall cannot tell this from spent money.
+#[test]
+#[should_panic(expected = "honest money is risky")]
+fn honest_money_from_a_place_that_has_been_cut_off_for_longer_is_accepted() {
+    let mut mesh = Mesh::new("Lllll");
+    spend_in_town_two_days_later(&mut mesh, IN_TOWN);
+    visit(&mut mesh, STALL, LEDGER);
+    let send = pay_stall(&mut mesh);
+    mesh.wait(10);
+    assert_eq!(advice(&mut mesh, STALL, &send), Some(Advice::Accept), "honest money is risky");
+}
