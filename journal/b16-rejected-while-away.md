@@ -12,6 +12,7 @@ Most questions about an unknown id are about a payment that is on its way. So it
 **Cost.** A question about an unknown id costs a query, and its first 404 takes a round trip, of a second at most. That is repeated every two minutes while a client asks. The node learns the id.
 
 ## What remains
+Both of these were taken up [later](denials.md).
 - Her history lacks the payment until somebody asks for its id (`…is_listed_unasked`, expected to fail). Listing it unasked was not tried: leaves or reports would have to name such sends, which changes the protocol.
 - With no route she still answers 404 at once, since nothing tells that id from one that was never signed. So she does on a route that takes over a second, until the node's answer has come.
 

@@ -33,6 +33,9 @@ pub struct Statement {
     /// The repayments among the payments that her leaf lists, since a leaf does not say what a send is for.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub repayments: Vec<(BlockId, Repayment)>,
+    /// The latest final payments to her that have moved nothing, and that she has not claimed. No leaf lists those.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    pub rejected: Vec<BlockId>,
 }
 
 /// A branch that has lost.
@@ -46,7 +49,12 @@ pub struct LostBranch {
 
 impl Statement {
     /// An account's statement at a full node. The work is counted in the prover's steps.
-    pub(crate) fn of<S: BlockStore>(lattice: &Lattice<S>, prover: &FullProver<S>, account: Acct) -> Self {
+    pub(crate) fn of<S: BlockStore>(
+        lattice: &Lattice<S>,
+        prover: &FullProver<S>,
+        account: Acct,
+        rejected_incomes: impl Iterator<Item = Ref>,
+    ) -> Self {
         let debts = Debts::new(lattice);
         let mut liabilities = debts.liabilities(account);
         liabilities.retain(|debt| debt.kind != LiabilityKind::Lost);
@@ -67,6 +75,7 @@ impl Statement {
             lost_branches: lost_branches(lattice, account),
             liabilities,
             held_back: debts.held_back(account),
+            rejected: rejected_incomes.take(MOST_LISTED).map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().take(MOST_LISTED).map(|(send, owing)| (lattice.id(send), owing)).collect(),
             repayments: repayments.take(MOST_LISTED).map(|(send, repays)| (lattice.id(send), repays)).collect(),
         };

@@ -375,6 +375,10 @@ fn a_forgotten_payment_that_had_lost_is_still_lost() {
         mesh.publish();
         mesh.chain(&[LEDGER, GATEWAY, WALLET]);
         mesh.wait(120);
+        // The loser may be the newest entry, which stays until there is a later one.
+        (0..20).for_each(|_| _ = mesh.town.send(STRANGER, WALLET, 1));
+        mesh.publish();
+        mesh.wait(120);
         assert_eq!(mesh[WALLET].payment(&loser), None);
         assert_eq!(look_up(&mut mesh, 5, &loser), Lookup::Found(Judgement::DEAD));
     }
@@ -475,7 +479,6 @@ fn a_payment_that_was_rejected_while_she_was_away_is_found_and_listed_when_she_a
 }
 
 #[test]
-#[should_panic(expected = "her history lacks it")]
 fn a_payment_that_was_rejected_while_she_was_away_is_listed_unasked() {
     let (mut mesh, rejected) = rejected_while_away(Verdict::Unfunded);
     mesh.wait(300);
@@ -483,17 +486,12 @@ fn a_payment_that_was_rejected_while_she_was_away_is_listed_unasked() {
 }
 
 #[test]
-fn a_whole_history_holds_up_the_denial_of_an_unknown_payment_for_a_second_at_most() {
-    for is_silent in [false, true] {
-        let (mut mesh, rejected) = rejected_while_away(Verdict::Lost);
-        if is_silent {
-            mesh.meddle(|_, _, _| Vec::new());
-        }
-        let never_signed = BlockId { seq: 9, ..rejected };
-        mesh[WALLET].look_up_payment(&never_signed);
-        mesh.wait(1);
-        mesh.throughout(100, |mesh| mesh[WALLET].look_up_payment(&never_signed) == Lookup::Absent);
-    }
+fn a_whole_history_denies_an_unknown_payment_within_a_second_if_its_node_answers() {
+    let (mut mesh, rejected) = rejected_while_away(Verdict::Lost);
+    let never_signed = BlockId { seq: 9, ..rejected };
+    mesh[WALLET].look_up_payment(&never_signed);
+    mesh.wait(1);
+    mesh.throughout(100, |mesh| mesh[WALLET].look_up_payment(&never_signed) == Lookup::Absent);
 }
 
 /// A stall's client asks about a payment all the time, from before it has reached her. Her node is cut off.

@@ -12,6 +12,7 @@ mod congestion;
 mod cost;
 mod cut_off_stall;
 mod delivery;
+mod denials;
 mod earlier_finality;
 mod errands;
 mod final_payments;

@@ -1,6 +1,6 @@
 //! A full node's index of the payments that their payees may not have heard of.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
@@ -17,13 +17,16 @@ pub(super) struct Unclaimed {
     sends: BTreeSet<(Acct, Ref)>,
     /// Those that are final, and have moved money.
     settled: BTreeSet<(Acct, Ref)>,
+    /// Those that are final, and have moved nothing.
+    rejected: BTreeMap<Acct, BTreeSet<Ref>>,
     /// It reflects the blocks below this.
     pub indexed: u32,
 }
 
 impl Unclaimed {
     pub fn new(lattice: &Lattice<impl BlockStore>) -> Self {
-        let mut unclaimed = Self { sends: BTreeSet::new(), settled: BTreeSet::new(), indexed: lattice.len() };
+        let (sends, settled, rejected) = Default::default();
+        let mut unclaimed = Self { sends, settled, rejected, indexed: lattice.len() };
         lattice.unclaimed_sends().for_each(|send| unclaimed.add(lattice, send));
         unclaimed
     }
@@ -36,6 +39,9 @@ impl Unclaimed {
                 LocalBody::Receive { source: Some(send), .. } => {
                     self.sends.remove(&(fields.account, send));
                     self.settled.remove(&(fields.account, send));
+                    if let Some(rejected) = self.rejected.get_mut(&fields.account) {
+                        rejected.remove(&send);
+                    }
                 }
                 _ => {}
             }
@@ -49,6 +55,8 @@ impl Unclaimed {
             self.sends.insert((to, send));
         } else if lattice.is_claimable(send) {
             self.settled.insert((to, send));
+        } else if lattice.claim(send).is_none() {
+            self.rejected.entry(to).or_default().insert(send);
         }
     }
 
@@ -76,6 +84,11 @@ impl Unclaimed {
                 .extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
         }
         sends.into_iter().map(|send| lattice.id(send)).collect()
+    }
+
+    /// The final payments to an account that have moved nothing, and that it has not claimed. The latest come first.
+    pub fn rejected_to(&self, payee: Acct) -> impl ExactSizeIterator<Item = Ref> {
+        self.rejected.get(&payee).map(BTreeSet::iter).unwrap_or_default().rev().copied()
     }
 
     /// The first few of the final payments to an account that it has not claimed.

@@ -6,7 +6,10 @@
 //! does not list the send, the send has brought her nothing. So the wallet searches her chain, a page at a time from her
 //! leaf down. No verdict rests on a node's word, and no look-up is kept on disk.
 //!
-//! No leaf lists a payment that has brought her nothing, so even a whole history lacks one that was settled while she was away.
+//! No leaf lists a payment that has brought the owner nothing, so even a whole history lacks one that was settled while she
+//! was away. A certified node's statement names those, and the wallet looks them up unasked.
+//!
+//! While a certified node may be in reach, only an answer denies a payment, however long that takes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,9 +35,10 @@ const FULL_REPORT_BYTES: usize = 16 << 10;
 pub enum Lookup {
     /// How it stands.
     Found(Judgement),
-    /// The device has no such payment, and has forgotten none that it could be.
+    /// A certified node has no such payment. Or none is in reach, and the device has neither heard of nor forgotten any
+    /// that it could be.
     Absent,
-    /// A light wallet may have forgotten it, and is asking a full node.
+    /// A light wallet lacks it, and is asking a full node.
     Pending,
 }
 
@@ -45,13 +49,16 @@ pub(super) struct Lookups {
     next_page: Option<(BlockId, Retry)>,
     /// When a report last answered a query for any of them.
     answered_at: Duration,
+    /// No denial is older than the owner's leaf with this number.
+    denied_at_leaf: u64,
 }
 
 struct Sought {
     stage: Stage,
     retry: Retry,
-    began_at: Duration,
     wanted_at: Duration,
+    /// Whether a node has said that it holds the send.
+    is_held_by_node: bool,
     /// The send's, once a node has shown it.
     terms: Option<Terms>,
     /// Whether its answer has been read. Those make room first, or a client with many would lose each before its turn.
@@ -117,15 +124,14 @@ impl Lookups {
         let sought = self.sought.entry(send).or_insert(Sought {
             stage: first,
             retry: Retry::default(),
-            began_at: now,
             wanted_at: now,
+            is_held_by_node: false,
             terms: None,
             is_told: false,
         });
         sought.wanted_at = now;
         if matches!(sought.stage, Stage::Absent(at) if now > at + Timer::IdleQuery.period()) {
             sought.enter(first);
-            sought.began_at = now;
         }
         sought.is_told = sought.is_over();
         sought.stage
@@ -176,20 +182,57 @@ impl LightWallet {
         if self.payments.memory.lacking().is_some() {
             return Lookup::Pending;
         }
-        let is_whole = !self.payments.may_lack(self.held(), &send);
-        let cannot_ask = !self.reach.is_working && !self.lookups.sought.contains_key(&send);
-        if send.account == self.me || send.seq == 0 || is_whole && cannot_ask {
+        if send.seq == 0 {
             return Lookup::Absent;
         }
-        let is_new = |sought: &Sought| sought.retry.repeats == 0 && !clock.expired(Timer::FirstLookup, sought.began_at);
+        let is_whole = !self.payments.may_lack(self.held(), &send);
+        let is_cut_off = self.reach.claimed.is_none() && !self.reach.is_changing;
+        if is_cut_off && is_whole && !self.may_have_heard_of(&send) {
+            return Lookup::Absent;
+        }
+        // A denial is older than a leaf that has come since, and may be about a payment that this hides.
+        if self.leaf_hides_payments() && self.lookups.denied_at_leaf != self.own_leaf_number() {
+            self.lookups.denied_at_leaf = self.own_leaf_number();
+            self.forget_absent_payments();
+        }
         match self.lookups.want(clock, send, Stage::Send) {
             // Her leaf is about to list it.
             Stage::Final(judgement) if is_whole && judgement.moved > 0 => Lookup::Pending,
             Stage::Final(judgement) => Lookup::Found(judgement),
-            Stage::Absent(_) => Lookup::Absent,
-            // Most such questions are about a payment that is still on its way, and must not wait for a slow node.
-            Stage::Send if is_whole && !self.lookups.sought.get(&send).is_some_and(is_new) => Lookup::Absent,
+            Stage::Absent(_) if !self.watches.incoming.contains(&send) => Lookup::Absent,
             _ => Lookup::Pending,
+        }
+    }
+
+    /// Whether a node has named this send, or has told of payments that the wallet has yet to see and that it may be among.
+    fn may_have_heard_of(&self, send: &BlockId) -> bool {
+        if self.lookups.sought.get(send).is_some_and(|sought| sought.is_held_by_node) {
+            return true;
+        }
+        if send.account == self.me {
+            return self.debts.has_unread_branch();
+        }
+        self.leaf_hides_payments() || self.watches.incoming.contains(send)
+    }
+
+    /// Whether the owner's newest leaf shows only some of her unclaimed payments.
+    fn leaf_hides_payments(&self) -> bool {
+        self.held().leaves(&self.me).next().is_some_and(|proof| !proof.leaf.unclaimed.is_complete())
+    }
+
+    /// Looks up the rejected payments that a node has named, so that the history lists them. A payer can sign any number
+    /// of those for free, so each counts against that payer's budget.
+    pub(super) fn look_up_rejected(&mut self, clock: &Clock, sends: &[BlockId]) {
+        for send in sends {
+            let is_under_way = self.lookups.sought.get(send).is_some_and(|sought| sought.is_held_by_node);
+            if is_under_way || !self.payments.can_list(send) || self.wasted.left(clock.now(), &send.account) == 0 {
+                continue;
+            }
+            self.wasted.spend(clock.now(), send.account, kilobytes(FULL_REPORT_BYTES));
+            self.lookups.want(clock, *send, Stage::Send);
+            if let Some(sought) = self.lookups.sought.get_mut(send) {
+                sought.is_held_by_node = true;
+            }
         }
     }
 
@@ -206,9 +249,10 @@ impl LightWallet {
         (confirmation, destination): (&Confirmation, Destination),
         evidence: &mut Evidence,
     ) {
-        // A node that is behind this wallet may lack a payment that she has seen settled.
+        // A node that is behind this wallet may lack a settled payment that the history has lost.
         let newest = self.root.map_or(0, |it| it.number).max(self.own_head.certified_root);
         let is_level = destination == Destination::Ledger || confirmation.root >= newest;
+        let hides_payments = self.leaf_hides_payments();
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
         // The wants of watched blocks come first, and may have filled the report.
         let first = asked.wants.len() - asked.looked_up.len();
@@ -222,6 +266,9 @@ impl LightWallet {
                 continue;
             }
             let Some(standing) = confirmation.blocks.iter().find(|standing| standing.id == *send) else { continue };
+            sought.is_held_by_node |= standing.judgement.is_some();
+            let is_unknown_here = !sought.is_held_by_node && !self.payments.may_lack(&self.holdings.held, send);
+            let can_deny = destination.is_trusted() && (is_level || is_unknown_here && !hides_payments);
             let run = take_run(self.holdings.held.network(), evidence, send);
             let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {
@@ -231,7 +278,7 @@ impl LightWallet {
                     sought.enter(Stage::Leaves(amount));
                 }
                 Some(_) => sought.enter(Stage::Absent(clock.now())),
-                None if standing.judgement.is_none() && destination.is_trusted() && is_level => {
+                None if standing.judgement.is_none() && can_deny => {
                     sought.enter(Stage::Absent(clock.now()));
                 }
                 None => {}

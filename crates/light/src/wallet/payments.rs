@@ -353,11 +353,13 @@ impl Payments {
 
     /// Whether a send with no listed entry may be a payment to the owner that a limit or a lost disk has kept out.
     pub fn may_lack(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        !self.can_list(send) || !self.memory.would_remember(held, send)
+    }
+
+    /// Whether this history has never had an entry of a send, and has room for one.
+    pub fn can_list(&self, send: &BlockId) -> bool {
         let has_forgotten = self.entries.len() < self.next_number as usize;
-        has_forgotten
-            || self.entries.contains_key(send)
-            || !self.memory.would_remember(held, send)
-            || !self.has_room_to_list(send)
+        !has_forgotten && !self.entries.contains_key(send) && self.has_room_to_list(send)
     }
 
     /// The amount of an open payment that she cannot tell from an old one, if its payer has signed too much since for the
@@ -384,7 +386,7 @@ impl Payments {
         Some(Record::Entry(send, entry))
     }
 
-    /// Lists a final payment that has brought the owner nothing, if she is sure to have had no entry of it before.
+    /// Lists a final payment that has brought the owner nothing, unless this history may have listed it before.
     pub fn list_rejected(
         &mut self,
         held: &PartialLattice,
@@ -392,10 +394,12 @@ impl Payments {
         terms: Terms,
         judgement: Judgement,
     ) -> Option<Record> {
-        if judgement.moved > 0 || self.may_lack(held, &send) {
+        if judgement.moved > 0 || !self.can_list(&send) {
             return None;
         }
-        let new = self.new_entry(self.memory.read_to.seq);
+        // A lost disk may have shown it long ago, and then it must not look new.
+        let turn = if self.memory.would_remember(held, &send) { self.memory.read_to.seq } else { 0 };
+        let new = self.new_entry(turn);
         let entry = Entry { terms: Some(terms), judgement, closed_at: Some(held.last_root()), ..new };
         self.store(send, entry);
         Some(Record::Entry(send, entry))

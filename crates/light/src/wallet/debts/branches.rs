@@ -40,6 +40,11 @@ impl BranchReader {
 }
 
 impl KnownDebts {
+    /// Whether a statement has named a losing branch whose sends are not in the history yet.
+    pub fn has_unread_branch(&self) -> bool {
+        !self.reader.unread.is_empty()
+    }
+
     /// What the next query asks for.
     pub fn next_want(&self, held: &PartialLattice, payments: &Payments, page_blocks: u16) -> Option<Want> {
         let branch = self.reader.unread.front()?;

@@ -1,0 +1,125 @@
+//! A wallet denies a payment only on evidence, and never because an answer is slow.
+
+use std::time::Duration;
+
+use kestrel_device::Lookup;
+use kestrel_lattice::{BlockId, Body};
+use kestrel_proof::Judgement;
+use kestrel_sync::Config;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const WALLET: usize = 2;
+/// This account has no device.
+const STRANGER: usize = 3;
+
+/// Whether a client would get 404.
+fn denies(mesh: &mut Mesh, send: &BlockId) -> bool {
+    mesh[WALLET].look_up_payment(send) == Lookup::Absent && mesh[WALLET].has_compared()
+}
+
+fn join_by_slow_road(mesh: &mut Mesh) {
+    mesh.delay(GATEWAY, WALLET, Duration::from_millis(1500));
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+}
+
+fn lost_send(mesh: &mut Mesh, payer: usize, payee: usize) -> BlockId {
+    let loser = mesh.town.send(payer, payee, 7);
+    mesh.town.fork(payer, &loser, true);
+    loser
+}
+
+#[test]
+fn a_payee_denies_none_of_the_payments_that_her_leaf_hides_even_once_she_is_cut_off() {
+    let mut mesh = Mesh::new("LGl");
+    let sends = Vec::from_iter((0..600).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    mesh.publish();
+    mesh.wait(5);
+    join_by_slow_road(&mut mesh);
+    mesh.within(60, |mesh| mesh.balance(WALLET) > BALANCE);
+    let hidden = Vec::from_iter(sends.into_iter().filter(|send| mesh[WALLET].payment(send).is_none()));
+    mesh.throughout(2, |mesh| !denies(mesh, hidden.last().unwrap()));
+
+    mesh.cut_off(WALLET);
+    mesh.wait(120);
+    assert!(hidden.iter().any(|send| mesh[WALLET].payment(send).is_none()));
+    assert!(!hidden.iter().any(|send| denies(&mut mesh, send)));
+}
+
+#[test]
+fn silence_on_the_route_is_no_denial() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(10);
+    mesh.meddle(|_, to, message| if to == WALLET { Vec::new() } else { vec![message] });
+    let send = mesh.town.send(STRANGER, WALLET, 7);
+    let never_signed = BlockId { seq: 9, ..send };
+    mesh.publish();
+    mesh.throughout(100, |mesh| !denies(mesh, &send) && !denies(mesh, &never_signed));
+
+    mesh.stop_meddling();
+    mesh.within(130, |mesh| mesh.is_final(WALLET, &send) && denies(mesh, &never_signed));
+}
+
+#[test]
+fn a_wallet_that_is_cut_off_denies_what_it_has_never_heard_of() {
+    let mut mesh = Mesh::new("LGl");
+    join_by_slow_road(&mut mesh);
+    mesh.wait(10);
+    let never_signed = BlockId { seq: 9, ..mesh.town.heads[STRANGER] };
+    assert!(!denies(&mut mesh, &never_signed));
+    mesh.cut_off(WALLET);
+    mesh.within(15, |mesh| denies(mesh, &never_signed));
+}
+
+#[test]
+fn a_restored_wallet_lists_rejected_payments_both_ways_and_never_denies_them() {
+    for (later_blocks, asks) in [(0, false), (200, false), (200, true)] {
+        let mut mesh = Mesh::new("LGl");
+        let rejected = [lost_send(&mut mesh, WALLET, STRANGER), lost_send(&mut mesh, STRANGER, WALLET)];
+        for _ in 0..later_blocks {
+            mesh.town.send(WALLET, GATEWAY, 1);
+        }
+        mesh.publish();
+        mesh.wait(5);
+        mesh.lose_disk(WALLET);
+        join_by_slow_road(&mut mesh);
+        mesh.within(120, |mesh| {
+            assert!(!asks || !rejected.iter().any(|send| denies(mesh, send)));
+            rejected.iter().all(|send| mesh[WALLET].payment(send) == Some(Judgement::DEAD))
+        });
+        let never_signed = BlockId { hash: rejected[1].hash, ..rejected[0] };
+        mesh.within(30, |mesh| denies(mesh, &never_signed));
+    }
+}
+
+#[test]
+fn a_payment_that_is_dead_on_arrival_is_listed_though_it_was_denied_before() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(10);
+    let loser = lost_send(&mut mesh, STRANGER, WALLET);
+    mesh.within(1, |mesh| denies(mesh, &loser));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.within(10, |mesh| mesh[WALLET].payment(&loser) == Some(Judgement::DEAD));
+}
+
+#[test]
+#[should_panic(expected = "her history lacks it")]
+fn a_history_that_has_overflowed_lists_a_payment_that_was_rejected_while_she_was_away() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    let loser = lost_send(&mut mesh, STRANGER, WALLET);
+    let sends = Vec::from_iter((0..20).map(|_| mesh.town.send(GATEWAY, WALLET, 1)));
+    for send in sends {
+        mesh.town.sign(WALLET, Body::Receive { source: send });
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.wait(120);
+    mesh.within(5, |mesh| mesh[WALLET].look_up_payment(&loser) == Lookup::Found(Judgement::DEAD));
+    assert!(mesh[WALLET].payment(&loser).is_some(), "her history lacks it");
+}

@@ -1,0 +1,33 @@
+# A wallet denies a payment only on evidence
+
+**The problem.** A review at 4dd88e3a found three wrong 404s on real processes, with nobody cheating.
+
+| How it showed | Cause |
+|---|---|
+| N6: back after three days with 300 payments, a payee got 404 for one or two final ones in ten. | A look-up became "absent" after one second. The wallet also took its history to be whole, though its own leaf showed only some of her payments. |
+| N5: a restored phone got 404 for its owner's rejected payments. | An id of the owner's account was denied without asking anybody. Reading her chain finds only the winners. |
+| B16: a payment that was rejected while she was away was not listed. | No leaf lists a send that has moved nothing. |
+
+## The decision
+- The one-second timer is deleted. While a route to a certified node is claimed, or has only just gone, only that node's answer denies a payment. That includes the owner's own sends.
+- With no route, the wallet answers 503 if it has any sign of the payment: a node has named it, her leaf hides some payments, or a losing branch is unread.
+- A denial is remembered for two minutes, as before. A new statement ends that, and so does a new leaf that hides payments.
+- The statement names her latest 32 rejected payments. Each costs its payer 16 KB of his daily budget for wasted proofs, since he can sign them for free.
+
+| Option (reasoned, and not built) | Why not |
+|---|---|
+| A longer timer | Some road is always slower. |
+| 503 for every unknown id while cut off | A hamlet is cut off for weeks, and a client there could never tell "not arrived" from "ask again". A full node that is cut off answers 404 too. |
+| Naming rejected payments in each report's `incoming` | About 70 bytes for each, in every answer, for ever. A statement has a digest, and is sent only when it differs. |
+| A fourth list in the leaf | It changes the state tree, and nothing would ever take an item off the list. |
+
+**Tests.** `device/tests/light/denials.rs`, and both cases of `regressions/denied.py`. The losing branches of [debts](debts.md) put N5's payments back in the history, and this change covers the time until then. The two were not measured apart.
+
+Two tests in `history.rs` changed. `a_whole_history_holds_up_the_denial…` demanded a 404 after one second of silence, which is N6 itself. Its other half stays, and `silence_on_the_route_is_no_denial` replaces that one.
+`a_forgotten_payment_that_had_lost…` had never listed its payment at all. The wallet now does, so the test pays her 20 more times until it is forgotten.
+
+**Cost.** Beside a neighbour who claims a route and answers nothing, an unknown id gets 503 after 2 s, where it got 404 after 1 s. A full node indexes the rejected sends that nobody has claimed.
+
+## What remains
+- A history that has overflowed forgets rejected payments first, and cannot tell whether it has listed one before. It answers for the id, and does not list it.
+- Beyond the latest 32, a rejected payment is listed only when somebody asks for its id.
