@@ -28,6 +28,20 @@ Two tests in `history.rs` changed. `a_whole_history_holds_up_the_denial…` dema
 
 **Cost.** Beside a neighbour who claims a route and answers nothing, an unknown id gets 503 after 2 s, where it got 404 after 1 s. A full node indexes the rejected sends that nobody has claimed.
 
+## An old disk and a new ledger key
+**How it showed.** In seed 880206 of `bench/history.py`, two applied payments were `waiting` again (P24). That record was not kept. One more run of the seed with the old binary replaced no key and showed nothing, since a seed does not fix the timing.
+
+**The search.** Of 320 random stories on virtual time, with old disks, a walker and a key that voids no checkpoint, one failed.
+24 directed cases that stayed in the village all passed, which was a wrong guess: there the wait for first verdicts hides the payment. Taking the phone to a gateway afterwards ends that wait, and failed in four cases of four.
+This is the same symptom after the same faults. Nothing proves that it is the same path.
+
+**Cause.** A wallet keeps the replaced key's leaves that it holds, and takes no more of them. So a proof that an old disk has lost cannot come back. The payment was listed afresh, as an ordinary `waiting` one.
+
+**Fix.** Once the key has been replaced, a payment that is first listed as `waiting` counts as one whose proof is void if the owner's send or claim of it has come back, its payer has no leaf of the new key, or it came with leaves of the old one.
+Those were already withheld until they are decided. A first version looked at the owner's leaf in place of the first two conditions, and failed when she met a gateway before going home.
+The cost is that a truly new payment which waits in those circumstances gets 503 too, and is named under `undecided`. The tests are in `old_disk_new_key.rs`.
+
 ## What remains
 - A history that has overflowed forgets rejected payments first, and cannot tell whether it has listed one before. It answers for the id, and does not list it.
 - Beyond the latest 32, a rejected payment is listed only when somebody asks for its id.
+- With no new key, a returned send whose source no node in reach holds may still be shown as `waiting`. The random stories did not show that, and no directed case was tried.

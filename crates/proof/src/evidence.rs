@@ -68,6 +68,7 @@ pub struct Verified {
     pub(crate) roots: Vec<StateRoot>,
     pub(crate) bases: Vec<Base>,
     pub(crate) runs: Vec<VerifiedRun>,
+    had_replaced_leaves: bool,
 }
 
 /// The keys that a reader holds, and those that the evidence brings.
@@ -184,6 +185,7 @@ impl Evidence {
         let Self { mut roots, mut bases, mut runs } = self;
         // An honest sender may still hold leaves of a ledger key that has been replaced. They prove nothing here.
         let is_old = |number| reader.network().is_before_handover(number);
+        let had_replaced_leaves = roots.iter().any(|root| is_old(root.number));
         roots.retain(|root| !is_old(root.number));
         bases.retain(|base| !matches!(base, Base::Leaf(_, proof) if is_old(proof.number)));
         verify_bases(reader.network(), &roots, &bases)?;
@@ -202,7 +204,7 @@ impl Evidence {
                 Err(BadRun::Length | BadRun::Signature | BadRun::Inadmissible(_)) => return Err(Forged::Run),
             }
         }
-        Ok(Verified { roots, bases, runs: verified })
+        Ok(Verified { roots, bases, runs: verified, had_replaced_leaves })
     }
 
     /// Whether it has a run that ends at this block, under the signature of the block's owner, whose key is `key`.
@@ -219,7 +221,7 @@ impl Evidence {
     /// Takes evidence from this device's own disk or wallet as checked.
     pub fn trusted(self, network: &Network) -> Verified {
         let runs = self.runs.into_iter().filter_map(|run| run.trusted(network)).collect();
-        Verified { roots: self.roots, bases: self.bases, runs }
+        Verified { roots: self.roots, bases: self.bases, runs, had_replaced_leaves: false }
     }
 
     /// Cuts it into pieces that can be read back. They must be joined again with [`Evidence::append`] before any use.
@@ -244,6 +246,11 @@ impl Evidence {
 }
 
 impl Verified {
+    /// Whether it came with leaves of a replaced ledger key. Those are left out, so it may prove less than it did to its sender.
+    pub fn had_replaced_leaves(&self) -> bool {
+        self.had_replaced_leaves
+    }
+
     /// Its state roots.
     pub fn roots(&self) -> &[StateRoot] {
         &self.roots

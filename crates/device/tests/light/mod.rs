@@ -31,6 +31,7 @@ mod mixed_faults;
 mod newer_money;
 mod no_cure;
 mod offers;
+mod old_disk_new_key;
 mod old_payments;
 mod one_gateway;
 mod pauses;

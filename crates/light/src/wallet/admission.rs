@@ -134,7 +134,9 @@ impl LightWallet {
             self.note_conflicts(*account);
         }
         self.payments.invalidate_changed(&self.holdings.held, &changes);
+        let first_new = self.payments.next_number();
         self.review(clock, false);
+        self.note_replaced_proofs(verified, first_new);
         if changes.revised.contains(&self.me) {
             self.review_hidden_claims(clock);
             self.ask_about_covered_payments();

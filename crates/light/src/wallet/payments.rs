@@ -63,7 +63,7 @@ pub(super) struct Payments {
     pub unseen: BTreeSet<BlockId>,
     /// Those that were final until a new ledger key reopened them, and are not final again yet.
     pub reopened: BTreeSet<BlockId>,
-    /// Those that were decided and not anchored until a new ledger key voided their proofs, and that are `waiting` since.
+    /// Those that may have been decided, and not anchored, until a new ledger key voided their proofs, and that are `waiting` since.
     pub voided_proofs: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
