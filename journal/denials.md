@@ -25,6 +25,7 @@
 
 Two tests in `history.rs` changed. `a_whole_history_holds_up_the_denial…` demanded a 404 after one second of silence, which is N6 itself. Its other half stays, and `silence_on_the_route_is_no_denial` replaces that one.
 `a_forgotten_payment_that_had_lost…` had never listed its payment at all. The wallet now does, so the test pays her 20 more times until it is forgotten.
+`liar_no_forged_or_circular_proof_is_believed` asks beside a silent false route, so it now also takes `looking-up`, which only a payment that is not listed gets.
 
 **Cost.** Beside a neighbour who claims a route and answers nothing, an unknown id gets 503 after 2 s, where it got 404 after 1 s. A full node indexes the rejected sends that nobody has claimed.
 

@@ -129,7 +129,9 @@ fn liar_no_forged_or_circular_proof_is_believed() {
         let mut wire = liar.wire(&stall);
         wire.claim_to_be_the_ledger();
         wire.keep(id, evidence);
-        assert_eq!(stall.get(&format!("payments/{id}")).0, 404, "lie {lie}");
+        // The stall asks about a payment that she lacks, and the liar's route may swallow that question.
+        let (status, answer) = stall.get(&format!("payments/{id}"));
+        assert!(status == 404 || status == 503 && answer["code"] == "looking-up", "lie {lie}: {status} {answer}");
     }
 
     // Two keys pass one sum back and forth, each claiming it before it is sent. Hashes leave one end of that open.
