@@ -28,12 +28,11 @@ def drowned_travellers_saved_payment_is_taken_from_the_stall(binary, trigger):
         mesh.heal()
         end = s.see_final(first)
         settled(s, t)
-        rows = [(row["address"], row["cents"]) for row in poll(mesh.losses, bool, 20)]
+        poll(t.money, lambda money: money.get("balance") == GRANT + 2000, 20)
         return end["moved"] == 3000, (
             f"the stall was told {told(entry)}, and ends with {end['verdict']}, {end['moved']} of 3000; "
             f"the payer was shown {shown['final']} "
-            f"as final, and ends with {t.money()['balance']} where {GRANT + 2000} is right; "
-            f"losses.csv has the agency pay {rows}"
+            f"as final, and ends with {t.money()['balance']} where {GRANT + 2000} is right"
         )
 
 
