@@ -73,8 +73,7 @@ impl Catalogue {
         self.add(name, now);
         let position = self.position(name).expect("it has just been added");
         let entry = &mut self.entries[position];
-        // A script that creates its programme on every run must not undo the word that it is an old one.
-        entry.began_after_upgrade = Some(began_after_upgrade && entry.began_after_upgrade != Some(false));
+        entry.began_after_upgrade = Some(began_after_upgrade);
         &entry.name
     }
 

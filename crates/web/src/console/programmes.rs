@@ -111,7 +111,9 @@ pub(super) async fn create(
         is_new => is_new?,
     };
     let mut catalogue = file.catalogue.clone();
-    let name = catalogue.create(&name, !programme.began_before_upgrade, super::now()).to_owned();
+    // A programme that exists may be an old one that somebody has gone on paying, so creating it again ends no hold.
+    let began_after_upgrade = !programme.began_before_upgrade && (new || catalogue.began_after_upgrade(&name));
+    let name = catalogue.create(&name, began_after_upgrade, super::now()).to_owned();
     file.save(catalogue).await?;
     Ok(Json(CreatedProgramme { name, new }))
 }
