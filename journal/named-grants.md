@@ -57,7 +57,8 @@ and was not looked into. The bytes on a link were not measured.
 
 ## What remains
 - A person who creates an old programme as new, and has also changed its references, pays it again.
-- If two branches paid one account from files that list different households for it, the account gets the larger number of grants, but perhaps one household's amount twice.
+- If two branches paid one account from files that list different households for it, the account gets the larger number of grants. Their amounts are right if one file has all the other's rows.
+- A row for an heir is held back only once the agency's node has the anchored `close`.
 - Compensation, and grants for a send, are not named yet, and still have doubtful rows.
 
 ## Tests that changed

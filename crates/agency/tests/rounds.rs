@@ -46,7 +46,8 @@ impl Agency {
         let mut file = GrantFile::read(&self.town.fixture.network, programme, text.as_bytes()).unwrap();
         file.grants.sort_by_key(|grant| grant.to);
         let (programme, confirmed) = (Name::new(Kind::Programme, programme), confirmed.parse().unwrap());
-        let round = Round { programme, confirmed, unnamed_from: Some(self.first_seq), minute: 0 };
+        let payees = file.grants.iter().map(|grant| (grant.to, grant.line)).collect();
+        let round = Round { programme, confirmed, payees, unnamed_from: Some(self.first_seq), minute: 0 };
         let record = self.record();
         let mut outcomes =
             Vec::from_iter(file.grants.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows)));
@@ -70,6 +71,11 @@ impl Agency {
         let (run, orders) = self.check("May", rows, confirmed);
         orders.iter().for_each(|order| self.sign_named(order));
         run
+    }
+
+    fn close(&mut self, account: usize, heir: usize) {
+        self.town.anchor();
+        self.town.close(account, heir);
     }
 
     fn sign_named(&mut self, named: &NamedOrder) {
@@ -244,4 +250,56 @@ fn a_loser_without_the_agencys_signature_is_not_signed_again() {
     agency.town.lattice.insert(&agency.town.fixture.network.id(&forged), &forged, None);
     agency.town.lattice.update();
     assert_eq!(agency.repeat_lost(), []);
+}
+
+#[test]
+fn a_row_for_the_heir_of_a_paid_account_is_held_back_until_it_is_confirmed() {
+    let (mut agency, held) = (Agency::new(), Fault::PaidOtherAccount(50));
+    agency.pay("{1},50,a", "");
+    agency.close(1, 2);
+    assert_eq!(agency.pay("{1},50,a {2},50,a", ""), run(&[], &[2], &[(3, held)]));
+    agency.close(2, 3);
+    assert_eq!(agency.pay("{2},50,a {3},50,a", ""), run(&[], &[], &[(2, held), (3, held)]));
+    assert_eq!(agency.check("June", "{3},50,a", "").0, run(&[2], &[], &[]));
+    assert_eq!(agency.pay("{3},50,b", "2"), run(&[2], &[], &[]));
+    assert_eq!(agency.pay("{3},50,b", "2"), run(&[], &[2], &[]));
+}
+
+#[test]
+fn a_file_with_a_closed_account_and_its_heir_pays_only_the_heir() {
+    let (mut agency, file) = (Agency::new(), "{1},50,a {2},50,a");
+    agency.close(1, 2);
+    assert_eq!(agency.check("May", "{1},50,a", "").0, run(&[2], &[], &[]));
+    assert_eq!(agency.pay(file, ""), run(&[3], &[], &[(2, Fault::HeirListed(3))]));
+    assert_eq!(agency.pay(file, ""), run(&[], &[3], &[(2, Fault::PaidOtherAccount(50))]));
+}
+
+#[test]
+fn the_heir_of_an_account_that_an_earlier_version_paid_is_held_back() {
+    let mut agency = Agency::new();
+    agency.pay_unnamed("May", 1, 50, "a");
+    agency.close(1, 2);
+    assert_eq!(agency.pay("{2},50,a", ""), run(&[], &[], &[(2, Fault::PaidBeforeUpgrade)]));
+}
+
+#[test]
+fn branches_that_number_an_accounts_rows_differently_pay_each_row_once() {
+    for (winners, missing) in [("{1},100,b", &[30, 100][..]), ("{1},30,c", &[100, 100]), ("{1},100,a {1},100,b", &[30])]
+    {
+        let (mut agency, file) = (Agency::new(), "{1},30,c {1},100,a {1},100,b");
+        let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", file, ""));
+        agency.pay(winners, "");
+        agency.lose_disk();
+        agency.sign_losers(fork, &losers);
+        let due = Vec::from_iter(agency.check("May", file, "").1.iter().map(|due| due.order.amount.cents()));
+        assert!(due.is_empty() || due == missing, "{due:?}");
+
+        let mut repeated = agency.repeat_lost();
+        repeated.sort();
+        assert_eq!(repeated, missing);
+        assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
+        agency.lose_disk();
+        assert_eq!(agency.repeat_lost(), []);
+        assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
+    }
 }

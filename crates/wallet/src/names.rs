@@ -4,6 +4,7 @@
 //! Peers give the chain back after a lost disk, so nothing else is needed to pay everything once. If the agency forks,
 //! as it may after a restore, it signs the payments of the losing branch again under the same rule.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Purpose, Ref, Verdict};
@@ -73,6 +74,8 @@ pub struct NameIndex {
     losers: u32,
     /// The named losers that may have to be signed again, mints first.
     lost: VecDeque<Ref>,
+    /// What those and the ones already signed again were to pay, by series and payee, and then by ordinal.
+    lost_amounts: BTreeMap<(Series, Acct), BTreeMap<u32, Amount>>,
 }
 
 #[derive(Default)]
@@ -131,7 +134,15 @@ impl NameIndex {
         self.head = winners.last().map(|at| lattice.id(at));
         if self.losers != lattice.losers_of(agency) {
             self.losers = lattice.losers_of(agency);
-            self.lost = self.find_lost(lattice, agency);
+            let mut lost = self.find_lost(lattice, agency);
+            self.lost = lost.iter().map(|payment| payment.at).collect();
+            // Of two losers with one name, the one from the fuller file counts.
+            lost.sort_by_key(|payment| Reverse(payment.name.map(|name| name.approved)));
+            self.lost_amounts.clear();
+            for AgencyPayment { to, amount, name, .. } in lost {
+                let Some(name) = name else { continue };
+                self.lost_amounts.entry((name.series, to)).or_default().entry(name.ordinal).or_insert(amount);
+            }
         }
     }
 
@@ -141,12 +152,29 @@ impl NameIndex {
             if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = AgencyPayment::at(lattice, at)
                 && self.find(to, &name).is_none()
             {
+                let unpaid = self.unpaid_amounts(lattice, name.series, to);
+                let amount = unpaid.first().copied().filter(|_| !unpaid.contains(&amount)).unwrap_or(amount);
                 let (to, minute) = (lattice.address(to), minute.unwrap_or(0));
                 return Some(NamedOrder { name, order: Order { request: repeat_key(&name, &to), to, amount, minute } });
             }
             self.lost.pop_front();
         }
         None
+    }
+
+    /// The amounts of a payee's lost payments, less those of the winners that have taken over their names. Two branches may
+    /// number the same rows differently, so the ordinals say only how many payments are missing, and this says which.
+    fn unpaid_amounts(&self, lattice: &Lattice<impl BlockStore>, series: Series, to: Acct) -> Vec<Amount> {
+        let Some(lost) = self.lost_amounts.get(&(series, to)) else { return Vec::new() };
+        let mut missing = BTreeMap::<Amount, i64>::new();
+        for (ordinal, amount) in lost {
+            *missing.entry(*amount).or_default() += 1;
+            let winner = self.series.get(&series).and_then(|index| index.payments.get(&(to, *ordinal)));
+            if let Some(winner) = winner.and_then(|at| AgencyPayment::at(lattice, *at)) {
+                *missing.entry(winner.amount).or_default() -= 1;
+            }
+        }
+        missing.into_iter().filter(|(_, count)| *count > 0).map(|(amount, _)| amount).collect()
     }
 
     fn add(&mut self, payment: AgencyPayment) {
@@ -174,7 +202,7 @@ impl NameIndex {
         self.unnamed.range((to, Ref(0))..=(to, Ref(u32::MAX))).map(|(_, at)| *at)
     }
 
-    fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> VecDeque<Ref> {
+    fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> Vec<AgencyPayment> {
         let parent = |at: Ref| lattice.prev(at, &lattice.record(at));
         // A loser that only a checkpoint vouches for may be the work of a stolen ledger key.
         let mut signed = BTreeSet::new();
@@ -199,7 +227,7 @@ impl NameIndex {
             }
         }
         lost.sort_by_key(|payment| payment.to != agency);
-        lost.into_iter().map(|payment| payment.at).collect()
+        lost
     }
 }
 

@@ -43,6 +43,15 @@ pub enum Fault {
     /// Its payee has had a payment whose block names no programme.
     #[error("held back, since an earlier version paid that account, and left no record of the programme")]
     PaidBeforeUpgrade,
+    /// The programme has paid so many cents to its payee's heirs, or to the closed accounts whose heir its payee is.
+    #[error(
+        "held back, since this programme has already paid {}.{:02} to an account that was closed to this one, or to this one's heir",
+        .0 / 100, .0 % 100
+    )]
+    PaidOtherAccount(u64),
+    /// Its payee is closed, and that line is for the heir.
+    #[error("held back, since that account is closed, and line {0} is for its heir")]
+    HeirListed(u64),
     /// That earlier line has the same payee and reference.
     #[error("a duplicate of line {0}")]
     Duplicate(u64),
@@ -92,6 +101,8 @@ impl Fault {
             Self::OwnAddress => "own-address",
             Self::PaidBefore(_) => "paid-before",
             Self::PaidBeforeUpgrade => "paid-before-upgrade",
+            Self::PaidOtherAccount(_) => "paid-other-account",
+            Self::HeirListed(_) => "heir-listed",
             Self::Duplicate(_) => "duplicate",
             Self::UnknownPayee => "unknown-payee",
             Self::VoidVoucher => "void-voucher",

@@ -3,12 +3,14 @@
 //! An account's rows are judged together. Each is first matched with a payment that the programme has made to the account.
 //! If the programme has made any, a row that matches none is held back, whatever its reference: it may be a second
 //! household on the same phone, or the same household after a spreadsheet has turned `00101` into `101`.
+//! A closed account and its heir share their money, so a payment to either holds back a row for the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use kestrel_lattice::{Amount, BlockStore};
+use kestrel_lattice::debts::Debts;
+use kestrel_lattice::{Address, Amount, BlockStore, Lattice};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 
@@ -24,6 +26,8 @@ pub struct Round {
     pub programme: Name,
     /// The rows that a person wants paid even if they would be held back.
     pub confirmed: ConfirmedLines,
+    /// Every account in the file, with one of its lines.
+    pub payees: BTreeMap<Address, u64>,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
     /// This device's clock.
@@ -119,13 +123,48 @@ impl Round {
             paid.extend(self.programme.keys(&to, "").all().find_map(|key| record.signed_for(key)));
         }
         if !paid.is_empty() {
-            let cents = paid.iter().map(|payment| payment.amount.cents());
-            return Some(Fault::PaidBefore(cents.fold(0, u64::saturating_add)));
+            return Some(Fault::PaidBefore(total_cents(&paid)));
         }
-        match (last_unnamed, self.unnamed_from) {
+
+        let Succession { heirs, others } = Succession::of(record.lattice, &to);
+        paid.extend(others.iter().flat_map(|other| record.payments(&self.programme.series(), other).into_values()));
+        if !paid.is_empty() {
+            return Some(Fault::PaidOtherAccount(total_cents(&paid)));
+        }
+        let unnamed = others.iter().flat_map(|other| record.unnamed_payments(other)).map(|payment| payment.seq);
+        match (unnamed.chain(last_unnamed).max(), self.unnamed_from) {
             (Some(last), Some(first)) if last >= first => Some(Fault::PaidBeforeUpgrade),
-            _ => None,
+            _ => heirs.iter().find_map(|heir| self.payees.get(heir)).map(|line| Fault::HeirListed(*line)),
         }
+    }
+}
+
+fn total_cents(payments: &[AgencyPayment]) -> u64 {
+    payments.iter().map(|payment| payment.amount.cents()).fold(0, u64::saturating_add)
+}
+
+/// The accounts that closings have joined to a payee.
+#[derive(Default)]
+struct Succession {
+    /// Its heir, that one's heir, and so on.
+    heirs: Vec<Address>,
+    /// Every other account whose money ends where the payee's does.
+    others: Vec<Address>,
+}
+
+impl Succession {
+    fn of(lattice: &Lattice<impl BlockStore>, payee: &Address) -> Self {
+        let Some(payee) = lattice.account(payee) else { return Self::default() };
+        let debts = Debts::new(lattice);
+        let heirs = debts.heirs(payee);
+        let last_heir = heirs.last().copied().unwrap_or(payee);
+        // Accounts that are closed to the agency have nothing to do with each other.
+        if last_heir != payee && lattice.address(last_heir) == lattice.network().agency_address() {
+            return Self::default();
+        }
+        let others = debts.predecessors(last_heir).into_iter().chain([last_heir]).filter(|other| *other != payee);
+        let address = |account| lattice.address(account);
+        Self { heirs: heirs.into_iter().map(address).collect(), others: others.map(address).collect() }
     }
 }
 
@@ -143,11 +182,16 @@ struct Matching<'a> {
 
 impl<'a> Matching<'a> {
     fn by_reference(&mut self, record: &AgencyRecord<impl BlockStore>, series: Series, rows: &'a [Grant]) {
+        let mut displaced = Vec::new();
         for row in rows {
             let signed = row.keys.all().find_map(|key| record.signed_for(key));
             let payment = match signed {
                 // If that block has lost, another has taken over its name.
-                Some(AgencyPayment { name: Some(name), .. }) if name.series == series => {
+                Some(AgencyPayment { name: Some(name), amount, .. }) if name.series == series => {
+                    if self.unmatched.get(&name.ordinal).is_none_or(|winner| winner.amount != amount) {
+                        displaced.push((row, name.ordinal, amount));
+                        continue;
+                    }
                     self.unmatched.remove(&name.ordinal)
                 }
                 _ => {
@@ -155,6 +199,20 @@ impl<'a> Matching<'a> {
                     signed
                 }
             };
+            self.pair(record, row, payment);
+        }
+
+        // Two branches may number an account's rows differently, so a lost grant may be paid under another ordinal.
+        let mut changed = Vec::new();
+        for (row, ordinal, amount) in displaced {
+            let found = self.unmatched.iter().find(|(_, paid)| paid.amount == amount && !record.knows_request(paid));
+            match found.map(|(ordinal, _)| *ordinal).and_then(|ordinal| self.unmatched.remove(&ordinal)) {
+                None => changed.push((row, ordinal)),
+                payment => self.pair(record, row, payment),
+            }
+        }
+        for (row, ordinal) in changed {
+            let payment = self.unmatched.remove(&ordinal);
             self.pair(record, row, payment);
         }
     }

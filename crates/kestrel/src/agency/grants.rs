@@ -83,8 +83,10 @@ fn advice(plan: &Value) -> String {
         (
             "paid-before-upgrade",
             ". If this programme is new, create it first with `kestrel programmes --create NAME`. If it began before the \
-             upgrade, add --confirm with the lines that are unpaid",
+             upgrade, or is in the list already, add --confirm with the lines that are unpaid",
         ),
+        ("paid-other-account", ". To pay both a closed account and its heir, add --confirm with the line"),
+        ("heir-listed", ". If a closed account's row really is a further grant, add --confirm with its line"),
     ];
     let relevant = by_fault.into_iter().filter(|(code, _)| list(&plan["faults"]).any(|row| row["code"] == *code));
     relevant.map(|(_, advice)| advice).collect()

@@ -103,14 +103,15 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before` or `paid-before-upgrade` is held back, and can be confirmed. The others are `columns`,
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account` or `heir-listed` is held back, and can be
+    /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,
-    /// For `duplicate` and `currency`, the earlier line.
+    /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the heir's line.
     first_line: Option<u64>,
-    /// For `paid-before`, the cents that the programme has paid that account.
+    /// For `paid-before`, the cents that the programme has paid that account. For `paid-other-account`, the other one.
     paid: Option<u64>,
 }
 
@@ -261,8 +262,8 @@ impl Run {
 impl BadRow {
     fn of((line, fault): (u64, Fault)) -> Self {
         let (first_line, paid) = match fault {
-            Fault::Duplicate(first) | Fault::Currency(first) => (Some(first), None),
-            Fault::PaidBefore(cents) => (None, Some(cents)),
+            Fault::Duplicate(first) | Fault::Currency(first) | Fault::HeirListed(first) => (Some(first), None),
+            Fault::PaidBefore(cents) | Fault::PaidOtherAccount(cents) => (None, Some(cents)),
             _ => (None, None),
         };
         Self { line, code: fault.code(), detail: fault.to_string(), first_line, paid }

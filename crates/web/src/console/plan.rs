@@ -41,7 +41,7 @@ impl Plan {
 
         let name = terms.programme.clone();
         let file = super::aside(move || GrantFile::read(&network, &name, &file)).await?;
-        let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
+        let GrantFile { mut grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
         let mut plan = Self {
             programme: None,
             is_new_programme: false,
@@ -60,7 +60,12 @@ impl Plan {
             drop(catalogue);
             plan.programme = Some(programme.clone());
             let unnamed_from = if is_all_named { None } else { Some(console.forged_blocks) };
-            plan.add(console, Round { programme, confirmed, unnamed_from, minute: minute() }, grants).await?;
+            let by_account = super::aside(move || {
+                grants.sort_unstable_by_key(|grant| (grant.to, grant.line));
+                (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
+            });
+            let (payees, grants) = by_account.await?;
+            plan.add(console, Round { programme, confirmed, payees, unnamed_from, minute: minute() }, grants).await?;
         }
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
@@ -70,13 +75,9 @@ impl Plan {
         self.due.iter().map(|due| due.order.amount)
     }
 
-    /// Judges a programme's rows, a slice of its accounts in each turn.
+    /// Judges a programme's rows, which are sorted by account, a slice of its accounts in each turn.
     async fn add(&mut self, console: &Console, round: Round, mut grants: Vec<Grant>) -> Result<(), Problem> {
-        let by_account = super::aside(move || {
-            grants.sort_unstable_by_key(|grant| (grant.to, grant.line));
-            grants
-        });
-        let (mut grants, round, mut due) = (by_account.await?, Arc::new(round), Vec::new());
+        let (round, mut due) = (Arc::new(round), Vec::new());
         while let Some(first) = grants.get(grants.len().saturating_sub(SLICE)).map(|grant| grant.to) {
             let (slice, round) = (grants.split_off(grants.partition_point(|grant| grant.to < first)), round.clone());
             let turn = console.handle.with(move |device| {
