@@ -232,3 +232,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |
+| | [Work for each flush that grew with a cheat's chain](work-for-each-flush.md) |

@@ -184,6 +184,7 @@ impl<D: Disk> Device<D> {
 
     /// Records the owner's word that she owes nothing for a lost send that she was asked about.
     pub fn decline_debt(&mut self, send: &BlockId) -> Result<(), Refusal> {
+        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.review_debts(&*self.role.view());
         let entry = self.propose(|owner, _| owner.decline(send))?;
         let account = self.account.as_mut().expect("only an owner proposes");
         account.write(self.role.network(), entry).map_err(|_| Refusal::StorageFull)?;

@@ -139,7 +139,7 @@ impl<'a> Page<'a> {
         let payment = self.view.listed(number).expect("the history has just been reviewed");
         // The history stops following a payment that is final, and these two can change later.
         let claimed = state.claimed || state.moved > 0 && payment.claimed_at.is_some();
-        State { claimed, payer_flag: payment.payer_flag, ..state }
+        State { claimed, payer_flag: self.view.payer_flag(&payment.payer), ..state }
     }
 
     /// A payment in the history.

@@ -86,10 +86,7 @@ impl<D: Disk> Device<D> {
             return incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting).count();
         }
         let lattice = self.lattice();
-        let Some(owner) = lattice.account(&self.cx.identity.address()) else { return 0 };
-        let unsettled = lattice.unanchored(owner).iter().copied().chain(lattice.unsettled_receives(owner));
-        let waiting = unsettled.filter(|at| lattice.status(*at).verdict == Verdict::Waiting);
-        waiting.filter(|at| lattice.block(*at).source_id().is_some()).count()
+        lattice.account(&self.cx.identity.address()).map_or(0, |owner| lattice.waiting_receives(owner))
     }
 
     /// Whether the owner has claimed a send that is neither held nor known to have lost.

@@ -13,6 +13,9 @@ use super::outcome::Outcome;
 use super::{Lattice, Verdict};
 use crate::{Acct, Amount, BlockStore, Fields, LocalBody, Record, Ref};
 
+/// So many blocks after a claim are read to find out that its new verdict cannot change theirs.
+const LOOK_AHEAD: usize = 16;
+
 impl<S: BlockStore> Lattice<S> {
     /// Plays every rewound account forward to its head.
     pub(super) fn take_effect(&mut self) {
@@ -82,12 +85,11 @@ impl<S: BlockStore> Lattice<S> {
             let (old, source) = (self.outcome(at, &record.fields()), self.source_of(at, &record.fields()));
             let (new, source_is_final) = self.judge_receive(at, &record, source);
             if new != old {
-                self.rewind(account, record.seq.max(self.anchored(account)));
+                self.revise_receive(at, &record, old, new);
             }
             if !is_anchored {
                 continue;
             }
-            self.revise_anchored_receive(at, &record, old, new);
             if source_is_final {
                 self.unsettled_receives.remove(&(account, at));
                 self.unsettled_of_held.remove(&(account, at));
@@ -102,16 +104,38 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
-    /// Gives an anchored receive its new outcome in place, since anchored blocks are never played again.
-    fn revise_anchored_receive(&mut self, at: Ref, record: &Record, old: Outcome, new: Outcome) {
-        if new == old {
-            return;
+    /// Gives a receive its new outcome, and rewinds the blocks that this may change. An anchored one is revised in place,
+    /// since anchored blocks are never played again.
+    fn revise_receive(&mut self, at: Ref, record: &Record, old: Outcome, new: Outcome) {
+        if new.moved != old.moved || self.may_hold_up_a_send(record) {
+            self.rewind(record.account, record.seq.max(self.anchored(record.account)));
+            if !self.is_anchored(at) {
+                return;
+            }
+            let cents = i128::from(new.moved) - i128::from(old.moved);
+            let change = self.pass_through_lien(record.account, record.seq, cents);
+            self.add_to_balance(record.account, change);
         }
-        let change = self.pass_through_lien(record.account, record.seq, i128::from(new.moved) - i128::from(old.moved));
-        self.add_to_balance(record.account, change);
         self.book(record, Outcome::nothing(old.verdict), -1);
         self.book(record, Outcome::nothing(new.verdict), 1);
         self.set_outcome(at, record, new);
+    }
+
+    /// Whether a send that has taken effect may depend on whether this receive waits. None does that follows another
+    /// waiting receive, so a checkpoint that ends the first waits of a long chain does not have the rest played again.
+    fn may_hold_up_a_send(&self, receive: &Record) -> bool {
+        let account = receive.account;
+        let later = (receive.seq + 1).max(self.anchored(account))..self.of(account).effective;
+        for seq in later.clone().take(LOOK_AHEAD) {
+            let at = self.winner(account, seq).expect("what took effect is a winner");
+            if let LocalBody::Send { .. } = self.fields(at).body {
+                return true;
+            }
+            if self.status(at).verdict == Verdict::Waiting {
+                return false;
+            }
+        }
+        later.len() > LOOK_AHEAD
     }
 
     pub(super) fn add_to_balance(&mut self, account: Acct, cents: i128) {

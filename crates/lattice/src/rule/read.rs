@@ -269,6 +269,11 @@ impl<S: BlockStore> Lattice<S> {
         self.of(account).waiting_sends > 0
     }
 
+    /// How many of an account's winning receives wait for their money.
+    pub fn waiting_receives(&self, account: Acct) -> usize {
+        self.of(account).waiting_receives as usize
+    }
+
     /// An account's receives that are anchored and not final, because their source is not.
     pub fn unsettled_receives(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.unsettled_receives.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)

@@ -203,6 +203,23 @@ fn late_money_that_comes_and_goes_costs_no_walk_along_the_short_sends() {
     assert!(town.lattice.visits() < 20 * u64::from(town.lattice.len()), "{} visits", town.lattice.visits());
 }
 
+/// Each of a cheat's receives names an invented rival of the block before it, so each checkpoint ends a few of the waits.
+#[test]
+fn a_checkpoint_that_ends_the_first_waits_of_a_long_chain_does_not_replay_the_rest() {
+    let mut town = Town::new(&[(CHEAT, 10)]);
+    let mut claims = Vec::new();
+    for _ in 0..2000 {
+        claims.push(town.add(CHEAT, Body::Receive { source: BlockId { hash: Hash::MAX, ..town.heads[CHEAT] } }));
+    }
+    let payment = town.add(CHEAT, town.send(STALL, 20));
+    for head in claims.into_iter().skip(9).step_by(10) {
+        assert_eq!(town.result(payment), (Verdict::Waiting, 0, false));
+        anchor(&town.fixture, &mut town.lattice, vec![head]);
+    }
+    assert_eq!(town.result(payment), (Verdict::Unfunded, 10, false));
+    assert!(town.lattice.visits() < 20 * u64::from(town.lattice.len()), "{} visits", town.lattice.visits());
+}
+
 /// The cheat's send waits for an invented source, the friend's for the cheat's, and the stall's for the friend's.
 fn waiting_in_a_row() -> (Town, [BlockId; 3]) {
     let mut town = Town::new(&[(CHEAT, 30)]);

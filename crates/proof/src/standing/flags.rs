@@ -58,7 +58,8 @@ impl<'a, S: BlockStore> Flags<'a, S> {
     pub fn of(&self, account: Acct) -> Option<Flag> {
         *self.known.borrow_mut().entry(account).or_insert_with(|| {
             let strayed = if self.has_strayed(account) { Some(Flag::Conflict) } else { None };
-            self.unless_agency(account, self.heard(account).max(self.shown(account)).max(strayed))
+            let heard = self.heard(account);
+            self.unless_agency(account, heard.max(self.shown(account, heard)).max(strayed))
         })
     }
 
@@ -121,14 +122,18 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         if flag == Some(Flag::Conflict) && is_agency() { None } else { flag }
     }
 
-    /// The flag that the blocks show.
-    fn shown(&self, account: Acct) -> Option<Flag> {
+    /// The flag that the blocks show. One that is no worse than `heard` may be left out.
+    fn shown(&self, account: Acct, heard: Option<Flag>) -> Option<Flag> {
         let lattice = self.lattice;
         if lattice.heir(account).is_some() {
             return Some(Flag::Closed);
         }
         if lattice.has_repeated_winner(account) {
             return Some(Flag::Cheat);
+        }
+        // Its debts could show nothing worse, and it may have any number of short sends to read.
+        if heard >= Some(Flag::Arrears) && !lattice.is_forked(account) {
+            return None;
         }
         if self.debts.is_in_arrears(account) {
             return Some(Flag::Arrears);

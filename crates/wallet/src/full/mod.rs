@@ -152,11 +152,6 @@ impl<'a, S: BlockStore> FullView<'a, S> {
     }
 
     fn payment_at(&self, at: Ref) -> Option<Payment> {
-        let payment = self.unflagged_payment_at(at)?;
-        Some(Payment { payer_flag: self.flag(self.lattice.fields(at).account), ..payment })
-    }
-
-    fn unflagged_payment_at(&self, at: Ref) -> Option<Payment> {
         let (lattice, fields) = (self.lattice, self.lattice.fields(at));
         let (payee, amount, minute, claim) = match fields.body {
             LocalBody::Send { to, amount, minute } => (to, amount, Some(minute), lattice.claim(at)),
@@ -175,7 +170,6 @@ impl<'a, S: BlockStore> FullView<'a, S> {
             repays: Repayment::of(lattice.purpose(at)),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
-            payer_flag: None,
         })
     }
 }
@@ -255,8 +249,8 @@ impl<S: BlockStore> View for FullView<'_, S> {
         self.payment_at(self.lattice.find(id)?)
     }
 
-    fn judgement_of(&self, id: &BlockId) -> Option<Judgement> {
-        Some(self.unflagged_payment_at(self.lattice.find(id)?)?.judgement)
+    fn payer_flag(&self, payer: &Address) -> Option<Flag> {
+        self.flag(self.lattice.account(payer)?)
     }
 
     fn lost_sends(&self) -> Vec<BlockId> {

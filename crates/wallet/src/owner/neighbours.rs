@@ -118,7 +118,7 @@ impl Owner {
 
     /// The entry for her oldest unsaved payment, if the ledger has anchored it.
     pub fn anchored_entry(&self, view: &dyn View) -> Option<LogEntry> {
-        let mut unsaved = self.orders.unsaved().keys().filter_map(|id| Some((id, view.judgement_of(id)?)));
+        let mut unsaved = self.orders.unsaved().keys().filter_map(|id| Some((id, view.payment(id)?.judgement)));
         let (id, judgement) = unsaved.find(|(_, judgement)| judgement.verdict != Verdict::Lost)?;
         if judgement.is_final { self.saved_entry(view, *id, view.network().ledger().address()) } else { None }
     }

@@ -45,7 +45,13 @@ impl Owner {
 
     /// Proposes a repayment of as much of her first due debt as her balance covers.
     pub fn repay_next(&mut self, view: &dyn View) -> Option<LogEntry> {
-        self.review_debts(view);
+        // With no money nothing can be repaid or held back, and she may have any number of short sends to read.
+        if self.debts.as_of != Some(view.debts_revision()) {
+            if view.balance().cents == 0 {
+                return None;
+            }
+            self.review_debts(view);
+        }
         let debt = self.debts().find(|debt| debt.due > 0)?;
         self.repay_due(view, debt)
     }
