@@ -92,7 +92,8 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     let minted = console.handle.with(move |device| Minted {
         id: id.to_string(),
         new,
-        saved: device.is_saved(&id) == Some(true),
+        // A mint that the wallet log lacks has come back from another device.
+        saved: device.is_saved(&id).unwrap_or(true),
         reserve: device.lattice().account(&to).map_or(0, |agency| device.lattice().balance(agency)),
     });
     Ok(Json(minted.await?))
