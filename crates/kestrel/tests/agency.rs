@@ -190,7 +190,8 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
     machine.run("rm -r net/all");
     machine.start(AGENCY);
     assert!(machine.run(pay).contains("Paid 0 grants"));
-    assert!(machine.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total)).contains("Nothing new"));
+    let repeated = machine.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total));
+    assert!(repeated.contains("Nothing new") && !repeated.contains("No other device"), "{repeated}");
     assert!(machine.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
     assert_eq!(machine.get("net/all", "console")["money"]["reserve"], total);
     assert_eq!(machine.get("net/all", "console")["money"]["unclaimed"], total);
