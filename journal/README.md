@@ -60,6 +60,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [discovery](discovery.md) | mDNS, with one link for a pair. |
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
+| | [review-of-changed-tests](review-of-changed-tests.md) | An independent reading of the tests that changed since 4dd88e3a: which are weaker, and the repair for each. |
 | | [ci-in-twelve-minutes](ci-in-twelve-minutes.md) | One build, one queue, and stages side by side. Tests on virtual time give way to the others. |
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
 | | [deterministic-simulation](deterministic-simulation.md) | Real code on virtual time, and planted bugs. |
