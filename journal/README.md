@@ -230,6 +230,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The promises, checked a fifth time](promise-check-5.md) |
 | | [The promises, checked a sixth time](promise-check-6.md) |
 | | [The promises, checked a seventh time](promise-check-7.md) |
+| | [The promises, checked an eighth time](promise-check-8.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |
