@@ -5,7 +5,7 @@
 needs proof that it takes nothing back.
 
 **The aim.** Every owner reads a light wallet. A full node has no owner, and is merely the nearest server of the wallet on its device.
-That deletes the lattice's view, the going over and back, and the warnings that one store keeps for the other. It is not done: the first of four steps is built.
+That deletes the lattice's view, the going over and back, and the warnings that one store keeps for the other. It is not done: the first of four steps was built, and [reverted](#why-step-1-was-reverted).
 
 ## Options
 None but the last was built. They were weighed by reading the code.
@@ -19,7 +19,7 @@ None but the last was built. They were weighed by reading the code.
 | Make the node its wallet's server, and use the wallet when a payment needs it | The aim needs that server anyway. Nobody changes store without cause. | The stand-in stays for now. |
 
 ## The steps
-1. **The node serves its own wallet.** Built. The queries are the usual ones over a route of no links, so restoring, checks and flips needed no new logic.
+1. **The node serves its own wallet.** Built in 34c42ab5. The queries are the usual ones over a route of no links, so restoring, checks and flips needed no new logic.
    The owner goes over only when a payment needs leaves.
 2. **The wallet takes its own node's verdict in place of a proof.** It then holds only what the lattice cannot judge, and the node builds proofs on request. This lifts the limit on room.
    It is the same change as letting a certified node's confirmation stand in for a proof, so the two should be one piece of work.
@@ -44,3 +44,8 @@ Its rule that a certified node in reach gets time to answer no longer takes the 
 
 `so_she_is_if_she_has_left_town…` allowed a refusal or an acceptance, and now requires the acceptance. Its payment was above the test's limit, which had never shown, so the limit is now the payment.
 A failure of it was first blamed, wrongly, on the 5 s wait. Three tests in `stand_in_attacks.rs` need a proof that the stand-in cannot take, and now shrink its room as well as its messages.
+
+## Why step 1 was reverted
+In [the check of the promises](promise-check-8.md), gateways that were only briefly behind showed fresh payments as `unchecked`, and one called eight honest payments `maybe-claimed`.
+That happened in 8 of 12 runs with this step, and in none of 12 without it. Those runs differed in other commits too, but only this one moves an owner to a light wallet sooner.
+So going over is not free, and should happen once, at the start (step 4), and never on a payment's account. The changes to the tests were reverted with it.

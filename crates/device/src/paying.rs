@@ -386,7 +386,6 @@ impl<D: Disk> Device<D> {
         self.poll_saved();
         self.seek_witnesses();
         self.tell_room();
-        self.answer_waiting_payers();
     }
 
     fn claim(&mut self) {

@@ -78,11 +78,6 @@ impl<D: Disk> Device<D> {
         false
     }
 
-    /// The open requests, oldest first.
-    pub(crate) fn open_requests(&self) -> Vec<RequestName> {
-        self.account.iter().flat_map(|account| &account.requests.open).map(|(request, _)| *request).collect()
-    }
-
     /// The latest payments to the owner, oldest first. There are none unless the request is open.
     pub fn latest_incomes(&self, request: RequestName) -> Vec<Income> {
         let Some(account) = &self.account else { return Vec::new() };

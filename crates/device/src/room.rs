@@ -2,8 +2,7 @@
 //! without one would stay `waiting` for days. So a payer whose proof is large asks the payee first, if that is a neighbour.
 //!
 //! A full node can do nothing with a leaf. If it is cut off, it may lack the settled blocks that a light payer's proof starts
-//! from, and would never see the payment. So she asks that payee too. If her own blocks are not enough for it, she asks it to
-//! judge her payment in a light wallet of its own.
+//! from, and would never see the payment. So she asks that payee too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,9 +22,6 @@ const SURE_FRACTION: usize = 8;
 /// A full payee looks at so many of each account's blocks for a receive whose money it lacks.
 const MOST_SEARCHED: usize = 1024;
 
-/// So many of a neighbour's questions wait for the owner to turn to leaves. Others are answered at once.
-const MOST_UNANSWERED: usize = 4;
-
 /// What has been said of room on one link.
 #[derive(Default)]
 pub(crate) struct RoomExchange {
@@ -37,12 +33,6 @@ pub(crate) struct RoomExchange {
     asked_with: u64,
     /// The owner's head that a full payee was asked to fetch because it had said no, and when.
     shown_head: Option<(BlockId, Duration)>,
-    /// Whether it has been asked to go by leaves since.
-    has_asked_for_leaves: bool,
-    /// When the neighbour asked this device to go by leaves, until its questions have been answered.
-    leaves_wanted_at: Option<Duration>,
-    /// Those questions.
-    unanswered: Vec<(u64, Vec<Span>)>,
     /// The sequence number after which that node was last given her settled blocks.
     pub given_after: Option<u32>,
 }
@@ -116,31 +106,11 @@ impl<D: Disk> Device<D> {
         if let Some((shown, at)) = self.cx.neighbour(peer).room.shown_head
             && shown == head
         {
-            if !self.cx.clock.expired(Timer::RoomQuestion, at) {
-                return Refusal::Checking;
-            }
-            return self.ask_for_leaves(peer);
+            let has_had_time = self.cx.clock.expired(Timer::RoomQuestion, at);
+            return if has_had_time { Refusal::PayeeIsBehind } else { Refusal::Checking };
         }
         self.cx.neighbour(peer).room.shown_head = Some((head, self.cx.clock.now()));
-        self.cx.neighbour(peer).room.has_asked_for_leaves = false;
         self.cx.send(peer, kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::default() }));
-        self.sleep.has_news = true;
-        Refusal::Checking
-    }
-
-    /// Has the payee asked once more, now to judge by leaves. Returns why she may not pay yet.
-    fn ask_for_leaves(&mut self, peer: Peer) -> Refusal {
-        let room = &mut self.cx.neighbour(peer).room;
-        if room.has_asked_for_leaves {
-            return Refusal::PayeeIsBehind;
-        }
-        room.has_asked_for_leaves = true;
-        room.questions.clear();
-        // The payee must know that it is behind, and a link is sent a new root only now and then.
-        if let Some(root) = self.state_root() {
-            self.cx.send(peer, Message::Root(root));
-        }
-        self.cx.send(peer, Message::Room(Room::UseLeaves));
         self.sleep.has_news = true;
         Refusal::Checking
     }
@@ -223,48 +193,19 @@ impl<D: Disk> Device<D> {
     pub(crate) fn hear_room(&mut self, peer: Peer, room: Room) {
         match room {
             Room::IsLow(is_low) => self.cx.neighbour(peer).room.is_theirs_low = is_low,
-            Room::UseLeaves => {
-                self.cx.neighbour(peer).room.leaves_wanted_at = Some(self.cx.clock.now());
-            }
             Room::Question(cents, spans) => {
-                let room = &self.cx.neighbours[&peer].room;
-                let may_wait = room.leaves_wanted_at.is_some() && room.unanswered.len() < MOST_UNANSWERED;
-                let can_take = self.can_take_payment(peer, cents, &spans);
-                if !can_take && may_wait && !self.has_stand_in() && self.can_turn_to_leaves() {
-                    self.expect_newer_money();
-                    self.cx.neighbour(peer).room.unanswered.push((cents, spans));
-                } else {
-                    self.cx.send(peer, Message::Room(Room::Answer(cents, can_take)));
-                }
+                let payer = self.cx.address_of(peer);
+                let has_room = match self.role.wallet() {
+                    Some(wallet) => wallet.has_room_for(&payer, &spans),
+                    None => could_judge(self.lattice(), &payer, cents, &spans),
+                };
+                self.cx.send(peer, Message::Room(Room::Answer(cents, has_room)));
             }
             Room::Answer(cents, has_room) => {
                 let now = self.cx.clock.now();
                 if let Some(question) = self.cx.neighbour(peer).room.questions.get_mut(&cents) {
                     *question = (now, Some(has_room));
                 }
-            }
-        }
-    }
-
-    /// Whether the store that the owner reads could judge this neighbour's next payment.
-    fn can_take_payment(&self, peer: Peer, cents: u64, spans: &[Span]) -> bool {
-        let payer = self.cx.address_of(peer);
-        match self.role.wallet() {
-            Some(wallet) => wallet.has_room_for(&payer, spans),
-            None => could_judge(self.lattice(), &payer, cents, spans),
-        }
-    }
-
-    /// Answers the questions that have waited for the owner to turn to leaves, once she has or their time is up.
-    pub(crate) fn answer_waiting_payers(&mut self) {
-        let waiting = self.cx.neighbours.iter().filter_map(|(peer, it)| Some((*peer, it.room.leaves_wanted_at?)));
-        for (peer, since) in Vec::from_iter(waiting) {
-            if !self.has_stand_in() && !self.cx.clock.expired(Timer::RoomAnswer, since) {
-                continue;
-            }
-            self.cx.neighbour(peer).room.leaves_wanted_at = None;
-            for (cents, spans) in std::mem::take(&mut self.cx.neighbour(peer).room.unanswered) {
-                self.cx.send(peer, Message::Room(Room::Answer(cents, self.can_take_payment(peer, cents, &spans))));
             }
         }
     }

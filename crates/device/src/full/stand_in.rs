@@ -5,9 +5,6 @@
 //! when it has been restored and says all that the lattice has said of her account. She goes back on the same terms, when
 //! the lattice is level. So neither change takes back a block of hers, a verdict or finality.
 //!
-//! A node that is cut off starts one only for [a payment that needs it](super::newer_money). With no better node in reach, a
-//! stand-in's queries are answered by the lattice beside it.
-//!
 //! Her wallet log and her comparison of chains are the same throughout, so no rule on signing changes. To its neighbours the
 //! device stays a full node: only the lattice witnesses, answers queries and vouches.
 
@@ -16,7 +13,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Ref, Run, Signature, Verdict};
-use kestrel_light::{Destination, Exchange, Item, LightWallet, Report, Want};
+use kestrel_light::{Destination, Exchange, Item, LightWallet, Want};
 use kestrel_proof::{
     Builder, ConflictingPair, Evidence, FullProver, Judgement, Prover, Sources, State, StateRoot, Verified,
 };
@@ -33,17 +30,10 @@ use crate::light::Light;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device, Offence, warnings};
 
-/// Stands for the link between a full node and its own stand-in. No real link has this number.
-pub(super) const OWN_WALLET: Peer = Peer(crate::floor::FLOOR.0 - 1);
-
 pub(crate) struct StandIn<D: Disk> {
     pub light: Light<D>,
     /// Whether the owner reads her account from it yet.
     is_serving: bool,
-    /// Whether it was started for a payment that needs leaves, and not because another node could bring it up to date.
-    is_for_newer_money: bool,
-    /// The lattice's reports that it has yet to hear.
-    pub(super) own_reports: Vec<Report>,
     /// Until she does: the runs of her wallet log that it has yet to take.
     pending: BTreeMap<BlockId, Run>,
     /// Its links are to the full neighbours, whose stand-ins may have what neither lattice has. The lattice exchanges
@@ -158,8 +148,6 @@ impl<D: Disk> StandIn<D> {
         let (conflicts, unshown_conflicts, standings_revision) = Default::default();
         Ok(Box::new(Self {
             light,
-            is_for_newer_money: false,
-            own_reports: Vec::new(),
             is_serving,
             pending,
             exchange,
@@ -298,9 +286,6 @@ impl<D: Disk> Full<D> {
             return;
         };
         stand_in.update_links(cx);
-        for report in std::mem::take(&mut stand_in.own_reports) {
-            stand_in.light.wallet.hear_own_node(&cx.clock, OWN_WALLET, Box::new(report));
-        }
         stand_in.pending.retain(|_, run| !stand_in.light.insert_own_run(cx, run, RunSource::WalletLog));
         if let Some(root) = self.roots.newest()
             && stand_in.light.wallet.root().is_none_or(|known| known.minute < root.minute)
@@ -398,16 +383,9 @@ impl<D: Disk> Full<D> {
     fn share_payment(&mut self, cx: &Context<D>, send: &BlockId) {
         let Some(stand_in) = &mut self.stand_in else { return };
         let (prover, owner) = (self.roots.prover(&self.lattice), cx.identity.address());
-        let mut builder = Builder::new(&prover, usize::MAX);
-        // This proof crosses no link, so only the wallet's room limits it.
-        let most_bytes = cx.config.light_proved_bytes.max(cx.config.proof_bytes);
-        _ = builder.whole(most_bytes, |builder| builder.add_payment(&owner, send, Sources::Fewest));
-        let evidence = builder.finish();
-        if evidence.fits_message() {
-            stand_in.show(&cx.clock, evidence);
-        } else if evidence.roots.iter().all(|root| root.is_authentic(stand_in.light.network())) {
-            stand_in.light.wallet.admit_trusted(&cx.clock, evidence);
-        }
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        _ = builder.whole(cx.config.proof_bytes, |builder| builder.add_payment(&owner, send, Sources::Fewest));
+        stand_in.show(&cx.clock, builder.finish_message());
     }
 }
 
@@ -429,7 +407,7 @@ impl<D: Disk> Full<D> {
 
     /// Whether going over to the stand-in would gain her something, and take back nothing.
     fn stand_in_can_serve(&mut self, cx: &Context<D>) -> bool {
-        let (has_served, takes_newer_money) = (self.serves_owner(), self.stand_in_takes_newer_money(&cx.clock));
+        let has_served = self.serves_owner();
         if self.share_own_chain(&cx.clock).is_some() {
             return false;
         }
@@ -443,8 +421,7 @@ impl<D: Disk> Full<D> {
         }
         let is_busy = self.sessions.is_admitting() || self.roots.is_busy(lattice);
         let is_ahead = wallet.held().last_root() > lattice.last_checkpoint().0;
-        let is_of_use = takes_newer_money || is_ahead && !stand_in.is_for_newer_money;
-        if has_served && (is_busy || !is_of_use) || !cx.clock.reached(stand_in.compare_at) {
+        if has_served && (is_busy || !is_ahead) || !cx.clock.reached(stand_in.compare_at) {
             return false;
         }
         // The search below reads every send that nobody has claimed.
@@ -546,27 +523,18 @@ impl<D: Disk> Device<D> {
             return Ok(());
         }
         let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
-        let (last_repeat, can_turn_to_leaves) = (self.last_repeat(), self.can_turn_to_leaves());
+        let last_repeat = self.last_repeat();
         let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
-        let needs_leaves = can_turn_to_leaves && full.newer_money.needs_wallet(&self.cx.clock);
-        let is_best_node = is_level && full.is_serving() && self.cx.best_node_in_reach().is_none();
-        let can_catch_up = is_long_behind && can_ask;
-        let Some(stand_in) = &mut full.stand_in else {
-            let is_wanted = can_catch_up || needs_leaves;
-            return if is_wanted && self.cx.is_sound() { self.start_stand_in(!can_catch_up) } else { Ok(()) };
+        let Some(stand_in) = &full.stand_in else {
+            return if is_long_behind && can_ask && self.cx.is_sound() { self.start_stand_in() } else { Ok(()) };
         };
-        stand_in.is_for_newer_money &= !can_catch_up;
-        // A wallet that may have been ahead of the lattice must not be restored from it.
-        let may_ask_lattice = if stand_in.is_serving { stand_in.light.is_caught_up() } else { needs_leaves };
-        stand_in.light.wallet.set_asks_own_node(&self.cx.clock, is_best_node && may_ask_lattice);
         if stand_in.is_serving {
             // A new ledger key or a damaged log has set the stand-in back, and it may find nobody to restore it.
             let is_set_back = !stand_in.light.is_caught_up() && full.is_caught_up();
-            let awaits_payment = needs_leaves && full.newer_money.is_expected(&self.cx.clock);
-            if (is_level && !awaits_payment || is_set_back) && full.lattice_can_serve(&self.cx, last_repeat) {
+            if (is_level || is_set_back) && full.lattice_can_serve(&self.cx, last_repeat) {
                 self.go_back_to_lattice()?;
             }
-        } else if !needs_leaves && (!is_long_behind || stand_in.is_for_newer_money) {
+        } else if !is_long_behind {
             full.stand_in = None;
             remove_files(&mut self.cx.disk, &self.cx.identity.address());
         } else if full.stand_in_can_serve(&self.cx) {
@@ -609,7 +577,7 @@ impl<D: Disk> Device<D> {
         best.is_some_and(|best| best == Destination::Ledger || best.is_trusted() && !self.is_level())
     }
 
-    fn start_stand_in(&mut self, is_for_newer_money: bool) -> io::Result<()> {
+    fn start_stand_in(&mut self) -> io::Result<()> {
         let (entries, mut seed) = (self.read_wallet_log()?, [0; 32]);
         self.challenges.fill(&mut seed);
         let (AnyRole::Full(full), cx) = (&mut self.role, &mut self.cx) else { return Ok(()) };
@@ -622,7 +590,6 @@ impl<D: Disk> Device<D> {
                 return Ok(());
             }
         };
-        stand_in.is_for_newer_money = is_for_newer_money;
         stand_in.light.wallet.set_config(cx.config);
         if let Some(account) = &full.account {
             stand_in.light.heed(&account.warnings);
@@ -654,13 +621,7 @@ impl<D: Disk> Device<D> {
         full.stand_in.as_mut().expect("it was just compared").is_serving = true;
         full.share_lag();
         full.stand_ins.changes += 1;
-        // The customer who has asked for this is about to answer one of the owner's requests.
-        let requests = if full.newer_money.is_expected(&self.cx.clock) { self.open_requests() } else { Vec::new() };
-        self.change_store()?;
-        for key in requests {
-            self.open_request(key);
-        }
-        Ok(())
+        self.change_store()
     }
 
     fn go_back_to_lattice(&mut self) -> io::Result<()> {

@@ -28,7 +28,6 @@ mod light_witness;
 mod limits;
 mod losses;
 mod mixed_faults;
-mod newer_money;
 mod no_cure;
 mod offers;
 mod old_disk_new_key;

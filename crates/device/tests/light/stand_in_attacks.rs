@@ -470,7 +470,7 @@ fn hold_up_both_ways(from: usize, to: usize, message: Message) -> Vec<Message> {
 /// Only her lattice holds a payment to her, and its proof is too large for a light wallet. So no stand-in will serve her.
 fn begin_to_fall_behind_with_large_proof() -> (Mesh, BlockId) {
     let mut mesh = Mesh::new("LGFF");
-    mesh.configure(OWNER, Config { proof_bytes: 2 << 10, light_proved_bytes: 8 << 10, ..Config::DEFAULT });
+    mesh.configure(OWNER, Config { proof_bytes: 2 << 10, ..Config::DEFAULT });
     mesh.chain(&[LEDGER, GATEWAY, OWNER]);
     trade(&mut mesh);
     mesh.wait(5);

@@ -209,11 +209,8 @@ impl LightWallet {
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
                 // A route that has gone with its link in this very moment was there when the payment came.
                 let was_routed = self.routed_at == Some(clock.now()) || self.checks.expects_route(clock);
-                let may_be_answered = self.reach.claimed.is_some()
-                    || self.reach.is_changing
-                    || was_routed
-                    || self.queries.asks_own_node()
-                    || self.checks.hears_ledger();
+                let may_be_answered =
+                    self.reach.claimed.is_some() || self.reach.is_changing || was_routed || self.checks.hears_ledger();
                 if is_provisional && send.account != self.me && may_be_answered {
                     self.checks.begin(clock, *send, self.queries.congestion());
                 }

@@ -34,7 +34,10 @@ impl LightWallet {
         let Some((first, last)) = self.payments.hidden_claims_before(self.rereading.reached.unwrap_or(u32::MAX)) else {
             return Vec::new();
         };
-        if !self.has_server() || self.payments.memory.lacking().is_some() || !clock.reached(self.rereading.due_at) {
+        if self.reach.proved.is_none()
+            || self.payments.memory.lacking().is_some()
+            || !clock.reached(self.rereading.due_at)
+        {
             return Vec::new();
         }
         let blocks = u16::try_from(last.seq - first.seq + 1).unwrap_or(u16::MAX).min(self.config.light_page_blocks);

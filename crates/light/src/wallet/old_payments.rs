@@ -14,7 +14,7 @@ use crate::{Item, Want};
 impl LightWallet {
     /// What the next query asks for. These can wait, so they go less often on a congested route.
     pub(super) fn old_payment_wants(&self) -> Vec<Want> {
-        if !self.has_server() || self.payments.memory.lacking().is_some() {
+        if self.reach.proved.is_none() || self.payments.memory.lacking().is_some() {
             return Vec::new();
         }
         // The rejected ones go first, since they count against her limit. Only those are final before their sends have come.

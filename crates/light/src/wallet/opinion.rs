@@ -78,10 +78,7 @@ impl SourceChecks {
 impl LightWallet {
     /// The check that certified nodes' words give a provisional payment. None if they leave it unchecked.
     pub(super) fn certified_check(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
-        // Its own node is shown all that the wallet is, so no later word of that node's is worth waiting for.
-        let has_last_word =
-            self.is_checked_by_own_node(send) && self.reach.claimed.is_none() && !self.reach.is_changing;
-        if self.checks.is_pending(send) && !has_last_word {
+        if self.checks.is_pending(send) {
             return Some(Check::Pending);
         }
         match self.check_by_opinion(send, entry) {
@@ -96,14 +93,11 @@ impl LightWallet {
     fn check_by_opinion(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         let ours = entry.judgement.verdict;
         match self.opinion(send)? {
-            Opinion::Decided(theirs) if theirs == ours && self.is_checked_by_own_node(send) => None,
             Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),
             // This wallet only lacks the proof. The node has not disagreed, and the payment waits for that anyway.
             Opinion::Decided(Verdict::Applied) if ours == Verdict::Waiting => None,
             Opinion::Risky | Opinion::Decided(_) => Some(Check::Failed),
             Opinion::NotYet => Some(Check::Delayed),
-            // The sources that it once rested on say nothing of a payment that waits here too.
-            Opinion::CannotJudge if ours == Verdict::Waiting => None,
             Opinion::CannotJudge => self.check_of_sources(send, entry),
         }
     }

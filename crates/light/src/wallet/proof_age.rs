@@ -52,12 +52,7 @@ impl LightWallet {
     /// For a payment that `is_claimed`, neighbours who have left still count, so that its advice does not change when they go.
     pub(super) fn is_proof_outdated(&self, payer: &Address, proof_date: u32, is_claimed: bool) -> bool {
         let explains_age = |minute: u32| minute.saturating_sub(proof_date) <= OUTDATED_MINUTES;
-        let mut node_minute = self.proof_age.cut_off_node_minute;
-        if self.queries.asks_own_node() {
-            // Its own node may be behind only because it has a backlog to fetch.
-            node_minute = node_minute.map(|minute| minute.max(self.leaf_date(&self.me)));
-        }
-        if explains_age(self.minute()) || node_minute.is_some_and(explains_age) {
+        if explains_age(self.minute()) || self.proof_age.cut_off_node_minute.is_some_and(explains_age) {
             return false;
         }
         if self.proof_age.residents.accounts.contains(payer) && explains_age(self.residents_minute()) {

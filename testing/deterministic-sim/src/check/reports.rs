@@ -90,8 +90,6 @@ impl World {
                     ensure!(standings.iter().any(agrees), "{send:?} has passed its check on no certified node's word");
                     self.coverage.note(Event::Confirmed);
                 }
-                // A stand-in also heeds the lattice beside it, whose reports cross no link. That never passes a check.
-                Check::Delayed | Check::Failed if wallet.is_checked_by_own_node(send) => {}
                 Check::Delayed => {
                     let is_undecided = |it: &Standing| it.judgement.is_none_or(|it| it.verdict == Verdict::Waiting);
                     ensure!(standings.iter().any(is_undecided), "{send:?} is delayed on no certified node's word");
