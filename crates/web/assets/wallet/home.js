@@ -12,6 +12,7 @@ import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
 const PAGE = 20;
+const MOST_PAGES_AT_ONCE = 5;
 const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
 export function home(_, { watch, left }) {
@@ -65,6 +66,8 @@ function history(watch, left) {
   let overtaken = new Map();
   // No event tells of a payment that the node can no longer list, but this count does.
   let undecided = state.wallet.undecided;
+  // A reset loads again as many pages as the owner has asked for, so that the list does not shrink under her finger.
+  let [pagesWanted, pagesLoaded] = [1, 0];
 
   const draw = () => {
     const [, turn, number] = older?.match(/^(\d+)-(\d+)/).map(Number) ?? [];
@@ -77,18 +80,23 @@ function history(watch, left) {
   };
   const load = oneAtATime(async () => {
     const isFirst = isStale;
-    if (!isFirst && older === null) return;
+    if (!isFirst && (older === null || pagesLoaded >= pagesWanted)) return;
     [isStale, overtaken] = [false, new Map()];
-    const page = await call(`history?limit=${PAGE}${isFirst ? "" : `&before=${older}`}`).catch((error) => {
+    const pages = isFirst ? Math.min(pagesWanted, MOST_PAGES_AT_ONCE) : 1;
+    const page = await call(`history?limit=${PAGE * pages}${isFirst ? "" : `&before=${older}`}`).catch((error) => {
       isStale ||= isFirst;
       throw error;
     });
     payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.id, payment]), ...overtaken]);
     older = page.next;
+    pagesLoaded = isFirst ? pages : pagesLoaded + 1;
     draw();
   }, left);
 
-  more.addEventListener("click", load);
+  more.addEventListener("click", () => {
+    pagesWanted = pagesLoaded + 1;
+    load();
+  });
   watch((event, payment) => {
     if (event === "payment" || event === "flip") {
       for (const known of [payments, overtaken]) known.set(payment.id, payment);
