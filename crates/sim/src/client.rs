@@ -113,6 +113,16 @@ impl Mesh {
         told
     }
 
+    /// The cents that a phone will repay unasked from its owner's next money, if it says. This is not recorded.
+    pub(crate) async fn arrears(&self, node: usize) -> Option<u64> {
+        #[derive(serde::Deserialize)]
+        struct Debt {
+            due: u64,
+        }
+        let debts: Vec<Debt> = self.call(node, self.http.get(self.url(node, "debts"))).await.told?;
+        Some(debts.iter().map(|debt| debt.due).sum())
+    }
+
     /// What the node holds, if it says. This is polled, so recording it is left to the caller.
     pub async fn status(&self, node: usize) -> Call<Status> {
         self.call(node, self.http.get(self.url(node, "status"))).await

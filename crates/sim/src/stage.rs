@@ -57,6 +57,8 @@ impl Mesh {
     }
 
     /// Has the richest phone give a cheat money to spend twice again, unless he has some. All must be in reach.
+    ///
+    /// His wallet first repays the loser of his last double spend, so the gift covers that debt too.
     pub async fn fund(&self, cheat: usize) -> Result<()> {
         let twin = self.plan.twin(cheat).with_context(|| format!("{} is no cheat", self.name(cheat)))?;
         // Once all is final, both of his phones go on from the same block. One that has had a block of the other's asks the
@@ -66,16 +68,19 @@ impl Mesh {
             let may_sign = one.may_sign == Some(true) && other.may_sign == Some(true);
             (may_sign && one.provisional == 0 && one.digest == other.digest).then_some(())?;
             let (account, twins) = (self.account(cheat, cheat).await?, self.account(twin, twin).await?);
-            (account == twins && account.final_balance >= least).then_some(account)
+            let arrears = self.arrears(cheat).await?.max(self.arrears(twin).await?);
+            let is_repaying = arrears > 0 && account.balance > 0;
+            (account == twins && !is_repaying && account.final_balance >= least).then_some((account.balance, arrears))
         };
-        if until(STEP_SECONDS, "the cheat's phones to agree", || settled(0)).await?.balance > 0 {
+        let (balance, arrears) = until(STEP_SECONDS, "the cheat's phones to agree", || settled(0)).await?;
+        if balance > 0 {
             return Ok(());
         }
         let mut richest = (0, cheat);
         for phone in self.plan.all(Node::is_honest_phone) {
             richest = richest.max((self.account(phone, phone).await.map_or(0, |account| account.balance), phone));
         }
-        self.pay_saved(richest.1, cheat, (richest.0 as u64).min(self.grant / 5)).await?;
+        self.pay_saved(richest.1, cheat, (richest.0 as u64).min(arrears + self.grant / 5)).await?;
         until(STEP_SECONDS, "the cheat's money to be final", || settled(1)).await.map(drop)
     }
 
