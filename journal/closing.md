@@ -47,5 +47,12 @@ In the test of a thief of the ledger's key who signs standings, he now calls his
 The deterministic simulation used to refuse any repayment of another account's send. It now allows an heir's, of an anchored send, up to what she has inherited.
 It also lets a light heir of a short send stay flagged, since no client there taps to pay.
 It does not expect a closing if faults have destroyed the `open` of the account or of its heir.
-Seed 10627, which has closings, fails with "has failed its check on no certified node's word". Its cause is not known.
 It closes only cheats and accomplices, so the closing of an honest host's key is tested only in `crates/device/tests` and `regressions/closing.py`.
+
+## A delayed check that was called failed
+
+At a38102ed, seeds 1712 and 10627 failed with "has failed its check on no certified node's word". Closings were suspected at first.
+When an owner changed store, a check that was only delayed or unanswered was saved as failed, though no node had said anything against the payment.
+It is now saved as unanswered, which also keeps the payment from being accepted or claimed until it is final. No check of the simulation changed.
+Both seeds had already stopped failing after other changes, so the cause was read from their traces and the code, and no test guards the fix yet.
+A directed test by a change of role did not work: the stall is the only witness of the payment, so that change is refused. One should use a stand-in.

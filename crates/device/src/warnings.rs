@@ -22,6 +22,7 @@ enum Record {
     Failed(BlockId),
     Outdated(BlockId, u64),
     Conflict(Conflict),
+    Unanswered(BlockId),
 }
 
 fn file_name(owner: &Address) -> String {
@@ -34,8 +35,8 @@ pub(crate) fn of_wallet(wallet: &LightWallet) -> Warnings {
     for (send, _) in wallet.open_entries() {
         // A view for each, since the traces through one share a budget.
         match wallet.view().trace(send).check {
-            // The other store cannot tell when the node's delay ends, so it waits for finality.
-            Check::Failed | Check::Delayed | Check::Unanswered => _ = warnings.failed.insert(*send),
+            Check::Failed => _ = warnings.failed.insert(*send),
+            Check::Delayed | Check::Unanswered => _ = warnings.unanswered.insert(*send),
             Check::Outdated => _ = warnings.outdated.insert(*send, wallet.root().map_or(0, |root| root.number)),
             Check::Passed | Check::Pending | Check::Unchecked | Check::MaybeClaimed => {}
         }
@@ -51,6 +52,7 @@ pub(crate) fn read(disk: &mut impl Disk, owner: &Address) -> Warnings {
             Record::Cheat(account) => _ = warnings.conflicts.insert(Conflict::somewhere_in(account)),
             Record::Conflict(conflict) => _ = warnings.conflicts.insert(conflict),
             Record::Failed(send) => _ = warnings.failed.insert(send),
+            Record::Unanswered(send) => _ = warnings.unanswered.insert(send),
             Record::Outdated(send, number) => _ = warnings.outdated.insert(send, number),
         }
     }
@@ -67,6 +69,7 @@ pub(crate) fn save(disk: &mut impl Disk, owner: &Address, warnings: &Warnings) -
     }
     let mut records = Vec::from_iter(all.conflicts.into_iter().map(Record::Conflict));
     records.extend(all.failed.into_iter().map(Record::Failed));
+    records.extend(all.unanswered.into_iter().map(Record::Unanswered));
     records.extend(all.outdated.into_iter().map(|(send, number)| Record::Outdated(send, number)));
     let Ok((mut log, _)) = RecordLog::open::<Record>(disk, file_name(owner)) else { return Ok(false) };
     match log.replace(disk, &records) {

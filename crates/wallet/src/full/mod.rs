@@ -39,6 +39,8 @@ pub struct Warnings {
     pub conflicts: BTreeSet<Conflict>,
     /// The payments whose check has failed. That stands until they are final.
     pub failed: BTreeSet<BlockId>,
+    /// Those whose check was delayed or unanswered. No other store can tell when that ends, so it stands until they are final.
+    pub unanswered: BTreeSet<BlockId>,
     /// Those whose proof was much older than a state root, and its number. A lattice with that checkpoint sees a replay itself.
     pub outdated: BTreeMap<BlockId, u64>,
 }
@@ -48,16 +50,19 @@ impl Warnings {
     pub fn extend(&mut self, other: Self) {
         self.conflicts.extend(other.conflicts);
         self.failed.extend(other.failed);
+        self.unanswered.extend(other.unanswered);
         self.outdated.extend(other.outdated);
     }
 
     fn is_empty(&self) -> bool {
-        self.conflicts.is_empty() && self.failed.is_empty() && self.outdated.is_empty()
+        self.conflicts.is_empty() && self.failed.is_empty() && self.unanswered.is_empty() && self.outdated.is_empty()
     }
 
     fn check(&self, lattice: &Lattice<impl BlockStore>, send: &BlockId) -> Check {
         let check = if self.failed.contains(send) {
             Check::Failed
+        } else if self.unanswered.contains(send) {
+            Check::Unanswered
         } else if self.outdated.get(send).is_some_and(|number| lattice.last_checkpoint().0 < *number) {
             Check::Outdated
         } else {
