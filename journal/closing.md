@@ -56,3 +56,6 @@ When an owner changed store, a check that was only delayed or unanswered was sav
 It is now saved as unanswered, which also keeps the payment from being accepted or claimed until it is final. No check of the simulation changed.
 Both seeds had already stopped failing after other changes, so the cause was read from their traces and the code, and no test guards the fix yet.
 A directed test by a change of role did not work: the stall is the only witness of the payment, so that change is refused. One should use a stand-in.
+
+Seed 385 then failed with the same message, for another cause. A payment that waited both in the wallet and on the node failed its check for a source that it no longer rested on.
+34c42ab5 had cured that in passing, and its revert brought it back. That one rule is restored.

@@ -98,6 +98,8 @@ impl LightWallet {
             Opinion::Decided(Verdict::Applied) if ours == Verdict::Waiting => None,
             Opinion::Risky | Opinion::Decided(_) => Some(Check::Failed),
             Opinion::NotYet => Some(Check::Delayed),
+            // The sources that it once rested on say nothing of a payment that waits here too.
+            Opinion::CannotJudge if ours == Verdict::Waiting => None,
             Opinion::CannotJudge => self.check_of_sources(send, entry),
         }
     }
