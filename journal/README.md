@@ -235,3 +235,4 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |
 | | [Work for each flush that grew with a cheat's chain](work-for-each-flush.md) |
+| | [Holes in the write-off at the upgrade](upgrade-write-off.md) |

@@ -379,3 +379,28 @@ fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_l
         assert_eq!(settled(&mesh), [5000 - 700 - 1, BALANCE + 700, BALANCE], "{kinds}");
     }
 }
+
+#[test]
+fn a_ledger_that_is_put_back_on_a_folder_from_before_the_upgrade_gets_its_first_write_off_back() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        fork(&mut mesh, BALANCE);
+        mesh[LEDGER].sync().unwrap();
+        let mut without_loser = mesh.backup(LEDGER);
+        hamlet_comes_to_town(&mut mesh);
+        mesh[LEDGER].sync().unwrap();
+        upgrade(&mut mesh, LEDGER);
+        mesh.join(GATEWAY, LEDGER);
+        mesh.wait(30);
+        let first = mesh[GATEWAY].signed_write_offs().pop().unwrap();
+        assert_eq!(first.0.accounts(), 1);
+
+        kestrel_store::mark_upgraded(&mut without_loser, 7).unwrap();
+        mesh.start_from(LEDGER, without_loser);
+        assert!(!mesh[LEDGER].signed_write_offs().contains(&first));
+        mesh.join(GATEWAY, LEDGER);
+        mesh.wait(30);
+        assert!(mesh[LEDGER].signed_write_offs().contains(&first), "{kinds}");
+        assert_eq!(arrears(&mesh, PAYER), 0, "{kinds}");
+    }
+}

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Acct, BlockStore, Lattice};
 use kestrel_proof::{Conflict, Finding, Flag, Flags, Standings};
 use kestrel_sync::{Clock, Meter, Timer};
@@ -21,6 +22,8 @@ const CLEARINGS: u32 = 16;
 pub(crate) struct Issuer {
     /// What each account was like when it was last reviewed.
     reviewed: BTreeMap<Acct, Review>,
+    /// What was written off at those reviews. More of it can end an account's arrears with no new block.
+    write_off: WriteOff,
     queue: BTreeSet<Acct>,
     /// The accounts that wait for some time to pass, and until when.
     postponed: BTreeMap<Acct, Duration>,
@@ -68,9 +71,9 @@ impl Outline {
 
 impl Issuer {
     pub fn new() -> Self {
-        let (reviewed, queue, postponed, short_since, last_search, last_sweep) = Default::default();
+        let (reviewed, write_off, queue, postponed, short_since, last_search, last_sweep) = Default::default();
         let clearings = Meter::new(CLEARINGS, Timer::ClearingRefill.period());
-        Self { reviewed, queue, postponed, short_since, clearings, last_search, last_sweep }
+        Self { reviewed, write_off, queue, postponed, short_since, clearings, last_search, last_sweep }
     }
 
     /// The findings to sign now.
@@ -94,6 +97,10 @@ impl Issuer {
     }
 
     fn fill_queue<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, standings: &Standings) {
+        if self.write_off != *lattice.write_off() {
+            self.write_off = lattice.write_off().clone();
+            self.queue.extend(self.reviewed.keys());
+        }
         self.queue.extend(self.postponed.extract_if(.., |_, until| *until <= clock.now()).map(|(account, _)| account));
         let revision = Revision {
             blocks: lattice.len(),
