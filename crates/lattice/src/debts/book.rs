@@ -123,26 +123,25 @@ impl<S: BlockStore> Debts<'_, S> {
     /// those that are written off.
     fn lost_sends(&self, account: Acct) -> (Vec<(Send, After)>, BTreeSet<Ref>) {
         let lattice = self.lattice;
-        let (mut sends, mut written_off, mut ends) = (Vec::new(), BTreeSet::new(), BTreeMap::<Ref, After>::new());
+        let (mut sends, mut written_off, mut ends) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for at in lattice.others(account).filter(|at| lattice.status(*at).verdict == Verdict::Lost && self.sees(*at)) {
             let fields = lattice.fields(at);
-            let mut after = match fields.prev.or_else(|| lattice.prev(at, &lattice.record(at))) {
-                Some(prev) => ends.get(&prev).copied().unwrap_or(After::Fork(fields.seq)),
-                None => After::Fork(0),
+            // `old_fork` is where the branch forks, for as long as the write-off covers each of its sends.
+            let (mut after, mut old_fork) = match fields.prev.or_else(|| lattice.prev(at, &lattice.record(at))) {
+                Some(prev) => ends.get(&prev).copied().unwrap_or((After::Fork(fields.seq), Some(fields.seq))),
+                None => (After::Fork(0), Some(0)),
             };
-            match (self.send(at), after) {
-                (None, _) => {}
-                (Some(send), After::Fork(seq))
-                    if lattice.write_off().covers(&lattice.address(account), seq, send.minute) =>
-                {
+            if let Some(send) = self.send(at) {
+                old_fork =
+                    old_fork.filter(|seq| lattice.write_off().covers(&lattice.address(account), *seq, send.minute));
+                if old_fork.is_some() && !lattice.write_off().spares(&lattice.id(at)) {
                     written_off.insert(at);
-                }
-                (Some(send), _) => {
+                } else {
                     sends.push((send, after));
                     after = After::Loser(sends.len() - 1);
                 }
             }
-            ends.insert(at, after);
+            ends.insert(at, (after, old_fork));
         }
         (sends, written_off)
     }

@@ -73,6 +73,22 @@ fn a_write_off_covers_earlier_rejections_and_no_later_fork_at_an_earlier_place()
 }
 
 #[test]
+fn a_write_off_spares_an_unclaimed_loser_and_covers_a_claimed_one_after_it() {
+    let mut town = Town::new(&[40, 0, 0]);
+    let unclaimed = town.send(CHEAT, VICTIM, 30);
+    let claimed = town.pay(CHEAT, STALL, 5);
+    town.fork(CHEAT, &unclaimed, true);
+    town.anchor();
+    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    town.sign(VICTIM, Body::Receive { source: unclaimed });
+    town.anchor();
+    assert_eq!([unclaimed, claimed].map(|send| owing(&town, &send).due), [30, 0]);
+
+    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    assert_eq!(owing(&town, &unclaimed).due, 0, "a signer that saw the claim may have made it good");
+}
+
+#[test]
 fn an_account_with_no_rejection_costs_no_read() {
     let mut town = Town::new(&[100, 0, 0]);
     (0..20).for_each(|_| _ = town.pay(CHEAT, VICTIM, 1));

@@ -167,17 +167,19 @@ impl<'a> DebtSums<'a> {
         let (mut sends, mut ends) = (Vec::new(), BTreeMap::new());
         for (id, earlier) in &self.known.losers {
             let Some(send) = self.listed(id).filter(Listed::has_lost) else { continue };
-            let after = match ends.get(earlier) {
-                Some(after) => *after,
+            // `old_fork` is where the branch forks, for as long as the write-off covers each of its sends.
+            let (after, old_fork): (After, Option<u32>) = match ends.get(earlier) {
+                Some(end) => *end,
                 // Where that branch forks is not known, so any winner may be a retry.
-                None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => After::Fork(0),
-                None => After::Fork(earlier.seq + 1),
+                None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => (After::Fork(0), Some(0)),
+                None => (After::Fork(earlier.seq + 1), Some(earlier.seq + 1)),
             };
-            if matches!(after, After::Fork(seq) if self.known.write_off.covers(&id.account, seq, send.minute)) {
-                ends.insert(*id, after);
+            let old_fork = old_fork.filter(|seq| self.known.write_off.covers(&id.account, *seq, send.minute));
+            if old_fork.is_some() && !self.known.write_off.spares(id) {
+                ends.insert(*id, (after, old_fork));
                 self.written_off.insert(*id);
             } else {
-                ends.insert(*id, After::Loser(sends.len()));
+                ends.insert(*id, (After::Loser(sends.len()), old_fork));
                 sends.push((send, after));
             }
         }
