@@ -228,3 +228,14 @@ fn no_list_of_an_export_is_read_as_grants() {
         assert_eq!(GrantFile::read(&NETWORK, "losses", header.as_bytes()).err(), Some(BadFile::Losses), "{header}");
     }
 }
+
+#[test]
+fn a_file_with_two_different_headers_is_refused() {
+    for header in ["address,cents", "cents,address", ",cents", "address,amount KES", "address,amount in thousands"] {
+        for (gap, line) in [("", 3), ("\n", 4), (",\n", 4), ("Total,5\n", 4)] {
+            let text = format!("address,amount\n{{A}},5\n{gap}{header}\n{{B}},500");
+            assert_eq!(read(&text).err(), Some(BadFile::DifferentHeader(line)), "{text}");
+        }
+    }
+    assert_three_grants(fill("address,amount\n{A},50\n\naddress,amount\n{B},1250\n{C},75.50").as_bytes());
+}

@@ -4,7 +4,7 @@ use csv::StringRecord;
 
 use super::BadFile;
 use super::amounts::Unit;
-use super::sheet::{self, Sheet};
+use super::sheet::{self, Row, Sheet};
 
 const PAYEE_WORDS: &[&str] = &[
     "address",
@@ -86,6 +86,12 @@ impl Columns {
             currency: titles.iter().position(|title| CURRENCY_TITLES.contains(&title.concat().as_str())),
             other_amounts,
         })
+    }
+
+    /// Whether a row reads as titles, so that the rows below it may have another unit or another order of columns.
+    pub fn are_retitled_by(&self, row: &Row) -> bool {
+        let (payee, amount) = (words(row.cell(self.payee)), words(row.cell(self.amount)));
+        is_header(&row.cells) || unit(&amount).is_some() || (is_payee(&payee) && !amount.is_empty())
     }
 }
 

@@ -38,6 +38,7 @@ pub enum Fault {
     #[error("that is the agency's own address")]
     OwnAddress,
     /// The programme has paid its payee so many cents, for rows that are not known to be this one.
+    /// For a row whose reference is a send, any programme counts.
     #[error("held back, since this programme has already paid that account {}.{:02}", .0 / 100, .0 % 100)]
     PaidBefore(u64),
     /// Its payee has had a payment whose block names no programme.
@@ -127,6 +128,11 @@ pub enum BadFile {
     /// Two columns could hold the same thing.
     #[error("either of the columns {0:?} and {1:?} could be meant: delete or rename one")]
     AmbiguousColumns(String, String),
+    /// That line is a second header, and is not the same as the first.
+    #[error(
+        "line {0} is a second header that differs from the first, so the amounts below it may be in another unit: put each list in a file of its own"
+    )]
+    DifferentHeader(u64),
     /// It is one of an export's lists. The debtors' wallets repay those, so a grant would pay them twice.
     #[error("a list of losses or forfeits cannot be paid as grants: see `kestrel compensate`")]
     Losses,
@@ -138,7 +144,7 @@ impl BadFile {
         match self {
             Self::Losses => "list-of-losses",
             Self::NoHeader => "no-header",
-            Self::AmbiguousColumns(..) => "ambiguous-columns",
+            Self::AmbiguousColumns(..) | Self::DifferentHeader(_) => "ambiguous-columns",
         }
     }
 }

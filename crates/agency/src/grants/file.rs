@@ -63,7 +63,7 @@ impl GrantFile {
         }
         let mut rows = Rows::default();
         sheet.misplaced_lines().for_each(|line| rows.add(line, Err(Fault::AboveHeader)));
-        OfficeReader::new(network, programme, &sheet)?.read(&mut rows);
+        OfficeReader::new(network, programme, &sheet)?.read(&mut rows)?;
         Ok(rows.file)
     }
 }
@@ -131,7 +131,7 @@ impl<'a> OfficeReader<'a> {
         })
     }
 
-    fn read(mut self, rows: &mut Rows) {
+    fn read(mut self, rows: &mut Rows) -> Result<(), BadFile> {
         // Text counts as a note only after an empty row or a total. Among the rows it may be a household that lacks its details.
         let mut is_outside_table = false;
         for row in self.sheet.rows() {
@@ -152,6 +152,8 @@ impl<'a> OfficeReader<'a> {
                 }
                 self.subtotal = Sum::default();
                 is_outside_table = true;
+            } else if !may_have_payee && figure.is_none() && self.columns.are_retitled_by(&row) {
+                return Err(BadFile::DifferentHeader(row.line));
             } else if !may_have_payee && figure.is_none() && (is_outside_table || row.cells.len() == 1) {
                 rows.file.warnings.add(Concern::Note, Some(row.line));
             } else {
@@ -163,6 +165,7 @@ impl<'a> OfficeReader<'a> {
             }
         }
         self.finish(&mut rows.file);
+        Ok(())
     }
 
     fn grant(&mut self, row: &Row, payee: Option<Address>, figure: Option<Figure>) -> Result<Grant, Fault> {
