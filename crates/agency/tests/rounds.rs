@@ -303,3 +303,22 @@ fn branches_that_number_an_accounts_rows_differently_pay_each_row_once() {
         assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
     }
 }
+
+#[test]
+fn no_other_programme_grants_a_missing_send_again_after_a_lost_disk_or_to_an_heir() {
+    let (mut agency, held) = (Agency::new(), run(&[], &[], &[(2, Fault::PaidBefore(50))]));
+    let payment = Body::send(agency.town.heads[1].account, 50.try_into().unwrap(), 0);
+    let send = agency.town.fixture.network.id(&Block::after(&agency.town.heads[3], payment));
+    let [row, edited_row, heirs_row] = ["{1},50", "{1},55", "{2},50"].map(|start| format!("{start},{send}"));
+    assert_eq!(agency.pay(&row, ""), run(&[2], &[], &[]));
+    assert_eq!(agency.check("June", &row, "").0, run(&[], &[2], &[]));
+    agency.close(1, 2);
+    let heirs_run = agency.check("June", &heirs_row, "").0;
+    agency.lose_disk();
+    for row in [&row, &edited_row, &heirs_row] {
+        assert_eq!(agency.check("June", row, "").0, held, "{row}");
+    }
+    assert_eq!(heirs_run, held);
+    assert_eq!(agency.pay(&row, ""), run(&[], &[2], &[]));
+    assert_eq!(agency.check("June", &row, "2").0, run(&[2], &[], &[]));
+}

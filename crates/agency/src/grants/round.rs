@@ -69,7 +69,7 @@ impl Round {
         let (mut outcomes, mut due) = (matching.outcomes, Vec::new());
         for row in matching.unpaid {
             let has_send_arrived = row.keys.send.is_some_and(|send| record.lattice.find(&send).is_some());
-            match held_back {
+            match held_back.or_else(|| self.possible_grant_for_send(record, row)) {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
@@ -100,6 +100,18 @@ impl Round {
             };
             2 * due.iter().filter(is_repeat).count() > due.len()
         })
+    }
+
+    /// Only the wallet log says which send a grant made good. So once that is lost, any programme's payment may be the one.
+    fn possible_grant_for_send(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Option<Fault> {
+        let send = row.keys.send?.to_string();
+        let (all_series, mut paid) = (record.totals(), Vec::new());
+        for payee in Succession::of(record.lattice, &row.to).others.iter().chain([&row.to]) {
+            let named = all_series.keys().flat_map(|series| record.payments(series, payee).into_values());
+            paid.extend(named.chain(record.unnamed_payments(payee)).filter(|payment| !record.knows_request(payment)));
+            paid.extend(record.signed_for(&self.programme.keys(payee, &send).current));
+        }
+        if paid.is_empty() { None } else { Some(Fault::PaidBefore(total_cents(&paid))) }
     }
 
     fn reason_to_hold_back(
