@@ -13,6 +13,7 @@ use kestrel_lattice::{
 use rayon::prelude::*;
 
 use crate::evidence::{self, Piece};
+use crate::shortfalls::Shortfalls;
 use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
@@ -88,6 +89,12 @@ pub enum Finding {
     /// An export has one decision at most for each loss.
     #[error("decision {0} is about the same loss as an earlier one")]
     Repeated(usize),
+    /// A row of `decisions.csv`, counted from 1, goes beyond what the blocks show.
+    #[error("decision {0} pays more than its victim lost, or names an account that did not spend twice")]
+    Overpaid(usize),
+    /// So does this line of an earlier version's `losses.csv`.
+    #[error("the losses, line {0}: the blocks show no such loss")]
+    UnfoundedLoss(usize),
 }
 
 /// Evidence that has been proved, and all that follows from it.
@@ -199,15 +206,30 @@ impl Audit {
     }
 
     /// Whether this file of losses and this evidence are both from before a rejected send was a debt. Such losses and
-    /// forfeits were worked out in another way, and can be neither checked nor paid.
+    /// forfeits were worked out in another way, and cannot be paid. The losses must stay within what the blocks show.
     pub fn is_from_before_debts(&self, losses: &str) -> bool {
         let lattice = &self.lattice;
         let is_new = |at| lattice.purpose(at).is_some() || lattice.is_past_close(at);
-        losses.lines().next() == Some(EARLIER_LOSSES_HEADER) && !lattice.refs(0..lattice.len()).any(is_new)
+        losses.lines().next() == Some(EARLIER_LOSSES_HEADER)
+            && !lattice.refs(0..lattice.len()).any(is_new)
+            && self.unfounded_earlier_loss(losses).is_none()
+    }
+
+    /// The first line that claims too much, if this is an earlier version's file of losses.
+    fn unfounded_earlier_loss(&self, file: &str) -> Option<usize> {
+        let mut rows = file.lines();
+        if rows.next() != Some(EARLIER_LOSSES_HEADER) {
+            return None;
+        }
+        let mut shortfalls = Shortfalls::of(&self.lattice);
+        rows.position(|row| !shortfalls.deduct_row(row)).map(|index| index + 2)
     }
 
     /// Requires exactly the rejected payments and the debts that the blocks give.
     pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
+        if let Some(line) = self.unfounded_earlier_loss(file) {
+            return Err(Finding::UnfoundedLoss(line));
+        }
         match first_difference(&losses_csv(&self.losses.rejected), file) {
             Some((line, due)) => Err(Finding::Loss { line, due }),
             None => Ok(()),
@@ -222,14 +244,19 @@ impl Audit {
         }
     }
 
-    /// Requires each decision to be the agency's, and the only one about its loss. Returns them.
+    /// Requires each decision to be the agency's, within a loss, and the only one about that loss. Returns them.
     pub fn check_decisions(&self, file: &[u8]) -> Result<Vec<Decision>, Finding> {
         let decisions = Decision::read_all(self.lattice.network(), file).map_err(Finding::Decision)?;
         let mut decided = BTreeSet::new();
         if let Some(index) = decisions.iter().position(|decision| !decided.insert((decision.victim, decision.cheat))) {
             return Err(Finding::Repeated(index + 1));
         }
-        Ok(decisions)
+        let mut shortfalls = Shortfalls::of(&self.lattice);
+        match decisions.iter().position(|decision| !shortfalls.deduct(decision.victim, decision.cheat, decision.cents))
+        {
+            Some(index) => Err(Finding::Overpaid(index + 1)),
+            None => Ok(decisions),
+        }
     }
 
     /// The file of claims whose send the evidence lacks. Only the send has the amount, so these are in no other file.

@@ -26,6 +26,7 @@ pub mod grants;
 mod losses;
 mod money;
 mod postings;
+mod shortfalls;
 
 pub use caps::{CapSearch, Caps};
 pub use decisions::Decision;

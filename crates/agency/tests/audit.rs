@@ -18,7 +18,9 @@ fn evidence(town: &Town) -> Vec<u8> {
 
 #[test]
 fn an_audit_accepts_only_the_agencys_own_decisions() {
-    let town = town();
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
     let (network, [cheat, victim]) = (&town.fixture.network, [CHEAT, 4].map(|account| town.heads[account].account));
     let audit = Audit::of(network, &evidence(&town)[..]).unwrap();
     let subject = network.subject(&postcard::to_stdvec(&(victim, 100_u64, cheat, "Amal", "a, b", "May")).unwrap());
@@ -36,6 +38,10 @@ fn an_audit_accepts_only_the_agencys_own_decisions() {
     }
     assert_eq!(check(file(row(4))), Err(Finding::Decision(1)));
     assert_eq!(check(file(row(0).repeat(2))), Err(Finding::Repeated(2)));
+
+    let subject = network.subject(&postcard::to_stdvec(&(victim, 101_u64, cheat, "Amal", "a", "May")).unwrap());
+    let signature = hex::encode(town.keys[0].sign(Domain::Decision, &subject).0);
+    assert_eq!(check(file(format!("{victim},101,{cheat},Amal,a,May,{signature}\n"))), Err(Finding::Overpaid(1)));
 }
 
 #[test]
@@ -255,4 +261,27 @@ fn a_new_export_cannot_pass_for_an_earlier_versions() {
     assert!(is_earlier(&town));
     town.close(CHEAT, 0);
     assert!(!is_earlier(&town));
+}
+
+#[test]
+fn an_earlier_versions_losses_pass_only_within_what_the_blocks_show() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    let audit = Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap();
+    let [cheat, bystander, victim] = [CHEAT, 3, 4].map(|account| town.heads[account].account.to_string());
+    let row = format!("{victim},100,{cheat},100,100\n");
+    let file = format!("address,cents,double_spender,cap,lost\n{row}");
+    assert!(audit.is_from_before_debts(&file));
+    for (doctored, line) in [
+        (file.replacen(",100,", ",101,", 1), 2),
+        (file.replace(",100", ",101"), 2),
+        (file.replace(&victim, &bystander), 2),
+        (file.replace(&cheat, &bystander), 2),
+        (format!("{file}{row}"), 3),
+        (format!("{file}anything"), 3),
+    ] {
+        assert!(!audit.is_from_before_debts(&doctored), "{doctored}");
+        assert_eq!(audit.check_losses(&doctored), Err(Finding::UnfoundedLoss(line)));
+    }
 }
