@@ -8,6 +8,7 @@ use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, BlockId, Body, Estates, LocalBody};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 const AGENCY: usize = 0;
 const CHEAT: usize = 1;
@@ -374,57 +375,106 @@ fn nothing_from_before_the_upgrade_is_paid() {
     assert_eq!(compensate(&mut town, &[CHEAT, 4]) + pay_plan(&mut town, &approving([loser])), 0);
 }
 
-/// Accounts 1 and 2 cheat, 3 funds forced sends late, and the others spend whatever they believe that they have.
 #[test]
 fn in_any_order_and_though_the_agency_forks_everybody_ends_with_what_she_was_paid() {
-    for seed in 0..40 {
-        let (mut rng, mut town) = (ChaCha8Rng::seed_from_u64(seed), Town::new(&[100, 60, 500, 20, 0, 0, 30]));
-        let (mut believed, mut late) = ([0, 0, 0, 0, 20, 0, 0, 30], None);
-        town.sign(AGENCY, mint(1_000_000));
-        spend_for_good(&mut town, 1, 3, 100);
-        spend_for_good(&mut town, 2, 3, 60);
-        let forks = town.heads.clone();
-        for turn in 1..40 {
-            let (cheat, payer, payee) = (rng.random_range(1..3), rng.random_range(4..8), rng.random_range(4..8));
-            match rng.random_range(0..10) {
-                0 | 1 => {
-                    town.heads[cheat] = forks[cheat];
-                    town.pay(cheat, payee, turn);
-                    believed[payee] += turn;
+    (0..500).into_par_iter().for_each(|seed| {
+        let (town, believed) = random_flood(seed, false);
+        assert_eq!(balances(&town, [4, 5, 6, 7]), believed[4..], "seed {seed}");
+    });
+}
+
+#[test]
+fn no_loss_is_paid_twice_among_unclaimed_sends_and_grants_for_missing_ones() {
+    (500..800).into_par_iter().for_each(|seed| _ = random_flood(seed, true));
+}
+
+/// A loss was paid twice if the agency has paid some group of residents more than was paid to it from outside.
+fn assert_nothing_is_paid_twice(town: &Town, payments: &[(usize, usize, u64)], seed: u64) {
+    let mut paid = [0; 8];
+    for at in town.lattice.winners(town.account(AGENCY)).iter_from(0) {
+        if let LocalBody::Send { to, amount, .. } = town.lattice.fields(at).body {
+            paid[(0..8).find(|account| town.account(*account) == to).unwrap()] += amount.cents();
+        }
+    }
+    for group in 1..16 {
+        let has = |account: usize| (group << 4) >> account & 1 == 1;
+        let entered = payments.iter().filter(|(payer, payee, _)| !has(*payer) && has(*payee));
+        let entered: u64 = entered.map(|(.., cents)| cents).sum();
+        let paid: u64 = (4..8).filter(|account| has(*account)).map(|account| paid[account]).sum();
+        assert!(paid <= entered, "seed {seed}: {paid} paid for {entered} to {group:b} after {payments:?}");
+    }
+}
+
+/// Accounts 1 and 2 cheat, 3 funds forced sends late, and the others spend whatever they believe that they have.
+/// Returns those beliefs too.
+fn random_flood(seed: u64, has_stray_sends: bool) -> (Town, [u64; 8]) {
+    let (mut rng, mut town) = (ChaCha8Rng::seed_from_u64(seed), Town::new(&[100, 60, 500, 20, 0, 0, 30]));
+    let (mut believed, mut late) = ([0, 0, 0, 0, 20, 0, 0, 30], None);
+    town.sign(AGENCY, mint(1_000_000));
+    spend_for_good(&mut town, 1, 3, 100);
+    spend_for_good(&mut town, 2, 3, 60);
+    let forks = town.heads.clone();
+    let mut payments = vec![(AGENCY, 4, 20), (AGENCY, 7, 30)];
+    for turn in 1..40 {
+        let (cheat, payer, payee) = (rng.random_range(1..3), rng.random_range(4..8), rng.random_range(4..8));
+        match rng.random_range(0..if has_stray_sends { 12 } else { 10 }) {
+            0 | 1 => {
+                town.heads[cheat] = forks[cheat];
+                town.pay(cheat, payee, turn);
+                payments.push((cheat, payee, turn));
+                believed[payee] += turn;
+            }
+            2..6 if believed[payer] > 0 && payer != payee => {
+                let cents = rng.random_range(1..=believed[payer]);
+                town.pay(payer, payee, cents);
+                payments.push((payer, payee, cents));
+                (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
+            }
+            6 => match late.take() {
+                Some(body) => _ = town.sign(3, body),
+                None => {
+                    (late, believed[payer]) = (Some(claim_early(&mut town, payer, 3, 9)), believed[payer] + 9);
+                    payments.push((3, payer, 9));
                 }
-                2..6 if believed[payer] > 0 && payer != payee => {
-                    let cents = rng.random_range(1..=believed[payer]);
-                    town.pay(payer, payee, cents);
-                    (believed[payer], believed[payee]) = (believed[payer] - cents, believed[payee] + cents);
-                }
-                6 => match late.take() {
-                    Some(body) => _ = town.sign(3, body),
-                    None => (late, believed[payer]) = (Some(claim_early(&mut town, payer, 3, 9)), believed[payer] + 9),
-                },
-                7 if town.lattice.heir(town.account(cheat)).is_none() => _ = town.close(cheat, AGENCY),
-                8 => {
-                    let restored_at = town.heads[AGENCY];
-                    let winner = town.sign(AGENCY, mint(turn));
-                    town.anchor();
-                    town.heads[AGENCY] = restored_at;
-                    plan(&town, &Terms::default()).payments.into_iter().for_each(|lost| _ = town.sign(AGENCY, lost));
-                    town.heads[AGENCY] = winner;
-                }
-                _ => {
-                    town.anchor();
-                    pay_plan(&mut town, &Terms::default());
-                    run_wallets(&mut town, &[1, 2, 3, payer]);
-                }
+            },
+            7 if town.lattice.heir(town.account(cheat)).is_none() => _ = town.close(cheat, AGENCY),
+            8 => {
+                let restored_at = town.heads[AGENCY];
+                let winner = town.sign(AGENCY, mint(turn));
+                town.anchor();
+                town.heads[AGENCY] = restored_at;
+                plan(&town, &Terms::default()).payments.into_iter().for_each(|lost| _ = town.sign(AGENCY, lost));
+                town.heads[AGENCY] = winner;
+            }
+            10 if believed[payer] > 0 && payer != payee => {
+                let cents = rng.random_range(1..=believed[payer]);
+                town.send(payer, payee, cents);
+                payments.push((payer, payee, cents));
+                believed[payer] -= cents;
+            }
+            11 => {
+                let cents = 10 + turn;
+                claim_early(&mut town, payer, 3, cents);
+                town.send(AGENCY, payer, cents);
+                payments.push((3, payer, cents));
+                believed[payer] += cents;
+            }
+            _ => {
+                town.anchor();
+                pay_plan(&mut town, &Terms::default());
+                run_wallets(&mut town, &[1, 2, 3, payer]);
             }
         }
-        late.map(|body| town.sign(3, body));
-        let open_cheats = Vec::from_iter((1..3).filter(|cheat| town.lattice.heir(town.account(*cheat)).is_none()));
-        compensate(&mut town, &open_cheats);
-        let everything = approving(LossSearch::whole(&town.lattice).rejected.iter().map(|loss| loss.send));
-        pay_plan(&mut town, &everything);
-        run_wallets(&mut town, &[]);
-        assert_eq!(balances(&town, [4, 5, 6, 7]), believed[4..], "seed {seed}");
+        assert_nothing_is_paid_twice(&town, &payments, seed);
     }
+    late.map(|body| town.sign(3, body));
+    let open_cheats = Vec::from_iter((1..3).filter(|cheat| town.lattice.heir(town.account(*cheat)).is_none()));
+    compensate(&mut town, &open_cheats);
+    let everything = approving(LossSearch::whole(&town.lattice).rejected.iter().map(|loss| loss.send));
+    pay_plan(&mut town, &everything);
+    run_wallets(&mut town, &[]);
+    assert_nothing_is_paid_twice(&town, &payments, seed);
+    (town, believed)
 }
 
 /// The send was taken for lost. A grant names no send on the chain, so nothing can take it back.
@@ -438,4 +488,26 @@ fn a_missing_send_that_comes_after_its_grant_is_not_had_twice() {
     town.sign(1, late);
     compensate(&mut town, &[]);
     assert_eq!(balances(&town, [2]), [50], "the payee has both");
+}
+
+#[test]
+fn a_missing_send_and_the_forced_send_that_spent_it_cost_the_agency_once() {
+    for (is_granted_first, away) in [(true, &[][..]), (false, &[]), (true, &[2]), (false, &[2])] {
+        let mut town = Town::new(&[50, 0, 0]);
+        let reserve = town.lattice.balance(town.account(AGENCY));
+        claim_early(&mut town, 2, 1, 50);
+        if is_granted_first {
+            town.send(AGENCY, 2, 50);
+        }
+        let forced = town.pay(2, 3, 50);
+        town.anchor();
+        if !is_granted_first {
+            town.send(AGENCY, 2, 50);
+        }
+        run_wallets(&mut town, away);
+        compensate(&mut town, &[2]);
+        pay_plan(&mut town, &approving([forced]));
+        run_wallets(&mut town, &[]);
+        assert_eq!(balances(&town, [AGENCY, 2, 3]), [reserve - 50, 0, 50], "{is_granted_first} {away:?}");
+    }
 }
