@@ -266,6 +266,11 @@ fn nor_does_one_at_which_she_has_bought() {
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Unchecked, "honest money is risky");
 }
 
+#[track_caller]
+fn assert_acceptable(check: Check, what: &str) {
+    assert!(matches!(check, Check::Unchecked | Check::Passed), "{what} is {check:?}");
+}
+
 #[test]
 fn the_light_stall_is_never_told_that_it_is_risky_even_after_a_restart() {
     let mut mesh = after_buying_at_kiosk();
@@ -275,6 +280,7 @@ fn the_light_stall_is_never_told_that_it_is_risky_even_after_a_restart() {
     mesh.cut_power(FRIEND);
     mesh.join(FRIEND, STALL);
     mesh.throughout(70, |mesh| mesh.check(FRIEND, &send) != Check::Failed);
+    assert_acceptable(mesh.check(FRIEND, &send), "honest money after a restart");
     mesh.join(GATEWAY, STALL);
     mesh.within(60, |mesh| mesh.is_final(FRIEND, &send));
 }
@@ -325,7 +331,7 @@ fn money_from_a_traveller_is_not_risky_when_it_is_spent_again() {
 #[test]
 fn money_that_a_traveller_has_received_in_town_is_not_risky_when_it_is_spent_again() {
     let mesh = beside_cut_off_kiosk(|mesh| _ = mesh.pay(GATEWAY, PAYER, 300));
-    assert_ne!(check_of_money_spent_again(mesh, BALANCE + 200), Check::Failed, "honest money is risky");
+    assert_acceptable(check_of_money_spent_again(mesh, BALANCE + 200), "honest money");
 }
 
 /// She earns money in the village, and passes it on in town to her friend, who comes home with her and spends it.
@@ -351,8 +357,8 @@ fn check_of_money_that_was_settled_in_town(is_paid_in_town: bool) -> Check {
 
 #[test]
 fn a_traveller_s_final_money_is_not_risky_for_where_it_came_from() {
-    assert_ne!(check_of_money_that_was_settled_in_town(false), Check::Failed, "the control");
-    assert_ne!(check_of_money_that_was_settled_in_town(true), Check::Failed, "final money is risky");
+    assert_acceptable(check_of_money_that_was_settled_in_town(false), "the control");
+    assert_acceptable(check_of_money_that_was_settled_in_town(true), "final money");
 }
 
 #[test]
