@@ -50,6 +50,26 @@ def paid_twice(
             yield f"{orders.get(kind, 0)} orders of {kind} moved {moved[kind]} cents"
 
 
+def for_strangers(
+    blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment], cheats: Container[str]
+) -> Iterator[rule.Block]:
+    """Honest payers' repayments of another account's send, unless it exists and the agency or an heir pays."""
+    agency = {block.account for block in blocks.values() if (block.kind, block.verdict) == ("mint", "applied")}
+    heirs = {block.account: block.to for block in blocks.values() if block.kind == "close" and block.anchored}
+    for send in blocks.values():
+        if send.id not in repayments or send.account in cheats or repayments[send.id].send.startswith(send.account):
+            continue
+        named = blocks.get(repayments[send.id].send)
+        if not named or named.kind != "send":
+            yield send
+            continue
+        debtors = [named.account]
+        while (heir := heirs.get(debtors[-1])) and heir not in debtors:
+            debtors.append(heir)
+        if send.account not in agency and send.account not in debtors:
+            yield send
+
+
 def never_repaid(
     blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment], payers: Container[str]
 ) -> Iterator[rule.Block]:

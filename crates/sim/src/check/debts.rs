@@ -14,6 +14,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         by_terms.entry(terms(send)).or_default().push(send);
     }
     nothing_is_repaid_twice(record, findings);
+    nobody_repays_for_a_stranger(record, findings);
     for sends in by_terms.values().filter(|sends| sends.iter().any(|send| send.repays.is_some())) {
         no_order_is_paid_twice(record, sends, findings);
     }
@@ -21,6 +22,22 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         for sends in by_terms.values() {
             losers_are_repaid(record, sends, findings);
         }
+    }
+}
+
+/// No client orders a repayment, so one that names another account's send must be the agency's, for a send that exists.
+/// No scenario closes an account, so there are no heirs.
+fn nobody_repays_for_a_stranger(record: &Record, findings: &mut Findings) {
+    let mint = record.before.values().find(|block| block.kind == Kind::Mint && block.verdict == Verdict::Applied);
+    for repayment in record.ledger.values() {
+        let payer = &repayment.account;
+        let Some(named) = repayment.repays.as_ref().filter(|named| !named.starts_with(payer)) else { continue };
+        let is_cheat = record.nodes.values().any(|node| node.address == *payer && node.role == Role::Cheat);
+        let is_compensation = mint.is_some_and(|mint| mint.account == *payer)
+            && record.ledger.get(named).is_some_and(|block| block.kind == Kind::Send);
+        findings.require(is_cheat || is_compensation, Promise::Debts, || {
+            format!("{repayment:?} is for no debt of its payer's")
+        });
     }
 }
 

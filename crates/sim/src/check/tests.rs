@@ -667,3 +667,18 @@ fn a_lost_send_is_repaid_exactly_once() {
         ],
     );
 }
+
+#[test]
+fn only_the_agency_repays_another_accounts_send_and_only_one_that_exists() {
+    let by_agency: Edit = ("dump", "", "G.4.a,G,4,G.3.a,send,B,100,,7,applied,1,100,,C.2.a,100");
+    let by_cheat: Edit = ("dump", "", "C.3.a,C,3,C.2.f,send,B,100,,7,unfunded,1,0,,A.9.a,100");
+    let by_stranger: Edit = ("dump", "", "A.5.a,A,5,A.4.a,send,B,100,,7,applied,1,100,,C.2.a,100");
+    let invented: Edit = ("dump", "", "A.5.a,A,5,A.4.a,send,B,100,,7,applied,1,100,,C.9.a,100");
+    let invented_by_agency: Edit = ("dump", "", "G.4.a,G,4,G.3.a,send,B,100,,7,applied,1,100,,C.9.a,100");
+    for allowed in [by_agency, by_cheat] {
+        assert!(judge(&[allowed]).breaches.iter().all(|(promise, _)| *promise != Promise::Debts));
+    }
+    for lie in [by_stranger, invented, invented_by_agency] {
+        breaks(Promise::Debts, &[("no debt of its payer's", &[lie])]);
+    }
+}
