@@ -448,11 +448,19 @@ fn future_requests_with_the_last_possible_numbers_crash_no_node() {
                 wire.wait_for(|it| matches!(it, Message::Light(Light::Supply(..))).then_some(())).unwrap();
             }
             let (asker, leaf, blocks) = (cheat.head.account, Some(Hash::MAX), ids.to_vec());
-            let request = Request::Watch(WatchRequest { leaf, blocks, wants, ..WatchRequest::default() });
-            let question = Question { challenge: [0; 16], asker, request };
-            let query = Query::sign(&member.network, &member.identity.key, question, Evidence::default());
-            wire.send(Light::Query { label: u32::MAX, hops_left: u8::MAX, query: query.into() });
-            wire.wait_for(|it| matches!(it, Message::Light(Light::Report(..))).then_some(())).unwrap();
+            let requests = [
+                Request::Watch(WatchRequest { leaf, blocks, wants, ..WatchRequest::default() }),
+                Request::Check { blocks: ids.to_vec(), payees: vec![asker] },
+                Request::Head { held: known, is_chain_lost: false },
+                Request::Head { held: known, is_chain_lost: true },
+            ];
+            for (label, request) in (0..=u32::MAX).rev().zip(requests) {
+                let question = Question { challenge: [0; 16], asker, request };
+                let query = Query::sign(&member.network, &member.identity.key, question, Evidence::default());
+                wire.send(Light::Query { label, hops_left: u8::MAX, query: query.into() });
+                wire.wait_for(|it| matches!(&it, Message::Light(Light::Report(to, _)) if *to == label).then_some(()))
+                    .unwrap();
+            }
         }
     }
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
