@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::{Message, NoteMessage};
+use kestrel_store::MemoryDisk;
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
 
 use crate::rig::{LEDGER, Mesh};
@@ -174,9 +175,7 @@ fn new_note_for_an_old_send_answers_no_new_request() {
 
         mesh[STALL].open_request(second);
         for send in [note.send, without_note] {
-            let again = Note { send, request: Some(second), ..note.clone() };
-            let signed = Box::new(SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[PAYER], again));
-            show(&mut mesh, PAYER, STALL, NoteMessage::Note { relays_left: 0, signed });
+            show_note(&mut mesh, Note { send, request: Some(second), ..note.clone() });
             assert!(mesh[STALL].note(&send).is_some() && !mesh[STALL].answer_request(second, &send), "{kinds}");
         }
         assert!(has_arrived(&mut mesh, &note));
@@ -184,6 +183,58 @@ fn new_note_for_an_old_send_answers_no_new_request() {
         mesh.cut_power(STALL);
         assert_eq!(mesh[STALL].answers_to(first), [note.send]);
     }
+}
+
+#[test]
+fn new_note_for_an_old_send_answers_no_new_request_after_an_old_disk() {
+    assert_old_send_answers_nothing_after(|mesh, old_disk| mesh.start_from(STALL, old_disk));
+}
+
+#[test]
+fn new_note_for_an_old_send_answers_no_new_request_after_a_change_of_role() {
+    assert_old_send_answers_nothing_after(|mesh, _| {
+        mesh[STALL].sync().unwrap();
+        mesh.change_role(STALL);
+    });
+}
+
+/// The old send had no note and answered no request, so only the test of newness can refuse it.
+fn assert_old_send_answers_nothing_after(restart: impl Fn(&mut Mesh, MemoryDisk)) {
+    for kinds in ["LGFl", "LGFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+        mesh.wait(2);
+        let old_disk = mesh.backup(STALL);
+        let send = mesh.pay(PAYER, STALL, 500);
+        mesh.within(10, |mesh| mesh.is_claimed(STALL, &send));
+        mesh.wait(10);
+        restart(&mut mesh, old_disk);
+
+        // She opens the request before she meets the peers that have her receive.
+        let request = RequestName::of_key(b"first");
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(request);
+        mesh.join(PAYER, STALL);
+        let replay =
+            Note { send, payee: mesh.address(STALL), request: Some(request), time: 60_007, words: Default::default() };
+        for _ in 0..30 {
+            mesh.wait(1);
+            show_note(&mut mesh, replay.clone());
+            while !mesh[STALL].review_history() {}
+            assert!(!mesh[STALL].answer_request(request, &send), "{kinds}");
+        }
+        assert!(has_arrived(&mut mesh, &replay), "{kinds}");
+
+        let new = pay_with_note(&mut mesh);
+        mesh.within(10, |mesh| mesh.is_claimed(STALL, &new.send));
+        while !mesh[STALL].review_history() {}
+        assert!(mesh[STALL].answer_request(request, &new.send), "{kinds}: a new payment answers it");
+    }
+}
+
+fn show_note(mesh: &mut Mesh, note: Note) {
+    let signed = Box::new(SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[PAYER], note));
+    show(mesh, PAYER, STALL, NoteMessage::Note { relays_left: 0, signed });
 }
 
 fn show(mesh: &mut Mesh, from: usize, to: usize, message: NoteMessage) {
