@@ -4,7 +4,7 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `assets/common` | what all pages share: the frame, the look, calls with the token, texts, icons |
+//! | `assets/common` | what all pages share: the frame, the look, calls with the token, texts, icons, QR codes |
 //! | `assets/locales/LANGUAGE` | every text, in Fluent |
 //! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
 //! | `assets/console` | the page of the agency, the ledger and a kiosk; its calls are in `src/console` |
@@ -13,6 +13,7 @@
 
 mod assets;
 pub mod console;
+pub mod qr;
 pub mod sim;
 pub mod wallet;
 

@@ -278,6 +278,8 @@ fn examine_requests(api: &mut Examiner) {
     let read = api.check(scan(api, pixels.collect()), 200);
     assert_eq!(api.post("request/read", read, 200)["amount"], 250);
     api.check(scan(api, vec![128; 4 * width]), 422);
+    assert_eq!(api.post("qr", json!({ "text": "UR:KESTREL" }), 200)["size"], 21);
+    api.post("qr", json!({ "text": "x".repeat(3000) }), 422);
     api.post("request/read", json!({ "text": "https://example.org" }), 422);
 }
 

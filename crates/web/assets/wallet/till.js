@@ -1,8 +1,9 @@
 // One sale: its code, and then the answer. The node decides which payments count towards it.
 
 import { call } from "../common/api.js";
-import { h, show, svg } from "../common/dom.js";
+import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
+import { picture } from "../common/qr.js";
 import { explain, money, t } from "../common/text.js";
 import { heading, ignoreDoubleTap, person, to } from "./parts.js";
 import { adviceBanner, banner, claimOffer, follow, markOf, reasons } from "./payment.js";
@@ -15,8 +16,6 @@ import { oneAtATime, randomKey, recall, state } from "./state.js";
 /** @typedef {{id: string, amount: number, is_new: boolean, payment: Payment}} Arrival */
 /** @typedef {{payments: Payment[], paid: number, advice: ?string, arrivals: Arrival[]}} Sale */
 
-// The standard asks for four blank modules around a code.
-const MARGIN = 4;
 const MOST_POINTED_OUT = 3;
 
 /** @param {Request} request */
@@ -88,9 +87,8 @@ export function till(request, { watch, left }) {
  * @param {Request} request
  */
 async function drawCode(code, copy, { key, amount }) {
-  const { text, size, path } = await call(`request?${new URLSearchParams(amount ? { key, amount } : { key })}`);
-  const viewBox = `${-MARGIN} ${-MARGIN} ${size + 2 * MARGIN} ${size + 2 * MARGIN}`;
-  show(code, svg("svg.qr", { viewBox, role: "img", "aria-label": t("code") }, svg("path", { d: path })));
+  const { text, ...drawing } = await call(`request?${new URLSearchParams(amount ? { key, amount } : { key })}`);
+  show(code, picture(drawing, t("code")));
   const button = h("button", {}, icon("copy"), t("copy"));
   button.addEventListener("click", async () => {
     await navigator.clipboard.writeText(text);

@@ -5,13 +5,12 @@ mod events;
 mod history;
 mod overrule;
 mod request;
-pub mod scan;
 mod till;
 
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use kestrel_node::api::{Problem, Site};
 pub use kestrel_phone::Request;
 use kestrel_phone::{Phone, Summary};
@@ -21,15 +20,14 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use crate::qr::scan;
+
 const MOST_STREAMS: usize = 64;
 
 /// The page and its calls.
 pub fn site(phone: Phone) -> Site {
-    let wallet =
-        Wallet { phone, streams: Arc::new(Semaphore::new(MOST_STREAMS)), scanner: Arc::new(Semaphore::new(1)) };
+    let wallet = Wallet { phone, streams: Arc::new(Semaphore::new(MOST_STREAMS)) };
     let calls = OpenApiRouter::new()
-        .routes(routes!(scan::scan))
-        .layer(DefaultBodyLimit::max(scan::MOST_PIXELS))
         .routes(routes!(request::make))
         .routes(routes!(request::read))
         .routes(routes!(till::open))
@@ -47,13 +45,14 @@ pub fn site(phone: Phone) -> Site {
         .routes(routes!(debts::decline))
         .routes(routes!(events::changes))
         .routes(routes!(events::stream));
-    crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
+    crate::page("wallet")
+        .merge(crate::qr::site())
+        .merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
 }
 
 struct Wallet {
     phone: Phone,
     streams: Arc<Semaphore>,
-    scanner: Arc<Semaphore>,
 }
 
 /// The owner's money, and whether she can pay

@@ -1,6 +1,5 @@
 //! A request for payment: as text and as a QR code.
 
-use std::fmt::Write;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,11 +7,12 @@ use axum::extract::{Query, State};
 use kestrel_lattice::Amount;
 use kestrel_node::api::Problem;
 use kestrel_phone::{PayeeCheck, Request};
-use qrcode::{Color, QrCode};
+use qrcode::EcLevel;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Wallet;
+use crate::qr::{Code, Text};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -23,19 +23,9 @@ pub(super) struct Asking {
     key: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub(super) struct Code {
-    /// `kestrel:ADDRESS?amount=CENTS&request=NAME`.
-    text: String,
-    /// The QR code's width in modules, without a margin.
-    size: usize,
-    /// Its dark modules, as an SVG path.
-    path: String,
-}
-
 /// A request for payment to the owner
 #[utoipa::path(get, path = "/v1/request", operation_id = "request", params(Asking), responses(
-    (status = 200, description = "As text and as a QR code", body = Code),
+    (status = 200, description = "The text is `kestrel:ADDRESS?amount=CENTS&request=NAME`", body = Code),
     (status = 422, description = "That is no amount"),
 ))]
 pub(super) async fn make(
@@ -44,17 +34,7 @@ pub(super) async fn make(
 ) -> Result<Json<Code>, Problem> {
     let key = asking.key.as_deref().map(str::as_bytes);
     let text = wallet.phone.request(key, asking.amount.map(Amount::try_from).transpose()?).to_string();
-    let code = QrCode::new(&text).expect("a request fits a QR code");
-    let (size, mut path) = (code.width(), String::new());
-    for (module, _) in code.to_colors().into_iter().enumerate().filter(|(_, colour)| *colour == Color::Dark) {
-        _ = write!(path, "M{} {}h1v1h-1z", module % size, module / size);
-    }
-    Ok(Json(Code { text, size, path }))
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub(super) struct Text {
-    pub text: String,
+    Code::new(text, EcLevel::M).map(Json)
 }
 
 #[derive(Serialize, ToSchema)]

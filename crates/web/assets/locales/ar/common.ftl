@@ -28,6 +28,8 @@ problem-bad-note = الملاحظة سطر واحد من 100 حرف على ال�
 problem-bad-id = لا توجد دفعة كهذه.
 problem-bad-amount = اكتب مبلغًا، مثل 12.50.
 problem-too-large = هذا المبلغ أكبر من أن يُدفع هنا.
+take-photo = التقط صورة له
+qr-code = رمز QR
 problem-no-code = لم يظهر أي رمز. قرّب الهاتف وحاول مرة أخرى.
 
 ## Buttons

@@ -59,7 +59,6 @@ notice-unanswered-paid = لم يصل رد على دفعتك بمبلغ { $amount
 ## Paying
 
 scan = امسح الرمز
-take-photo = التقط صورة له
 paste = أو الصق الرمز
 past-payees = دفعت لهم سابقًا
 how-much = كم المبلغ؟

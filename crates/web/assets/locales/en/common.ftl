@@ -28,6 +28,8 @@ problem-bad-note = A note is one line of at most 100 characters.
 problem-bad-id = There is no such payment.
 problem-bad-amount = Type an amount, like 12.50.
 problem-too-large = That amount is too large to pay here.
+take-photo = Take a photo of it
+qr-code = QR code
 problem-no-code = No code found. Hold the phone closer, and try again.
 
 ## Buttons

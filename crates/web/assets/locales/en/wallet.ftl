@@ -56,7 +56,6 @@ notice-unanswered-paid = Your payment of { $amount } to { $name } ({ $time }) go
 ## Paying
 
 scan = Scan a code
-take-photo = Take a photo of it
 paste = Or paste a code
 past-payees = Paid before
 how-much = How much?

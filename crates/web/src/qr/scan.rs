@@ -16,12 +16,12 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
 use serde::Deserialize;
+use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
-use super::Wallet;
-use super::request::Text;
+use super::Text;
 
-/// The binary that serves the wallet must run [`filter`] when it is given this word and a width.
+/// The binary that serves a page must run [`filter`] when it is given this word and a width.
 pub const COMMAND: &str = "find-code";
 pub(super) const MOST_PIXELS: usize = 1280 * 1280;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
@@ -44,11 +44,11 @@ pub(super) struct Picture {
     ),
 )]
 pub(super) async fn scan(
-    State(wallet): State<Arc<Wallet>>,
+    State(turns): State<Arc<Semaphore>>,
     Query(Picture { width }): Query<Picture>,
     pixels: Bytes,
 ) -> Result<Json<Text>, Problem> {
-    let turn = wallet.scanner.clone().acquire_owned().await;
+    let turn = turns.acquire_owned().await;
     let text = tokio::task::spawn_blocking(move || {
         // The turn lasts as long as the child, even if the client hangs up.
         let _turn = turn;
