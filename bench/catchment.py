@@ -5,6 +5,7 @@
 
     catchment.py KESTREL --warm --phases peak,aid,cut,morning      300 phones, in about 5 minutes
     catchment.py KESTREL                                           with the cold join and the idle phase, in about 8
+    catchment.py KESTREL --phones 6667 --valley                    a real one, among all the valley's accounts and trade
 
 catchment_mesh.py describes the map. The phases are:
 
@@ -16,6 +17,9 @@ aid      the agency grants every account at once. Timed from the first grant.
 cut      the uplink or the busiest trunk is cut while people pay, and cheats spend on both sides. Timed from healing.
 morning  a third of the phones restart within a minute, on an ordinary day. Timed until each may sign again.
 move     an ordinary day on which a tenth of the phones change all their neighbours every 40 s.
+
+With --valley the other catchments pay too: at their peak in `peak` and `cut`, not at all in `idle`, and otherwise at a
+tenth of it. Each full node then needs about 0.5 GB of --scratch and memory. `ledger_blocks_s` shows the load.
 
 Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
 Polling makes a time up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its busier way,
@@ -42,9 +46,28 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from catchment_mesh import FUNDS, GRANT, RADIO, Glance, Json, Link, Mesh, Meter, Node, now, say, spread
+from catchment_mesh import (
+    FUNDS,
+    GRANT,
+    IN_VILLAGE,
+    RADIO,
+    STALLS,
+    TO_STALLS,
+    Glance,
+    Json,
+    Link,
+    Mesh,
+    Meter,
+    Node,
+    now,
+    say,
+    spread,
+)
 
-STALLS, TO_STALLS, IN_VILLAGE, MOVE_S = 5, 0.7, 0.85, 40
+MOVE_S = 40
+VALLEY_ACCOUNTS, VALLEY_RATE = 400_000, 230
+AVERAGE = 0.1
+SHARE_OF_PEAK = {"idle": 0, "peak": 1, "cut": 1, "audit": 0}
 PHASES = ("idle", "peak", "day", "aid", "cut", "morning", "move")
 
 
@@ -225,7 +248,7 @@ class Run:
         return self.times(started) | costs
 
     async def day(self) -> Json:
-        return await self.peak(0.1)
+        return await self.peak(AVERAGE)
 
     async def aid(self) -> Json:
         meter, turn = Meter(self.mesh), asyncio.Semaphore(64)
@@ -319,14 +342,16 @@ class Run:
         posted = set()
         last: dict[str, int] = defaultdict(lambda: -1)
         settled: Counter[str] = Counter()
-        blocks = {row["id"]: row for row in export("dump")}
+        ours = {node.address for node in (self.mesh.agency, *self.mesh.phones)}
+        blocks = {row["id"]: row for row in export("dump") if row["account"] in ours}
         for row in export("postings"):
             if int(row["seq"]) != last[row["account"]] + 1:
                 self.wrong.append(f"{row['id']} was settled twice or out of order")
             posted.add(row["id"])
             last[row["account"]] = int(row["seq"])
             settled[row["account"]] += int(row["change"])
-            settled[blocks[row["id"]]["to"]] += int(row["late"] or 0)
+            if row["id"] in blocks:
+                settled[blocks[row["id"]]["to"]] += int(row["late"] or 0)
         self.wrong += [
             f"{who} showed {cents}, and has {settled[who]}" for who, cents in balances.items() if settled[who] != cents
         ]
@@ -340,6 +365,21 @@ class Run:
         sends = Counter((row["account"], row["to"], row["amount"]) for row in blocks.values() if row["kind"] == "send")
         self.wrong += [f"the order {order} was signed too often" for order in orders if sends[order] > orders[order]]
 
+    async def ledger_blocks(self) -> int:
+        return (await self.mesh.ledger.call("status"))[1].get("blocks", 0)
+
+    async def phase(self, name: str) -> Json:
+        self.mesh.trade_elsewhere(SHARE_OF_PEAK.get(name, AVERAGE))
+        if name == "audit":
+            return await self.audit()
+        began, blocks = now(), await self.ledger_blocks()
+        figures = await getattr(self, name)()
+        figures["ledger_blocks_s"] = round((await self.ledger_blocks() - blocks) / (now() - began))
+        if name != "idle":
+            self.mesh.trade_elsewhere(AVERAGE)
+            figures["then_busy_s"] = await self.rest()
+        return figures
+
     async def all(self) -> Json:
         mesh, task = self.mesh, asyncio.current_task()
         assert task
@@ -348,6 +388,8 @@ class Run:
             "phones": self.args.phones,
             "seed": self.args.seed,
             "rate": self.args.rate,
+            "accounts": self.args.phones + self.args.strangers,
+            "rate_elsewhere": self.args.elsewhere,
             "links": len(mesh.links),
             "hops_to_gateway": spread(mesh.hops().values()),
             "cores": len(os.sched_getaffinity(0)),
@@ -356,12 +398,13 @@ class Run:
         for node in mesh.nodes:
             if node.kind != "light":
                 node.start()
+        for node in mesh.nodes:
+            while node.process and node.process.poll() is None and (await node.call("status"))[0] != 200:
+                await asyncio.sleep(0.5)
         await asyncio.sleep(8)  # A ledger listens before it signs.
         for phase in ("join", *self.args.phases, "audit"):
             say(phase, "begins")
-            figures[phase] = await getattr(self, phase)()
-            if phase not in ("idle", "audit"):
-                figures[phase]["then_busy_s"] = await self.rest()
+            figures[phase] = await self.phase(phase)
             if phase == "join":
                 mesh.set_rates(1)
             say(phase, json.dumps(figures[phase]))
@@ -396,12 +439,18 @@ def arguments() -> argparse.Namespace:
     cli.add_argument(
         "--strangers", type=int, default=0, help="further accounts with no phone, which make proofs longer"
     )
+    cli.add_argument("--elsewhere", type=int, default=0, help="payments a second among those, at the peak")
+    cli.add_argument("--valley", action="store_true", help="400,000 accounts and 230 payments a second in all")
     cli.add_argument("--seed", type=int, default=random.randrange(10**6))
     cli.add_argument("--scratch", help="where the data folders go; use a tmpfs, or all phones wait for one disk")
     cli.add_argument("--verbose", action="store_true")
     args = cli.parse_args()
     if unknown := set(args.phases) - set(PHASES):
         cli.error(f"no such phase: {unknown}")
+    if args.valley:
+        args.strangers, args.elsewhere = VALLEY_ACCOUNTS - args.phones, round(VALLEY_RATE - args.rate)
+    if args.elsewhere and args.strangers < 200:
+        cli.error("--elsewhere needs at least 200 --strangers")
     return args
 
 

@@ -2,6 +2,7 @@
 
 Villages of 100 phones, each linked to about its six nearest, lie on a tree of roads up to six villages deep. One phone
 in 100 is a full node. The gateway is a phone of the first village. The agency is beside the ledger, beyond the uplink.
+So is the rest of the valley, if it has accounts: one further gateway replays its payments to the ledger.
 """
 
 import argparse
@@ -21,7 +22,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict, namedtuple
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +35,7 @@ RADIO = {
 }
 VILLAGE, NEAREST, DEPTH, TRUNKS, MOVERS = 100, 5, 6, 3, 0.1
 NO_VILLAGE = -1
+STALLS, TO_STALLS, IN_VILLAGE = 5, 0.7, 0.85
 FUNDS, GRANT = 1_000_000, 5_000
 Json = dict[str, Any]
 Glance = tuple[Any, Any, Any]
@@ -72,12 +74,8 @@ class Node:
         folder, place = self.mesh.folder, f"{self.ip}:{self.mesh.port}"
         # On a full machine the links and the clients must still run on time.
         command: list[str | Path] = ["nice", "-n", "19"]
-        command += [
-            self.mesh.args.kestrel,
-            "ledger" if self.kind == "ledger" else "node",
-            "--network",
-            folder / "network.json",
-        ]
+        verb = {"ledger": ["ledger"], "elsewhere": ["replay", str(folder / "elsewhere")]}.get(self.kind, ["node"])
+        command += [self.mesh.args.kestrel, *verb, "--network", folder / "network.json"]
         command += [
             "--key",
             folder / "keys" / f"{self.key}.key",
@@ -89,8 +87,9 @@ class Node:
             place,
         ]
         command += self.flags + ["--light"] * (self.kind == "light")
+        stdin = subprocess.PIPE if self.kind == "elsewhere" else subprocess.DEVNULL
         with open(f"{self.data}.log", "a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+            self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)
 
     async def stop(self) -> None:
         assert self.process
@@ -195,6 +194,9 @@ class Mesh:
         self.twins = {cheat: Node(self, cheat.key, "light") for cheat in cheats}
         for twin in self.twins.values():
             self.link(twin, self.agency, "wire")
+        self.elsewhere = Node(self, args.phones + 1, "elsewhere") if args.elsewhere else None
+        if self.elsewhere:
+            self.link(self.elsewhere, self.ledger, "wire")
         self.honest = [
             [p for p in village if p not in self.twins and p is not self.gateway] for village in self.villages
         ]
@@ -262,7 +264,8 @@ class Mesh:
         )
         with open(trace, "a") as file:  # This leaves the agency the money for aid day.
             file.write(f"0,all,0,1,{GRANT * len(accounts)},1\n0,all,1,0,{GRANT * len(accounts)},1\n")
-        keys = ",".join(map(str, range(self.args.phones + 1)))
+            file.writelines(self.payments_elsewhere())
+        keys = ",".join(map(str, range(self.args.phones + 1 + bool(self.elsewhere))))
         certified = ",".join(str(node.key) for node in self.nodes if node.is_certified)
         subprocess.run(
             [self.args.kestrel, "forge", trace, self.folder, "--keys", keys, "--settled-all", "--certify", certified],
@@ -271,8 +274,27 @@ class Mesh:
         with open(self.folder / "accounts.csv") as file:
             self.addresses = {int(row["account"]): row["address"] for row in csv.DictReader(file)}
         for node in self.nodes:
-            if node.kind in ("agency", "gateway", "full"):
+            if node.kind in ("agency", "gateway", "full", "elsewhere"):
                 shutil.copytree(self.folder / "all", node.data)
+
+    def payments_elsewhere(self) -> Iterator[str]:
+        """Rows of a trace, enough for the longest possible run. Strangers trade in villages, as the phones do."""
+        args, rng, minute = self.args, random.Random(self.args.seed), int(time.time()) // 60
+        seconds = (len(args.phases) + 2) * (max(args.seconds, 60) + args.limit + args.rest)
+        villages = range(args.phones + 2, args.phones + args.strangers - VILLAGE, VILLAGE)
+        for n in range(int(seconds * args.elsewhere)):
+            home = rng.choice(villages)
+            there = home if rng.random() < IN_VILLAGE else rng.choice(villages)
+            payer = home + rng.randrange(VILLAGE)
+            payee = there + rng.randrange(STALLS if rng.random() < TO_STALLS else VILLAGE)
+            if payer != payee:
+                yield f"{60 * minute + n // args.elsewhere},elsewhere,{payer},{payee},{rng.randrange(100, 2000)},1\n"
+
+    def trade_elsewhere(self, share: float) -> None:
+        """Sets the rest of the valley's rate, as a share of its peak."""
+        if self.elsewhere and self.elsewhere.process and self.elsewhere.process.stdin:
+            self.elsewhere.process.stdin.write(f"{round(self.args.elsewhere * share)}\n".encode())
+            self.elsewhere.process.stdin.flush()
 
     def start_shapers(self) -> None:
         program, table = self.scratch / "shaper", self.scratch / "links"
