@@ -1,7 +1,8 @@
 //! A rejected send is a debt, and its payer's wallet pays it exactly once. Each test runs on light wallets and on full nodes.
 
+use kestrel_device::Message;
 use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{BlockId, Keyring, Verdict};
 use kestrel_light::{Message as Light, Report};
 use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER};
 use kestrel_wallet::page::{Limit, Row};
@@ -145,6 +146,41 @@ fn a_repayment_that_loses_in_its_turn_is_signed_again_and_is_no_second_debt() {
         let has_lost = |row: &Row| row.repays == Some(lost) && row.state.status.verdict == Verdict::Lost;
         assert!(rows(&mut mesh, PAYER).iter().any(has_lost));
     }
+}
+
+/// The stall gets no blocks once the repayment is signed, so her own leaf is all that she has of it.
+#[test]
+fn a_repayment_that_is_known_only_from_a_leaf_is_never_shown_as_a_sale() {
+    let mut mesh = Mesh::new("LGlll");
+    let (_, lost) = fork(&mut mesh, 100);
+    let settled_before = settled(&mesh)[0];
+    mesh.meddle(|_, to, message| if to == STALL && is_report(&message) { Vec::new() } else { vec![message] });
+    mesh.join(GATEWAY, STALL);
+    mesh.within(200, |mesh| settled(mesh)[0] == settled_before - PRICE);
+    mesh.cut_off(STALL);
+    mesh.cut_off(PAYER);
+    mesh.stop_meddling();
+
+    let lattice = mesh[LEDGER].lattice();
+    let repayment = lattice.id(lattice.winners(lattice.account(&mesh.address(PAYER)).unwrap()).last().unwrap());
+    assert!(mesh[STALL].payment(&repayment).is_none());
+    mesh.meddle(|_, to, message| match &message {
+        Message::Light(Light::Report(_, report)) if to == STALL && !report.evidence.runs.is_empty() => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, STALL);
+    mesh.within(200, |mesh| mesh[STALL].payment(&repayment).is_some());
+    assert!(!mesh[STALL].light_wallet().unwrap().held().holds(&repayment));
+    for _ in 0..2 {
+        let row = rows(&mut mesh, STALL).into_iter().find(|row| row.id == repayment).unwrap();
+        assert_eq!((row.repays, row.advice), (Some(lost), None));
+        assert!(mesh[STALL].keep_all());
+        mesh.cut_power(STALL);
+    }
+}
+
+fn is_report(message: &Message) -> bool {
+    matches!(message, Message::Light(Light::Report(..)))
 }
 
 /// The stall hears of the send only once it has lost for good, so she never relies on it.

@@ -10,7 +10,6 @@ use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS, Owing};
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
 use kestrel_proof::FullProver;
-use kestrel_wallet::Repayment;
 use serde::{Deserialize, Serialize};
 
 /// Each list has the most urgent so many. Others take their places as those are paid.
@@ -30,9 +29,6 @@ pub struct Statement {
     /// How far the rejected sends in her anchored chain have been made good: her own, and those that she has claimed.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub owing: Vec<(BlockId, Owing)>,
-    /// The repayments among the payments that her leaf lists, since a leaf does not say what a send is for.
-    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
-    pub repayments: Vec<(BlockId, Repayment)>,
     /// The latest final payments to her that have moved nothing, and that she has not claimed. No leaf lists those.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub rejected: Vec<BlockId>,
@@ -68,8 +64,6 @@ impl Statement {
         let rejected = prover.rejected_blocks(account).filter_map(send_of);
         let mut owing = Vec::from_iter(rejected.map(|send| (send, debts.owing(send))));
         owing.sort_by_key(|(send, _)| Reverse(*send));
-        let repayment = |send: Ref| Some((send, Repayment::of(lattice.purpose(send))?));
-        let repayments = prover.unclaimed_sends(account).filter_map(repayment);
 
         let statement = Self {
             lost_branches: lost_branches(lattice, account),
@@ -77,7 +71,6 @@ impl Statement {
             held_back: debts.held_back(account),
             rejected: rejected_incomes.take(MOST_LISTED).map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().take(MOST_LISTED).map(|(send, owing)| (lattice.id(send), owing)).collect(),
-            repayments: repayments.take(MOST_LISTED).map(|(send, repays)| (lattice.id(send), repays)).collect(),
         };
         prover.count_steps(debts.reads() as usize);
         statement

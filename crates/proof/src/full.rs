@@ -59,13 +59,7 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
     }
 
-    /// The first of the sends that an account's leaf lists as unclaimed.
-    pub fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
-        let sends = self.tree.into_iter().flat_map(move |(state, _)| state.unclaimed_sends(account));
-        sends.take(MOST_LISTED).inspect(|_| self.count_steps(1))
-    }
-
-    /// The first of the blocks that it lists as rejected.
+    /// The first of the blocks that an account's leaf lists as rejected.
     pub fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
         let blocks = self.tree.into_iter().flat_map(move |(state, _)| state.rejected_blocks(account));
         blocks.take(MOST_LISTED).inspect(|_| self.count_steps(1))

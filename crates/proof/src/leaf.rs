@@ -1,8 +1,11 @@
 //! One account in the state tree: what the rule makes of it from the anchored blocks alone.
 
 use std::borrow::Cow;
+use std::fmt;
 
-use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
+use kestrel_lattice::{Address, Amount, BlockId, Hash, Purpose, Verdict};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::merkle::{self, Item, MerkleProof, hash_item};
@@ -45,8 +48,11 @@ struct EncodedLeaf<'a> {
 /// No sum of money has this bit. Using it keeps an open account's bytes and digest, and so every stored root, valid.
 const CLOSED: u64 = Amount::MOST + 1;
 
+/// The same bit in [`Unclaimed::moved`] says that [`Unclaimed::repays`] follows, so other sends keep their bytes too.
+const REPAYS: u64 = CLOSED;
+
 /// A final send that its payee may still claim.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Unclaimed {
     /// The send.
     pub send: BlockId,
@@ -56,6 +62,8 @@ pub struct Unclaimed {
     pub minute: u32,
     /// What it moved. If that is less than the amount, it is `unfunded`.
     pub moved: u64,
+    /// Its purpose, if that is [`Purpose::Repays`]. A payee who has only this leaf must not take a repayment for a sale.
+    pub repays: Option<Purpose>,
 }
 
 /// An anchored receive whose money may come late.
@@ -172,6 +180,51 @@ impl<'de> Deserialize<'de> for Leaf {
             waiting: encoded.waiting.into_owned(),
             rejected: encoded.rejected.into_owned(),
         })
+    }
+}
+
+impl Serialize for Unclaimed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields = serializer.serialize_struct("Unclaimed", 4 + usize::from(self.repays.is_some()))?;
+        fields.serialize_field("send", &self.send)?;
+        fields.serialize_field("amount", &self.amount)?;
+        fields.serialize_field("minute", &self.minute)?;
+        if let Some(purpose) = &self.repays {
+            fields.serialize_field("moved", &(self.moved | REPAYS))?;
+            fields.serialize_field("repays", purpose)?;
+        } else {
+            fields.serialize_field("moved", &self.moved)?;
+        }
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Unclaimed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("Unclaimed", &["send", "amount", "minute", "moved", "repays"], UnclaimedVisitor)
+    }
+}
+
+struct UnclaimedVisitor;
+
+impl<'de> Visitor<'de> for UnclaimedVisitor {
+    type Value = Unclaimed;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an unclaimed send")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Unclaimed, A::Error> {
+        let missing = de::Error::missing_field;
+        let send = fields.next_element()?.ok_or_else(|| missing("send"))?;
+        let amount = fields.next_element()?.ok_or_else(|| missing("amount"))?;
+        let minute = fields.next_element()?.ok_or_else(|| missing("minute"))?;
+        let moved: u64 = fields.next_element()?.ok_or_else(|| missing("moved"))?;
+        let mut repays = None;
+        if moved & REPAYS != 0 {
+            repays = Some(fields.next_element()?.ok_or_else(|| missing("repays"))?);
+        }
+        Ok(Unclaimed { send, amount, minute, moved: moved & !REPAYS, repays })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
-    Acct, Address, Block, BlockId, Body, Checkpoint, Domain, Hash, Lattice, MemoryStore, SecretKey, Signed,
+    Acct, Address, Block, BlockId, Body, Checkpoint, Domain, Hash, Lattice, MemoryStore, Purpose, SecretKey, Signed,
     StoredProof, Verdict,
 };
 use kestrel_proof::{
@@ -307,7 +307,8 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
             && to == owner
             && !named.contains(&lattice.id(at))
         {
-            unclaimed.push(Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at) });
+            let repays = lattice.purpose(at).filter(|purpose| matches!(purpose, Purpose::Repays { .. }));
+            unclaimed.push(Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays });
         }
     }
     macro_rules! whole_list {

@@ -79,6 +79,7 @@ impl LightWallet {
                 && to == self.me
                 && self.is_undecided_income(&id)
             {
+                self.records.extend(self.debts.note_block(id, &block.body));
                 reading.payments.push((id, Terms { to, amount, minute }));
             }
         }

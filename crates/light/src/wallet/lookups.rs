@@ -273,7 +273,8 @@ impl LightWallet {
             let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {
                 Some(Body::Send { to, .. }) if *to == self.me && !is_final => {}
-                Some(&Body::Send { to, amount, minute, .. }) if to == self.me => {
+                Some(body @ &Body::Send { to, amount, minute, .. }) if to == self.me => {
+                    self.records.extend(self.debts.note_block(*send, body));
                     sought.terms = Some(Terms { to, amount, minute });
                     sought.enter(Stage::Leaves(amount));
                 }

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Purpose, Ref, Verdict};
 
 use super::heights::Heights;
 use super::source;
@@ -170,10 +170,6 @@ impl Lists {
         self.waiting.prove(account, sends.iter().map(Leaf::key_of_send), more, |at| waiting(lattice, at))
     }
 
-    pub fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
-        self.unclaimed.0.get(&account).into_iter().flat_map(MerkleMap::iter).map(|(_, at)| at)
-    }
-
     pub fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.rejected.0.get(&account).into_iter().flat_map(MerkleMap::iter).map(|(_, at)| at)
     }
@@ -205,7 +201,8 @@ fn waiting(lattice: &Lattice<impl BlockStore>, at: Ref) -> Waiting {
 
 fn unclaimed(lattice: &Lattice<impl BlockStore>, at: Ref) -> Unclaimed {
     let LocalBody::Send { amount, minute, .. } = lattice.record(at).body else { unreachable!("only sends are listed") };
-    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at) }
+    let repays = lattice.purpose(at).filter(|purpose| matches!(purpose, Purpose::Repays { .. }));
+    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at), repays }
 }
 
 fn rejected(lattice: &Lattice<impl BlockStore>, at: Ref) -> Rejected {

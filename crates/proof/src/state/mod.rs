@@ -215,12 +215,7 @@ impl State {
         self.heights.includes(lattice, send) && lists::is_unclaimed(lattice, &self.heights, send)
     }
 
-    /// The sends that an account's leaf lists as unclaimed.
-    pub(crate) fn unclaimed_sends(&self, account: Acct) -> impl Iterator<Item = Ref> {
-        self.lists.unclaimed_sends(account)
-    }
-
-    /// The blocks that it lists as rejected.
+    /// The blocks that an account's leaf lists as rejected.
     pub(crate) fn rejected_blocks(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.lists.rejected_blocks(account)
     }

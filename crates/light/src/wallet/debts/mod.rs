@@ -108,8 +108,14 @@ impl KnownDebts {
         Some(self.apply(DebtRecord::Repays(id, repays)))
     }
 
-    /// The same for the blocks of some evidence that are held. The log has that evidence, so they need no record.
+    /// The same for what is held of some evidence. The log has that evidence, so it needs no record.
     pub fn note_held(&mut self, held: &PartialLattice, evidence: &Verified) {
+        if evidence.bases().iter().any(|base| base.key().address() == self.owner) {
+            let listed = held.leaves(&self.owner).flat_map(|proof| proof.leaf.unclaimed.items());
+            // What her own sends repay decides what she pays, so only their blocks may say that.
+            let incomes = listed.filter(|item| item.send.account != self.owner);
+            self.repayments.extend(incomes.filter_map(|item| Some((item.send, Repayment::of(item.repays)?))));
+        }
         let runs = evidence.runs().iter().map(|run| run.run());
         for run in runs.filter(|run| run.bodies.iter().any(|body| Repayment::of(body.purpose()).is_some())) {
             for (id, block) in run.blocks(held.network()).filter(|(id, _)| held.holds(id)) {
@@ -171,10 +177,6 @@ impl KnownDebts {
             DebtRecord::Owing(send, owing) => _ = self.stated.insert(*send, *owing),
             DebtRecord::Statement(root, statement) => {
                 self.stated.extend(statement.owing.iter().copied());
-                // What her own sends repay decides what she pays, so only their blocks may say that.
-                for (send, repays) in statement.repayments.iter().filter(|(send, _)| send.account != self.owner) {
-                    self.repayments.entry(*send).or_insert(*repays);
-                }
                 self.statement = (*root, (**statement).clone());
             }
         }
