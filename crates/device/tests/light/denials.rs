@@ -107,7 +107,6 @@ fn a_payment_that_is_dead_on_arrival_is_listed_though_it_was_denied_before() {
 }
 
 #[test]
-#[should_panic(expected = "her history lacks it")]
 fn a_history_that_has_overflowed_lists_a_payment_that_was_rejected_while_she_was_away() {
     let mut mesh = Mesh::new("LGl");
     mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
@@ -122,4 +121,27 @@ fn a_history_that_has_overflowed_lists_a_payment_that_was_rejected_while_she_was
     mesh.wait(120);
     mesh.within(5, |mesh| mesh[WALLET].look_up_payment(&loser) == Lookup::Found(Judgement::DEAD));
     assert!(mesh[WALLET].payment(&loser).is_some(), "her history lacks it");
+}
+
+#[test]
+fn a_rejected_payment_that_the_history_has_forgotten_is_not_listed_again() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    let loser = lost_send(&mut mesh, STRANGER, WALLET);
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.within(30, |mesh| mesh[WALLET].payment(&loser).is_some());
+    for _ in 0..20 {
+        mesh.town.send(STRANGER + 1, WALLET, 1);
+    }
+    mesh.publish();
+    mesh.within(120, |mesh| mesh[WALLET].payment(&loser).is_none());
+
+    let later = lost_send(&mut mesh, STRANGER, WALLET);
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.within(120, |mesh| mesh[WALLET].payment(&later).is_some());
+    mesh.within(5, |mesh| mesh[WALLET].look_up_payment(&loser) == Lookup::Found(Judgement::DEAD));
+    mesh.throughout(120, |mesh| mesh[WALLET].payment(&loser).is_none());
 }

@@ -353,13 +353,17 @@ impl Payments {
 
     /// Whether a send with no listed entry may be a payment to the owner that a limit or a lost disk has kept out.
     pub fn may_lack(&self, held: &PartialLattice, send: &BlockId) -> bool {
-        !self.can_list(send) || !self.memory.would_remember(held, send)
+        self.has_forgotten() || !self.can_list(send) || !self.memory.would_remember(held, send)
+    }
+
+    fn has_forgotten(&self) -> bool {
+        self.entries.len() < self.next_number as usize
     }
 
     /// Whether this history has never had an entry of a send, and has room for one.
     pub fn can_list(&self, send: &BlockId) -> bool {
-        let has_forgotten = self.entries.len() < self.next_number as usize;
-        !has_forgotten && !self.entries.contains_key(send) && self.has_room_to_list(send)
+        let may_have_listed = self.has_forgotten() && !self.memory.follows_old_claims(send);
+        !may_have_listed && !self.entries.contains_key(send) && self.has_room_to_list(send)
     }
 
     /// The amount of an open payment that she cannot tell from an old one, if its payer has signed too much since for the
@@ -841,8 +845,8 @@ impl Payments {
             if entry.claim.is_some() && entry.terms.is_none_or(|terms| terms.to == self.owner) {
                 // Her own leaf had taken the claim in, whatever newer roots others had shown her.
                 self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
-                self.memory.note_old_claims(&[(send.account, send.seq)]);
             }
+            self.memory.note_old_claims(&[(send.account, send.seq)]);
             self.unlisted.remove(&entry.number);
             self.unseen.remove(&send);
             self.settled_incomes.remove(&send);
