@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use kestrel_lattice::BlockId;
 use kestrel_store::Disk;
-use kestrel_wallet::history::Direction;
+use kestrel_wallet::history::{Direction, Stage};
 use kestrel_wallet::note::{Note, RequestName, SignedNote};
 
 use crate::Device;
@@ -92,13 +92,16 @@ impl<D: Disk> Device<D> {
             let id = view.id_of(number);
             let is_in_time = number >= first && requests.ready_from.is_some_and(|from| number >= from);
             let was_claimed_before = payment.claimed_at.is_some() && !requests.claimed.contains(&id);
+            let names = self.note(&id).and_then(|note| note.request);
+            // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
+            let may_be_old = entry.state.stage() == Stage::Rejected && entry.state.moved == 0 && names != Some(request);
             incomes.push(Income {
                 id,
                 cents: entry.cents,
-                names: self.note(&id).and_then(|note| note.request),
+                names,
                 answered: self.notes.answered(&id),
                 is_since_opening: number >= first,
-                is_new: is_in_time && !was_claimed_before,
+                is_new: is_in_time && !was_claimed_before && !may_be_old,
             });
         }
         incomes.reverse();

@@ -232,6 +232,32 @@ fn assert_old_send_answers_nothing_after(restart: impl Fn(&mut Mesh, MemoryDisk)
     }
 }
 
+/// A payment that moves nothing is never claimed, and a node names it only after the stall is ready to sign again.
+#[test]
+fn old_rejected_payment_answers_no_new_request_after_an_old_disk() {
+    let mut mesh = Mesh::new("LGFl");
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.wait(10);
+    let old_disk = mesh.backup(STALL);
+    let rejected = mesh.town.send(4, STALL, 500);
+    mesh.town.fork(4, &rejected, true);
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.within(30, |mesh| mesh[STALL].payment(&rejected).is_some_and(|it| it.is_final));
+
+    mesh.start_from(STALL, old_disk);
+    mesh.join(PAYER, STALL);
+    mesh.within(200, |mesh| mesh[STALL].may_sign());
+    let request = RequestName::of_key(b"first");
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(request);
+    mesh.join(GATEWAY, STALL);
+    mesh.within(30, |mesh| mesh[STALL].payment(&rejected).is_some_and(|it| it.is_final));
+    while !mesh[STALL].review_history() {}
+    assert!(mesh[STALL].latest_incomes(request).iter().any(|income| income.id == rejected && income.is_since_opening));
+    assert!(!mesh[STALL].answer_request(request, &rejected));
+}
+
 fn show_note(mesh: &mut Mesh, note: Note) {
     let signed = Box::new(SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[PAYER], note));
     show(mesh, PAYER, STALL, NoteMessage::Note { relays_left: 0, signed });
