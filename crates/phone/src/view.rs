@@ -180,7 +180,7 @@ pub struct HistoryEntry {
     /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a
     /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `delayed`: a certified
     /// node has yet to get what it needs. `failed`: one knows something against it. `unchecked`: none could judge it.
-    /// `unanswered`: the ledger is proved to be in reach, and yet no gateway has answered.
+    /// `unanswered`: it has been delayed for a minute, or the ledger is proved to be in reach and yet no gateway has answered.
     /// `outdated`: its proof is over a day older than others here, or settled blocks have passed it. `maybe-claimed`: the
     /// owner cannot tell it from an old payment that she has claimed. A full node gives a check only while it is behind.
     #[serde(serialize_with = "optional_text")]

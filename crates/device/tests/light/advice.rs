@@ -554,7 +554,7 @@ fn a_stall_waits_until_she_has_delivered_a_dead_payer_s_long_run_herself() {
 }
 
 #[test]
-fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_is_called_delayed_within_60_s() {
+fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_is_called_risky_within_60_s() {
     let (mut mesh, last) = pay_in_a_burst_and_hang(300);
     mesh.meddle(|from, to, message| match &message {
         _ if from == BUSY_PAYER => Vec::new(),
@@ -564,7 +564,7 @@ fn a_long_run_that_never_reaches_the_gateway_is_never_accepted_and_is_called_del
     });
     mesh.throughout(10, |mesh| advice(mesh, &last) == Some(Advice::Wait));
     mesh.throughout(50, |mesh| advice(mesh, &last) != Some(Advice::Accept));
-    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
+    mesh.throughout(60, |mesh| is_unanswered(mesh, &last));
 }
 
 /// The payer has died, and the road drops her run from the stall's very first query.
@@ -583,17 +583,35 @@ fn nor_is_one_accepted_whose_payer_has_died() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.within(150, |mesh| {
         let seen = (mesh.check(STALL, &last), advice(mesh, &last));
-        assert!(matches!(seen, (Check::Pending | Check::Delayed, Some(Advice::Wait))));
-        seen.0 == Check::Delayed
+        assert!(matches!(seen, (Check::Pending | Check::Delayed, Some(Advice::Wait))) || is_unanswered(mesh, &last));
+        seen.0 == Check::Unanswered
     });
-    mesh.throughout(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
+    mesh.throughout(60, |mesh| is_unanswered(mesh, &last));
 }
 
 #[test]
 fn the_check_of_a_dead_payer_s_last_payment_ends_within_60_s() {
     let (mut mesh, last) = burst_that_the_road_drops();
     mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));
-    assert_eq!(mesh.check(STALL, &last), Check::Delayed, "the check is still pending");
+    assert!(is_unanswered(&mut mesh, &last), "the stall is still told to wait");
+}
+
+#[test]
+fn a_delayed_check_ends_within_60_s_of_a_restart_and_passes_once_the_gateway_has_the_payment() {
+    let (mut mesh, last) = burst_that_the_road_drops();
+    mesh.within(60, |mesh| mesh.check(STALL, &last) == Check::Delayed);
+    assert!(mesh[STALL].keep_all());
+    mesh.cut_power(STALL);
+    mesh.join(STALL, GATEWAY);
+    mesh.throughout(60, |mesh| advice(mesh, &last) != Some(Advice::Accept));
+    mesh.within(1, |mesh| is_unanswered(mesh, &last));
+    mesh.stop_meddling();
+    mesh.within(300, |mesh| advice(mesh, &last) == Some(Advice::Accept));
+}
+
+fn is_unanswered(mesh: &mut Mesh, send: &BlockId) -> bool {
+    let is_risky = mesh.check(STALL, send) == Check::Unanswered && advice(mesh, send) == Some(Advice::Risky);
+    is_risky && !mesh.is_claimed(STALL, send)
 }
 
 /// The stall is their witness, so she delivers them as soon as the payer's link is down.

@@ -607,6 +607,10 @@ fn money_from_town_waits_while_the_kiosk_awaits_a_backlog() {
     mesh.join(GATEWAY, STALL);
     mesh.wait(10);
     assert_eq!(check_of_payment(&mut mesh, PAYER, FRIEND, BALANCE + 200), Check::Delayed);
+
+    let (&send, _) = mesh[FRIEND].light_wallet().unwrap().open_entries().find(|(_, it)| it.claim.is_none()).unwrap();
+    mesh.cut_off(FRIEND);
+    mesh.within(60, |mesh| mesh.check(FRIEND, &send) == Check::Unanswered);
 }
 
 #[test]

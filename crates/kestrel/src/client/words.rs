@@ -93,9 +93,7 @@ pub(super) fn history(payments: &Value) -> String {
             }
             stage if payment["check"] == "failed" => format!("{stage}, but a certified node does not confirm it"),
             stage if payment["check"] == "delayed" => format!("{stage}, and a certified node cannot check it yet"),
-            stage if payment["check"] == "unanswered" => {
-                format!("{stage}, but the ledger's answer is not getting through")
-            }
+            stage if payment["check"] == "unanswered" => format!("{stage}, but it could not be checked in time"),
             stage if payment["check"] == "maybe-claimed" => {
                 format!("{stage}, but it may be an old payment shown again")
             }

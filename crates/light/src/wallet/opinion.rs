@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Verdict};
 use kestrel_proof::{Builder, Evidence, Prover};
+use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Check;
 use kestrel_wallet::provenance::{Search, TRACE_BUDGET};
 
@@ -27,8 +28,10 @@ pub(super) enum Opinion {
     Risky,
     /// It gives the send this verdict, which is not `waiting`.
     Decided(Verdict),
-    /// It has yet to get the send, the money for it or a backlog, and can get them.
+    /// It has yet to get the send or the money for it, and can get them.
     NotYet,
+    /// It is waiting for a backlog, for as long as its own owner must.
+    AwaitsBacklog,
     /// It is cut off, lacks blocks that the send rests on, and knows nothing against the payer.
     CannotJudge,
 }
@@ -41,6 +44,7 @@ impl Opinion {
             _ if standing.is_risky => Self::Risky,
             None if is_cut_off && standing.head.map_or(0, |head| head.seq) < base => Self::CannotJudge,
             Some(Verdict::Waiting) if is_cut_off && standing.head.is_some() => Self::CannotJudge,
+            Some(Verdict::Waiting) if is_cut_off => Self::AwaitsBacklog,
             None | Some(Verdict::Waiting) => Self::NotYet,
             Some(verdict) => Self::Decided(verdict),
         }
@@ -75,7 +79,39 @@ impl SourceChecks {
     }
 }
 
+/// The unclaimed payments that a certified node has yet to judge. A stall is told to wait for each for a limited time.
+#[derive(Default)]
+pub(super) struct Delays {
+    /// When each one's check began, or None once its time is up.
+    since: BTreeMap<BlockId, Option<Duration>>,
+    /// The wallet's revision when they were last looked for.
+    revision: u64,
+}
+
 impl LightWallet {
+    /// Ends the delays that have lasted as long as a check may. A later word still counts.
+    pub(super) fn end_delays(&mut self, clock: &Clock) {
+        if self.delays.revision != self.revision {
+            let mut since = BTreeMap::new();
+            for (send, entry) in self.payments.open_entries() {
+                if entry.claim.is_none() && self.check_by_opinion(send, entry) == Some(Check::Delayed) {
+                    let began = self.checks.pending_since(send).unwrap_or(clock.now());
+                    since.insert(*send, self.delays.since.get(send).copied().unwrap_or(Some(began)));
+                }
+            }
+            self.delays = Delays { since, revision: self.revision };
+        }
+        let is_over = |since: &Option<Duration>| since.is_some_and(|at| clock.has_listened(Timer::LongestCheck, at));
+        let over = self.delays.since.iter().filter(|(_, since)| is_over(since)).map(|(send, _)| *send);
+        for send in Vec::from_iter(over) {
+            // That node ends the wait by itself, unless it goes out of reach.
+            if self.opinion(&send) != Some(Opinion::AwaitsBacklog) || self.reach.proved.is_none() {
+                self.delays.since.insert(send, None);
+                self.revision += 1;
+            }
+        }
+    }
+
     /// The check that certified nodes' words give a provisional payment. None if they leave it unchecked.
     pub(super) fn certified_check(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
         if self.checks.is_pending(send) {
@@ -86,6 +122,7 @@ impl LightWallet {
             None | Some(Check::Passed) if self.checks.is_unanswered(send) && entry.claim.is_none() => {
                 Some(Check::Unanswered)
             }
+            Some(Check::Delayed) if self.delays.since.get(send) == Some(&None) => Some(Check::Unanswered),
             check => check,
         }
     }
@@ -97,7 +134,7 @@ impl LightWallet {
             // This wallet only lacks the proof. The node has not disagreed, and the payment waits for that anyway.
             Opinion::Decided(Verdict::Applied) if ours == Verdict::Waiting => None,
             Opinion::Risky | Opinion::Decided(_) => Some(Check::Failed),
-            Opinion::NotYet => Some(Check::Delayed),
+            Opinion::NotYet | Opinion::AwaitsBacklog => Some(Check::Delayed),
             // The sources that it once rested on say nothing of a payment that waits here too.
             Opinion::CannotJudge if ours == Verdict::Waiting => None,
             Opinion::CannotJudge => self.check_of_sources(send, entry),
@@ -111,7 +148,8 @@ impl LightWallet {
                 continue;
             }
             match self.opinion(source) {
-                None | Some(Opinion::Decided(Verdict::Applied) | Opinion::NotYet | Opinion::CannotJudge) => {}
+                None | Some(Opinion::NotYet | Opinion::AwaitsBacklog | Opinion::CannotJudge) => {}
+                Some(Opinion::Decided(Verdict::Applied)) => {}
                 Some(Opinion::Risky | Opinion::Decided(_)) => return Some(Check::Failed),
             }
             // A later payment may need the same source, and must not take back the advice on one that is claimed.
@@ -134,7 +172,9 @@ impl LightWallet {
             }
         }
         for Standing { id, .. } in &signed.confirmation.blocks {
-            if self.source_checks.awaits(id) && self.opinion(id) != Some(Opinion::NotYet) {
+            if self.source_checks.awaits(id)
+                && !matches!(self.opinion(id), Some(Opinion::NotYet | Opinion::AwaitsBacklog))
+            {
                 self.source_checks.awaited.remove(id);
                 self.revision += 1;
             }
