@@ -5,7 +5,6 @@ use std::time::Duration;
 use kestrel_lattice::{Amount, Hash};
 use kestrel_wallet::{Order, Readiness, Refusal};
 
-use crate::host::Host;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -101,14 +100,9 @@ impl World {
             Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {
                 self.coverage.note(Event::MaybePaid);
-                // No client has a key for a repayment. One that has just been signed is not registered yet.
-                let is_repayment = self.oracle.is_repayment(&id)
-                    || !self.oracle.signed().contains_key(&id) && !self.oracle.is_ordered(&id);
-                let Host { name, forgotten, .. } = &self.hosts[host];
-                ensure!(
-                    forgotten.contains(&id.hash) || is_repayment,
-                    "{name} has lost the key of {id:?}, though no fault took it"
-                );
+                if !self.hosts[host].forgotten.contains(&id.hash) {
+                    self.hosts[host].process().observed.named_without_key.push(id);
+                }
             }
             Err(Refusal::Waiting) => self.coverage.note(Event::RefusedWaiting),
             Err(_) => {}

@@ -298,6 +298,7 @@ impl World {
         let Host { unanswered, process, .. } = &mut self.hosts[host];
         unanswered.truncate(unanswered.len() - process.as_ref().map_or(0, |process| process.observed.answers.len()));
         self.check_device(host)?;
+        self.check_named_without_key(host)?;
         self.check_circuits(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;

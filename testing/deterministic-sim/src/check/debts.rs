@@ -12,6 +12,18 @@ use crate::{Checked, Event, Violation};
 type Price = (Address, Amount);
 
 impl World {
+    /// No client has a key for a repayment. One that has just been signed is registered only by a flush that writes it.
+    pub fn check_named_without_key(&mut self, host: usize) -> Checked {
+        if self.hosts[host].process().device.is_storage_full() {
+            return Ok(());
+        }
+        for id in std::mem::take(&mut self.hosts[host].process().observed.named_without_key) {
+            let name = &self.hosts[host].name;
+            ensure!(self.oracle.is_repayment(&id), "{name} has lost the key of {id:?}, though no fault took it");
+        }
+        Ok(())
+    }
+
     /// At most once. Runs when an honest wallet has signed a send, and the oracle has registered that.
     pub(super) fn check_paid_at_most_once(&mut self, name: &str, id: &BlockId) -> Checked {
         let oracle = &self.oracle;
@@ -70,10 +82,6 @@ impl World {
 impl Oracle {
     pub fn is_repayment(&self, id: &BlockId) -> bool {
         self.blocks.get(id).and_then(repaid_by).is_some()
-    }
-
-    pub fn is_ordered(&self, id: &BlockId) -> bool {
-        self.requests.contains_key(id)
     }
 
     /// The cents that a branch sends at a price, apart from the top-ups of short sends.
