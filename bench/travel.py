@@ -27,11 +27,16 @@ from rigs.world import GRANT, Answer, Json, Phone, running
 
 PLACES = {"town": ["G", "a1", "a2"], "village": ["F", "b1", "b2", "b3"], "hamlet": ["c1", "c2", "c3"]}
 TRAVELLERS = {"t1": "village", "t2": "hamlet", "t3": "town"}
+LAST_KNOWN: list[str] = []  # the sales whose payers could sign, and were shown no current balance
 
 
 def sale(payer: Phone, payee: Phone, share: float, key: str) -> tuple[str | None, str | None, int]:
     """Returns what the payee is told, and the payment's id and amount."""
     balance = poll(payer.money, bool, 20).get("balance")
+    wallet = payer.call("wallet") or {}
+    if balance is None and wallet.get("may_sign"):  # her page shows this, labelled, and lets her pay
+        balance = wallet["last_known_balance"]
+        LAST_KNOWN.append(key)
     if balance is None:
         return "payer has no balance: " + str((payer.status() or {}).get("waits_for")), None, 0
     if (amount := int(balance * share)) < 1:
@@ -183,6 +188,7 @@ def main(args: argparse.Namespace) -> bool:
                     "kestrel": None,
                     "saved": len(saved),
                     "told": told,
+                    "from_last_known_balance": len(LAST_KNOWN),
                     "disk_faults": faults,
                     "forked": [name for name in where if accounts[name]["forked"]],
                     "cheats": cheats,
