@@ -97,9 +97,11 @@ impl Mesh {
             mesh.nodes.push(started);
         }
         mesh.publish();
-        (1..kinds.len()).for_each(|node| mesh.join(LEDGER, node));
-        mesh.within(15, |mesh| (1..kinds.len()).all(|node| mesh[node].may_sign()));
-        mesh.cut_off(LEDGER);
+        for batch in Vec::from_iter(1..kinds.len()).chunks(128) {
+            batch.iter().for_each(|node| mesh.join(LEDGER, *node));
+            mesh.within(15, |mesh| batch.iter().all(|node| mesh[*node].may_sign()));
+            mesh.cut_off(LEDGER);
+        }
         mesh.wait(1);
         mesh
     }

@@ -1,0 +1,311 @@
+//! A benchmark on virtual time: what one gateway's villages cost its roads, and how soon their payments are final.
+//!
+//!     VILLAGES=5 PHASES=idle,peak,cut cargo test -p kestrel-device one_gateway -- --ignored --nocapture
+//!
+//! The map and the phases are those of `bench/catchment.py`. [`Settings`] lists the environment variables. Bytes are those
+//! of messages, without the links' headers. Links lose nothing, and have no lanes.
+
+mod map;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kestrel_device::Message;
+use kestrel_lattice::BlockId;
+use kestrel_light::{Message as Light, Request};
+use kestrel_wallet::Order;
+
+use self::map::{GATEWAY, Map, OTHER_GATEWAY, VILLAGE, village_of};
+use crate::rig::{Dice, Mesh};
+
+const TICKS_A_SECOND: usize = 10;
+/// What a phase has not done so long after its load has ended is a miss.
+const LIMIT_SECONDS: usize = 150;
+/// A village's first phones are stalls, and get most payments.
+const STALLS: usize = 5;
+
+struct Settings {
+    /// `VILLAGES`, of 100 phones each.
+    villages: usize,
+    /// `FULL`: how many phones in a thousand are full nodes.
+    full_nodes: usize,
+    /// `CERTIFIED`: the percentage of those that are certified.
+    certified: usize,
+    /// `RATE`: payments a minute at the peak.
+    rate: usize,
+    /// `ELSEWHERE`: payments a second in the other catchments.
+    elsewhere: usize,
+    /// `SECONDS_PAID`.
+    seconds: usize,
+    /// `SECONDS_IDLE`.
+    idle_seconds: usize,
+    /// `SEED`.
+    seed: usize,
+}
+
+impl Settings {
+    fn from_environment() -> Self {
+        let read = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a whole number"));
+        Self {
+            villages: read("VILLAGES", 5),
+            full_nodes: read("FULL", 10),
+            certified: read("CERTIFIED", 50),
+            rate: read("RATE", 230),
+            elsewhere: read("ELSEWHERE", 1),
+            seconds: read("SECONDS_PAID", 45),
+            idle_seconds: read("SECONDS_IDLE", 240),
+            seed: read("SEED", 1),
+        }
+    }
+}
+
+/// The bytes of one phase.
+#[derive(Default)]
+struct Tally {
+    /// By kind of message: outward on the trunks, inward on them, and on all links.
+    by_kind: BTreeMap<&'static str, [usize; 3]>,
+    /// By sender and receiver.
+    by_road: BTreeMap<(usize, usize), usize>,
+}
+
+struct Catchment {
+    settings: Settings,
+    map: Map,
+    mesh: Mesh,
+    dice: Dice,
+    tally: Rc<RefCell<Tally>>,
+    ticks: usize,
+    /// Payments a second elsewhere, in this phase.
+    elsewhere: usize,
+    payments: Vec<Payment>,
+    starts: Vec<Start>,
+}
+
+struct Payment {
+    payer: usize,
+    payee: usize,
+    order: Order,
+    ordered_at: Duration,
+    id: Option<BlockId>,
+    /// When it was saved, known to its payee, claimed, and final on both.
+    times: [Option<Duration>; 4],
+}
+
+struct Start {
+    phone: usize,
+    at: Duration,
+    ready_at: Option<Duration>,
+}
+
+fn kind_of(message: &Message) -> &'static str {
+    match message {
+        Message::Light(Light::Query { query, .. }) => match query.question.request {
+            Request::Head { .. } => "head queries",
+            Request::Check { .. } => "checks",
+            Request::Watch(_) => "watches",
+        },
+        Message::Light(Light::Report(_, report)) if report.evidence.is_empty() => "bare reports",
+        Message::Light(Light::Report(..)) => "reports with proofs",
+        Message::Light(Light::Cancel(_) | Light::Closed(_)) => "cancels",
+        _ => message.purpose(),
+    }
+}
+
+/// Time and load.
+impl Catchment {
+    fn new(settings: Settings) -> Self {
+        let mut dice = Dice::new(settings.seed as u64);
+        let map = Map::draw(&mut dice, settings.villages, settings.full_nodes, settings.certified);
+        let mut mesh = Mesh::new(&map.kinds);
+        mesh.redials = true;
+        let (tally, roads, trunks) = (Rc::<RefCell<Tally>>::default(), map.roads.clone(), map.trunks.clone());
+        let shared = tally.clone();
+        mesh.meddle(move |from, to, message| {
+            let (tally, bytes) = (&mut *shared.borrow_mut(), message.encode().len());
+            let counts = tally.by_kind.entry(kind_of(&message)).or_default();
+            counts[2] += bytes;
+            if village_of(from) != village_of(to) && (roads.contains(&(from, to)) || roads.contains(&(to, from))) {
+                counts[0] += if trunks.contains(&(from, to)) { bytes } else { 0 };
+                counts[1] += if trunks.contains(&(to, from)) { bytes } else { 0 };
+                *tally.by_road.entry((from, to)).or_default() += bytes;
+            }
+            vec![message]
+        });
+        map.link_all(&mut mesh);
+        Self { settings, map, mesh, dice, tally, ticks: 0, elsewhere: 0, payments: Vec::new(), starts: Vec::new() }
+    }
+
+    fn tick(&mut self) {
+        if self.ticks.is_multiple_of(TICKS_A_SECOND) {
+            let absent_payee = self.mesh.town.heads.len() - 1;
+            (0..self.elsewhere).for_each(|_| _ = self.mesh.pay(OTHER_GATEWAY, absent_payee, 1));
+        }
+        self.ticks += 1;
+        self.payments.iter_mut().for_each(|payment| payment.follow(&mut self.mesh));
+        for start in self.starts.iter_mut().filter(|start| start.ready_at.is_none()) {
+            if self.mesh[start.phone].may_sign() {
+                start.ready_at = Some(self.mesh.now);
+            }
+        }
+        let end = self.mesh.now + Duration::from_secs(1) / TICKS_A_SECOND as u32;
+        while self.mesh.now < end {
+            self.mesh.step();
+        }
+    }
+
+    /// People pay at this rate a minute. `each_tick` is told how many ticks have passed.
+    fn trade(&mut self, rate: usize, seconds: usize, mut each_tick: impl FnMut(&mut Self, usize)) {
+        self.elsewhere = if rate > 0 { self.settings.elsewhere } else { 0 };
+        for tick in 0..seconds * TICKS_A_SECOND {
+            if self.dice.roll(0..60 * TICKS_A_SECOND) < rate {
+                self.draw_payment();
+            }
+            each_tick(self, tick);
+            self.tick();
+        }
+    }
+
+    fn draw_payment(&mut self) {
+        let home = self.dice.roll(0..self.settings.villages);
+        let there = if self.dice.roll(0..100) < 85 { home } else { self.dice.roll(0..self.settings.villages) };
+        let among = if self.dice.roll(0..100) < 70 { STALLS } else { VILLAGE };
+        let payee = GATEWAY + VILLAGE * there + self.dice.roll(0..among);
+        let payer = GATEWAY + VILLAGE * home + self.dice.roll(0..VILLAGE);
+        if payer != payee {
+            self.order(payer, payee);
+        }
+    }
+
+    fn order(&mut self, payer: usize, payee: usize) {
+        let (order, ordered_at) = (self.mesh.order(payee, 1), self.mesh.now);
+        self.payments.push(Payment { payer, payee, order, ordered_at, id: None, times: [None; 4] });
+    }
+
+    /// Starts these phones again, evenly over so many seconds, while people pay at this rate.
+    fn restart(&mut self, phones: &[usize], seconds: usize, rate: usize, restart: fn(&mut Mesh, usize)) {
+        let ticks = seconds * TICKS_A_SECOND;
+        self.trade(rate, seconds, |this, tick| {
+            for &phone in &phones[phones.len() * tick / ticks..phones.len() * (tick + 1) / ticks] {
+                restart(&mut this.mesh, phone);
+                this.map.link_phone(&mut this.mesh, phone);
+                this.starts.push(Start { phone, at: this.mesh.now, ready_at: None });
+            }
+        });
+    }
+
+    fn shuffled(&mut self, mut phones: Vec<usize>) -> Vec<usize> {
+        phones.sort_by_cached_key(|_| self.dice.roll(0..1 << 30));
+        phones
+    }
+
+    fn finish(&mut self) {
+        for _ in 0..LIMIT_SECONDS * TICKS_A_SECOND {
+            let are_final = self.payments.iter().all(|payment| payment.times[3].is_some());
+            if are_final && self.starts.iter().all(|start| start.ready_at.is_some()) {
+                return;
+            }
+            self.tick();
+        }
+    }
+}
+
+/// The phases.
+impl Catchment {
+    fn run(&mut self, phase: &str) {
+        let Settings { rate, seconds, idle_seconds, .. } = self.settings;
+        let (mut began, phones) = (self.mesh.now, Vec::from_iter(GATEWAY + 1..self.map.kinds.len()));
+        self.tally.take();
+        match phase {
+            "idle" => self.trade(0, idle_seconds, |_, _| {}),
+            "peak" => self.trade(rate, seconds, |_, _| {}),
+            "aid" => {
+                for batch in phones.chunks(20) {
+                    batch.iter().for_each(|phone| self.order(OTHER_GATEWAY, *phone));
+                    self.tick();
+                }
+            }
+            "cut" => {
+                let road = self.map.trunks[..2].to_vec();
+                road.iter().for_each(|(near, far)| self.mesh.cut(*near, *far));
+                self.trade(rate, seconds, |_, _| {});
+                self.print("while cut", began);
+                began = self.mesh.now;
+                road.iter().for_each(|(near, far)| self.mesh.join(*near, *far));
+                self.payments.retain(|payment| payment.times[3].is_none());
+                self.payments.iter_mut().for_each(|payment| payment.ordered_at = began);
+            }
+            "join" => {
+                let lights = phones.into_iter().filter(|phone| self.map.kinds.as_bytes()[*phone] == b'l').collect();
+                let lights = self.shuffled(lights);
+                self.restart(&lights, lights.len().div_ceil(100), 0, Mesh::lose_disk);
+            }
+            "morning" => {
+                let phones = self.shuffled(phones);
+                self.restart(&phones[..phones.len() / 3], 60, rate / 10, Mesh::cut_power);
+            }
+            "move" => self.trade(rate / 10, 120, |this, tick| this.map.move_phones(&mut this.mesh, tick, 400)),
+            _ => panic!("there is no phase {phase}"),
+        }
+        self.finish();
+        self.print(phase, began);
+        (self.payments, self.starts) = Default::default();
+        self.trade(0, 30, |_, _| {});
+    }
+
+    fn print(&self, phase: &str, began: Duration) {
+        let (tally, seconds) = (self.tally.take(), (self.mesh.now - began).as_secs_f64());
+        let busiest = tally.by_road.values().max().copied().unwrap_or(0) as f64 / seconds;
+        println!("== {phase}: {seconds:.0} s, busiest road link {busiest:.0} B/s");
+        println!("{:20}{:>12}{:>12}{:>12}", "B/s", "trunks out", "trunks in", "a phone");
+        let total = tally.by_kind.values().fold([0; 3], |sum, row| std::array::from_fn(|i| sum[i] + row[i]));
+        for (kind, counts) in tally.by_kind.into_iter().chain([("all", total)]) {
+            let [outward, inward, all] = counts.map(|bytes| bytes as f64 / seconds);
+            println!("{kind:20}{outward:12.0}{inward:12.0}{:12.1}", all / self.map.kinds.len() as f64);
+        }
+        for (index, name) in ["saved", "told", "claimed", "final"].into_iter().enumerate() {
+            print_times(name, self.payments.iter().map(|it| Some(it.times[index]?.saturating_sub(it.ordered_at))));
+        }
+        print_times("can pay", self.starts.iter().map(|start| Some(start.ready_at? - start.at)));
+    }
+}
+
+impl Payment {
+    fn follow(&mut self, mesh: &mut Mesh) {
+        let Some(id) = &self.id else {
+            self.id = mesh[self.payer].pay(&self.order).ok();
+            return;
+        };
+        let steps: [&dyn Fn() -> bool; 4] = [
+            &|| mesh[self.payer].is_saved(id).unwrap_or(false),
+            &|| mesh.is_applied(self.payee, id),
+            &|| mesh.is_claimed(self.payee, id),
+            &|| mesh.is_final(self.payer, id) && mesh.is_final(self.payee, id),
+        ];
+        for (time, is_done) in self.times.iter_mut().zip(steps) {
+            if time.is_none() && is_done() {
+                *time = Some(mesh.now);
+            }
+        }
+    }
+}
+
+fn print_times(name: &str, times: impl Iterator<Item = Option<Duration>>) {
+    let mut times = Vec::from_iter(times.map(|time| time.map_or(f64::INFINITY, |time| time.as_secs_f64())));
+    times.sort_by(f64::total_cmp);
+    if let Some(worst) = times.last() {
+        let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
+        println!("{name}: {} in all, median {median:.1} s, p99 {p99:.1} s, worst {worst:.1} s", times.len());
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn one_gateway_serves_its_villages() {
+    let mut catchment = Catchment::new(Settings::from_environment());
+    catchment.trade(0, 60, |_, _| {});
+    let phases = std::env::var("PHASES").unwrap_or("idle,peak,aid,cut,morning,move,join".into());
+    phases.split(',').for_each(|phase| catchment.run(phase));
+    catchment.mesh.assert_nobody_cheated();
+}
