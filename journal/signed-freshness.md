@@ -19,6 +19,9 @@ That trusts every kiosk on the way, and stops at an uncertified node.
 **Heartbeats.** A liar who silences a wallet also silences her challenges, so age cannot help her. The ledger's heartbeat needs no question, and comes by any honest path. While she hears it, a check that ends in silence is `unanswered`, and Risky.
 To go on waiting would break the promise that a check ends in 60 s.
 
+An owner whose head query was silenced used to sign after 120 s, and on an old disk she forked. While she hears heartbeats she now waits for the ledger's answer, and may overrule that after 120 s.
+The price is that a liar who is her only neighbour can stop her until she does.
+
 ## The cost and the gain
 `one_gateway.rs`, as in [live-circuits](live-circuits.md). Bytes are outward, on the gateway's road.
 
@@ -43,7 +46,7 @@ A new neighbour was at first given the last heartbeat. A walker then brought one
 - A wallet sees the gateway's signature on her head, and not the ledger's stamp. A certified gateway that lies is believed, as before.
 - For up to a minute after a road heals, no heartbeat counts beyond it. Nor does one on a wallet that has just started.
 - A device whose calendar is over five minutes wrong cannot tell a heartbeat from a replay, and ignores it. Kiosks sign none, so a cut-off village has no such protection. Both are a [known issue](../docs/known-issues.md).
-- Routes and distances are still read as hearsay: they begin a check, and hold up a start. An owner whose head query is silenced still signs after 120 s, even while she hears heartbeats.
+- Routes and distances are still read as hearsay: they begin a check, and hold up a start. They can only add to a wait.
 
 ## Tests that were changed
 Two known issues of B26 are no longer expected to fail. `control_it_is_accepted_with_no_floor` now drops heartbeats as well as distances, since both are the floor.

@@ -85,7 +85,7 @@ impl<D: Disk> Device<D> {
             return Ok(false);
         }
         account.earlier_finality.has_overruled = true;
-        if had_lost_chain {
+        if had_lost_chain || later.is_none() {
             tracing::warn!("the owner has overruled the wait for the ledger");
         } else {
             tracing::warn!(block = ?later, "the owner has overruled the wait for a later block of hers");
@@ -124,7 +124,7 @@ impl<D: Disk> Device<D> {
         account.reported = readiness;
         match readiness {
             Some(Readiness::AwaitingLedger) => tracing::warn!(
-                "this device has no record of its owner's last block, so it signs nothing until the ledger has answered; \
+                "this device may lack its owner's last block, so it signs nothing until the ledger has answered; \
                  the owner can overrule that on her page, or with `kestrel overrule`"
             ),
             Some(Readiness::MissingBlocks) if account.owner.has_unheld_blocks() => tracing::warn!(

@@ -212,6 +212,45 @@ fn an_unanswered_check_is_merely_unchecked_once_the_road_is_cut_or_heartbeats_st
     }
 }
 
+/// Her only neighbour passes on heartbeats and no query, and the ledger holds a block that her old disk lacks.
+fn start_on_old_disk_behind_liar() -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGll");
+    let old = mesh.backup(STALL);
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    let paid = mesh.pay(STALL, GATEWAY, 5);
+    mesh.within(5, |mesh| mesh.is_final(STALL, &paid));
+    mesh.start_from(STALL, old);
+    mesh.meddle(|_, to, message| match message {
+        Message::Light(Light::Query { .. } | Light::FloodedQuery(_) | Light::Errands(..)) if to == RELAY => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[GATEWAY, RELAY, STALL]);
+    mesh.throughout(600, |mesh| !mesh[STALL].may_sign());
+    (mesh, paid)
+}
+
+#[test]
+fn an_old_disk_that_hears_heartbeats_signs_nothing_until_the_ledger_answers() {
+    let (mut mesh, paid) = start_on_old_disk_behind_liar();
+    mesh.join(STALL, GATEWAY);
+    mesh.within(10, |mesh| mesh[STALL].may_sign());
+    assert_eq!(mesh.pay(STALL, GATEWAY, 6).seq, paid.seq + 1);
+}
+
+#[test]
+fn the_wait_for_a_ledger_that_is_heard_ends_with_an_overrule_or_a_cut() {
+    for is_cut in [false, true] {
+        let (mut mesh, _) = start_on_old_disk_behind_liar();
+        assert!(mesh[STALL].can_overrule());
+        if is_cut {
+            mesh.cut(GATEWAY, RELAY);
+        } else {
+            assert!(mesh[STALL].overrule_wait().unwrap());
+        }
+        mesh.within(2, |mesh| mesh[STALL].may_sign());
+    }
+}
+
 #[test]
 fn a_forged_or_old_heartbeat_does_not_stop_a_stall_from_trading() {
     let (mesh, paid) = pay_behind_liar(|heartbeat| Heartbeat { minute: heartbeat.minute + 1, ..heartbeat }, MINUTE);
