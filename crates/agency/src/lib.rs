@@ -2,7 +2,6 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | [`enrolment`] | the three texts that people carry in order to enrol |
 //! | [`grants`] | reading a file of grants, and finding which are due |
 //! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
@@ -19,7 +18,6 @@ mod caps;
 pub mod catalogue;
 pub mod compensation;
 mod decisions;
-pub mod enrolment;
 mod evidence;
 mod forfeits;
 pub mod grants;

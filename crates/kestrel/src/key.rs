@@ -4,11 +4,11 @@ use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use kestrel_agency::enrolment::EnrolmentText;
-use kestrel_lattice::{Enrolment, Network, NodeCertificate, SecretKey};
+use anyhow::{Context, Result, ensure};
+use kestrel_lattice::SecretKey;
 use kestrel_node::files::{self, KeyFile};
-use kestrel_node::{api, limit_copy, unused_key};
+use kestrel_node::{limit_copy, unused_key};
+use kestrel_phone::enrolment::EnrolmentText;
 use kestrel_wallet::{Identity, keystore};
 
 use crate::spinner::busy;
@@ -167,46 +167,18 @@ fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
     let _lock = files::lock(&args.key)?;
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
     let role = match answer {
-        EnrolmentText::Voucher(enrolment) => {
-            set_enrolment(&mut file, &network, *enrolment)?;
-            "enrolled"
-        }
-        EnrolmentText::Certificate(certificate) => {
-            let enrolment = network.enrol(&args.unlock(&file)?.key, Some(certificate), file.public);
-            set_enrolment(&mut file, &network, enrolment)?;
-            "a registrar"
-        }
-        EnrolmentText::NodeCertificate(certificate) => {
-            set_node_certificate(&mut file, &network, certificate)?;
-            "a certified node from its next start"
-        }
-        EnrolmentText::Key(_) => {
-            bail!("that is a public key: give it to `kestrel enrol` at a kiosk, and accept the answer")
-        }
+        EnrolmentText::Key(_) | EnrolmentText::Voucher(_) => "enrolled",
+        EnrolmentText::Certificate(_) => "a registrar",
+        EnrolmentText::NodeCertificate(_) => "a certified node from its next start",
+        EnrolmentText::Kiosk(..) => "a registrar and a certified node from its next start",
     };
-    // The marker names the file that is about to be replaced.
-    let is_unused = unused_key::take(&args.key)?;
-    file.write(&args.key)?;
-    if is_unused {
-        unused_key::mark(&args.key)?;
-    }
+    let (enrolment, certificate) = kestrel_phone::check_answer(&network, &file.public, answer, |certificate| {
+        anyhow::Ok(network.enrol(&args.unlock(&file)?.key, Some(certificate), file.public))
+    })?;
+    file.enrolment = enrolment.or(file.enrolment);
+    file.node_certificate = certificate.or(file.node_certificate);
+    unused_key::rewrite(&args.key, &file)?;
     println!("{} is {role}.", file.public.address());
-    Ok(())
-}
-
-fn set_enrolment(file: &mut KeyFile, network: &Network, enrolment: Enrolment) -> Result<()> {
-    ensure!(enrolment.key == file.public && network.enrols(&enrolment), "that is for another key, or another network");
-    file.enrolment = Some(enrolment);
-    Ok(())
-}
-
-fn set_node_certificate(file: &mut KeyFile, network: &Network, certificate: NodeCertificate) -> Result<()> {
-    ensure!(certificate.is_signed_for(network, &file.public.address()), "that is for another key, or another network");
-    ensure!(
-        api::minute() < certificate.expires,
-        "by this machine's clock that has expired: ask the agency for a new one"
-    );
-    file.node_certificate = Some(certificate);
     Ok(())
 }
 

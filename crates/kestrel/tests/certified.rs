@@ -4,10 +4,10 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
-use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::{Network, NodeCertificate};
 use kestrel_node::api::minute;
 use kestrel_node::files::{self, KeyFile};
+use kestrel_phone::enrolment::EnrolmentText;
 
 use crate::rig::{Node, Patience, Process, TRACE_HEADER, kestrel, own_host};
 

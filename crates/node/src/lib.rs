@@ -6,6 +6,7 @@
 
 pub mod api;
 pub mod files;
+pub mod first_run;
 pub mod limit_copy;
 mod shell;
 pub mod unused_key;

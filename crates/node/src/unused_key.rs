@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
-use crate::files::{self, BadFile};
+use crate::files::{self, BadFile, KeyFile};
 
 /// How a marker begins. Any other file of its name, such as a key, is left alone.
 const MARKER_START: &str = "inode ";
@@ -46,6 +46,13 @@ pub fn take(key_file: &Path) -> Result<bool, BadFile> {
         kestrel_phone::atomic_file::sync_parent(&marker)?;
         Ok(recorded == fingerprint(key_file)?.as_bytes())
     })
+}
+
+/// Replaces a key file with a new version of itself. The marker names the old file, so it is written again.
+pub fn rewrite(key_file: &Path, file: &KeyFile) -> Result<(), BadFile> {
+    let is_unused = take(key_file)?;
+    file.write(key_file)?;
+    if is_unused { mark(key_file) } else { Ok(()) }
 }
 
 fn fingerprint(key_file: &Path) -> io::Result<String> {

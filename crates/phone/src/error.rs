@@ -4,7 +4,7 @@ use std::io;
 
 use kestrel_wallet::Refusal;
 
-use crate::Stopped;
+use crate::{PinRefusal, Stopped};
 
 const NOT_DURABLE: &str = "the disk is full, so this device cannot record what has become final; free some room";
 
@@ -50,6 +50,9 @@ pub enum Error {
     /// The order answers a request of the owner's own.
     #[error("this is your own code; nothing was paid")]
     OwnRequest,
+    /// The PIN stands in the way.
+    #[error(transparent)]
+    Pin(#[from] PinRefusal),
     /// The device has stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

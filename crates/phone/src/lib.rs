@@ -5,6 +5,7 @@
 //!
 //! | Module | Holds |
 //! |---|---|
+//! | `joining`, [`enrolment`] | making or restoring a key, and the texts that enrol it |
 //! | `start` | recovering a device from its folder, running it, and stopping it |
 //! | `calls` | the calls, one file for each subject |
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
@@ -19,8 +20,10 @@ pub mod atomic_file;
 mod awake;
 mod calls;
 mod driver;
+pub mod enrolment;
 mod error;
 mod gate;
+mod joining;
 mod peers;
 mod restore;
 mod start;
@@ -36,12 +39,14 @@ pub use calls::limit::mark_limit_unknown;
 pub use calls::overrule::LastKnownPayment;
 pub use calls::pay::{Order, Payment, hash_of_key, minute};
 pub use calls::payee::{PayeeCheck, PaymentToPayee, PaymentsToPayee};
+pub use calls::pin::{PinAuthority, PinRefusal};
 pub use calls::request::Request;
 pub use calls::standings::{FlaggedAccounts, Standing};
 pub use calls::till::{Arrival, OpenRequest};
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;
 pub use gate::{RESET_SALT_FILE, VERSIONS};
+pub use joining::{Applicant, JoinError, KeyOrigin, NewKey, check_answer};
 pub use kestrel_lattice::{Address, Amount, BlockId, Enrolment, Network, SecretKey, Verdict};
 pub use kestrel_link::{Alarm, Clock, PeerAddress, Radio, RadioId, Socket, SystemClock, Transports};
 pub use kestrel_wallet::history::{Advice, Direction, Stage};

@@ -12,6 +12,7 @@ use kestrel_store::Folder;
 use kestrel_wallet::Identity;
 
 use crate::calls::limit::LimitFile;
+use crate::calls::pin::PinLock;
 use crate::restore::Returning;
 use crate::{Peers, Phone, driver, gate};
 
@@ -29,6 +30,8 @@ pub struct Config {
     /// A file for a copy of the owner's limit, which should be kept with the key and outside the data folder. Without one, a lost
     /// folder sets the limit to 0. For a key that is restored from its phrase, see [`crate::mark_limit_unknown`].
     pub limit_copy: Option<PathBuf>,
+    /// The file for the owner's PIN, which should be kept with the key too. Without one, the PIN goes with a lost data folder.
+    pub pin_file: Option<PathBuf>,
     /// Whether to run as a light wallet.
     pub light: bool,
     /// The sizes at which the protocol and the store change their ways.
@@ -41,7 +44,7 @@ impl Config {
     /// A light wallet on the system's clock.
     pub fn new(network: Network, identity: Identity, data: PathBuf) -> Self {
         let (sizes, clock) = (kestrel_sync::Config::DEFAULT, Arc::new(SystemClock));
-        Self { network, identity, certificate: None, limit_copy: None, data, light: true, sizes, clock }
+        Self { network, identity, certificate: None, limit_copy: None, pin_file: None, data, light: true, sizes, clock }
     }
 }
 
@@ -114,17 +117,23 @@ impl Recovered {
 
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
     pub fn start(self, transports: Transports) -> Result<Running, StartError> {
-        let Self { device, config: Config { network, identity, data, limit_copy, sizes, clock, .. } } = self;
+        let Self { device, config: Config { network, identity, data, limit_copy, pin_file, sizes, clock, .. } } = self;
         let owner = identity.address();
         let has_lost_folder = device.owner().is_some_and(|owner| owner.has_lost_chain());
         let limit = LimitFile::read(data.join(format!("limit-{owner}")), limit_copy, has_lost_folder);
+        let pin = PinLock::read(pin_file.unwrap_or(data.join(format!("pin-{owner}"))), clock.clone());
         let (returning, look_ups) = Returning::new();
         let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
         let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
         let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
         let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone())?;
         tokio::spawn(look_ups.run(handle.clone()));
-        Ok(Running { phone: Phone::new(handle, clock, limit, owner), peers: Peers::new(links.clone()), links, thread })
+        Ok(Running {
+            phone: Phone::new(handle, clock, limit, pin, owner),
+            peers: Peers::new(links.clone()),
+            links,
+            thread,
+        })
     }
 }
 

@@ -19,8 +19,8 @@ const NOON: u64 = 1_800_014_400;
 
 /// The system's clock, plus the time for which a test says that the phone has slept.
 #[derive(Default)]
-struct TestClock {
-    slept_seconds: AtomicU64,
+pub struct TestClock {
+    pub slept_seconds: AtomicU64,
 }
 
 impl Clock for TestClock {

@@ -2,5 +2,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod embedding;
+mod joining;
 #[path = "../examples/two_phones/village.rs"]
 mod village;

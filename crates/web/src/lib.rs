@@ -7,12 +7,15 @@
 //! | `assets/common` | what all pages share: the frame, the look, calls with the token, texts, icons, QR codes |
 //! | `assets/locales/LANGUAGE` | every text, in Fluent |
 //! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
+//! | `assets/join` | the first-run page; its calls are in `src/join.rs` |
 //! | `assets/console` | the page of the agency, the ledger and a kiosk; its calls are in `src/console` |
 //! | `assets/sim` | the simulator's page; its calls are in `src/sim` |
 //! | `assets/vendor` | Mozilla's Fluent runtime |
 
 mod assets;
 pub mod console;
+pub mod join;
+pub mod pin;
 pub mod qr;
 pub mod sim;
 pub mod wallet;

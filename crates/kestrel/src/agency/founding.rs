@@ -4,10 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::{Network, NodeCertificate, SecretKey};
 use kestrel_ledger::Postgres;
 use kestrel_node::files::{self, KeyFile};
+use kestrel_phone::enrolment::EnrolmentText;
 use kestrel_store::{Folder, Log};
 use kestrel_wallet::Identity;
 

@@ -11,8 +11,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::Amount;
+use kestrel_phone::enrolment::EnrolmentText;
 use reqwest::Method;
 use serde_json::json;
 

@@ -1,5 +1,6 @@
 //! Calling the node that runs in a data folder.
 
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,18 @@ impl Api {
     /// Makes a call, and reads its JSON.
     pub fn send(&self, request: RequestBuilder) -> Result<Value> {
         self.open(request)?.json().ok().with_context(|| self.silence())
+    }
+
+    /// [`Api::send`] for a call that pays. If the wallet needs its PIN, a terminal is asked for that.
+    pub fn send_with_pin(&self, request: impl Fn() -> RequestBuilder) -> Result<Value> {
+        match self.send(request()) {
+            Err(error) if code(&error) == Some("pin-needed") && std::io::stdin().is_terminal() => {
+                let pin = serde_json::json!({ "pin": rpassword::prompt_password("PIN: ")? });
+                self.open(self.request(Method::POST, "wallet/unlock").json(&pin))?;
+                self.send(request())
+            }
+            answer => answer,
+        }
     }
 
     /// Makes a call whose answer is to be read as it comes.

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
-use kestrel_phone::{BadNote, Error};
+use kestrel_phone::{BadNote, Error, PinRefusal};
 use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -28,6 +28,7 @@ pub struct Problem {
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
+    /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.
@@ -36,18 +37,34 @@ pub struct Problem {
     /// Set if this order's key has signed a payment, though the device cannot say how that stands. Retry with that key.
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
+    /// The figure in `detail`, for a page that says it in another language. With `pin-wait`, the seconds to wait.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    number: Option<u64>,
 }
 
 impl Problem {
     /// A problem with an HTTP status, and words for a person.
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None, signed: None }
+        Self {
+            title,
+            status: status.as_u16(),
+            detail: detail.to_string(),
+            code: None,
+            earlier: None,
+            signed: None,
+            number: None,
+        }
     }
 
     /// Names the cause, so that a page can say it in another language.
     pub fn code(self, code: &'static str) -> Self {
         Self { code: Some(code), ..self }
+    }
+
+    /// Gives that page the figure that it needs.
+    pub fn number(self, number: u64) -> Self {
+        Self { number: Some(number), ..self }
     }
 }
 
@@ -62,6 +79,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         match error {
             Error::Refused(refusal) => refusal.into(),
+            Error::Pin(refusal) => refusal.into(),
             Error::Stopped(stopped) => stopped.into(),
             Error::NotCaughtUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready"),
             Error::LookingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("looking-up"),
@@ -104,6 +122,19 @@ impl From<Refusal> for Problem {
         };
         let earlier = if let Refusal::MaybePaid(id) = refusal { Some(id.to_string()) } else { None };
         Self { earlier, ..Self::new(status, refusal).code(code) }
+    }
+}
+
+impl From<PinRefusal> for Problem {
+    fn from(refusal: PinRefusal) -> Self {
+        let forbidden = Self::new(StatusCode::FORBIDDEN, refusal);
+        match refusal {
+            PinRefusal::Needed => forbidden.code("pin-needed"),
+            PinRefusal::Wrong => forbidden.code("wrong-pin"),
+            PinRefusal::Wait(seconds) => forbidden.code("pin-wait").number(seconds),
+            PinRefusal::WrongPhrase => forbidden.code("wrong-phrase"),
+            PinRefusal::Malformed => Self::new(StatusCode::UNPROCESSABLE_ENTITY, refusal).code("bad-pin"),
+        }
     }
 }
 

@@ -14,12 +14,14 @@ const SALT_DIGITS: usize = 16;
 const MAC_BYTES: usize = 16;
 
 /// What a call must carry.
+#[derive(Clone)]
 pub struct Token {
     /// It follows `Bearer`.
     pub text: String,
     pub(super) renewal: Option<Renewal>,
 }
 
+#[derive(Clone)]
 pub(super) struct Renewal {
     /// Only a caller who has the token is told this.
     pub key: String,
@@ -41,11 +43,23 @@ impl Token {
             Some(salt) if hex::decode(salt).is_ok() => salt.to_owned(),
             _ => random(),
         };
-        let key = blake3::keyed_hash(&key.seed(), format!("renewal key {salt}").as_bytes()).to_hex().to_string();
+        let key = renewal_key(key, &salt);
         let challenge = salt + &random();
         let mac =
             hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes()), format!("{challenge}:{port}").as_bytes());
         let text = format!("{challenge}{}", hex::encode(&mac.as_ref()[..MAC_BYTES]));
         Self { text, renewal: Some(Renewal { key, challenge }) }
     }
+
+    /// The same token, for a node that has got its key since it started.
+    pub(super) fn renewed_by(mut self, key: &SecretKey) -> Self {
+        if let Some(renewal) = &mut self.renewal {
+            renewal.key = renewal_key(key, &renewal.challenge[..SALT_DIGITS]);
+        }
+        self
+    }
+}
+
+fn renewal_key(key: &SecretKey, salt: &str) -> String {
+    blake3::keyed_hash(&key.seed(), format!("renewal key {salt}").as_bytes()).to_hex().to_string()
 }

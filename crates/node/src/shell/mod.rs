@@ -12,7 +12,6 @@ use kestrel_phone::{Config, Handle, Phone, Recovered, Running, StartError};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
 use nearby::Nearby;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -78,8 +77,7 @@ pub enum Error {
 pub struct Node {
     runtime: Runtime,
     running: Running,
-    listener: TcpListener,
-    token: api::Token,
+    port: api::Port,
     signals: [Signal; 2],
 }
 
@@ -94,14 +92,34 @@ impl Node {
         config: &Options,
         check: impl FnOnce(&Device<Folder>) -> Result<(), String>,
     ) -> Result<Self, Error> {
+        Self::open(config, None, check)
+    }
+
+    /// [`Node::start`], on the port of a [first run](crate::first_run) that has just ended, if there was one.
+    pub fn start_on(config: &Options, port: Option<api::Port>) -> Result<Self, Error> {
+        Self::open(config, port, |_| Ok(()))
+    }
+
+    fn open(
+        config: &Options,
+        port: Option<api::Port>,
+        check: impl FnOnce(&Device<Folder>) -> Result<(), String>,
+    ) -> Result<Self, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _inside = runtime.enter();
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
         let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
-        let mut recovered =
-            Recovered::open(Config { certificate, limit_copy, light, sizes, ..Config::new(network, identity, data) })?;
+        let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
+        let mut recovered = Recovered::open(Config {
+            certificate,
+            limit_copy,
+            pin_file,
+            light,
+            sizes,
+            ..Config::new(network, identity, data)
+        })?;
         check(recovered.device()).map_err(Error::Refused)?;
         if let Some(folder) = &config.guard {
             recovered.open_guard(folder)?;
@@ -109,12 +127,10 @@ impl Node {
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 
-        // A client that can connect must find the token and the address written. For their order, see `files::read_api`.
-        let socket = bind(config.api).map_err(|error| Error::Api(config.api, error))?;
-        files::write_api_address(&config.data, socket.local_addr()?)?;
-        let token = files::write_token(&config.data, &identity.key, socket.local_addr()?.port())?;
-        let listener =
-            runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
+        let port = match port {
+            Some(port) => port.for_key(&identity.key),
+            None => api::Port::open(config.api, &config.data, &identity.key)?,
+        };
         let udp = Socket::bind(config.listen)?;
         let nearby =
             if config.discover { Some(Nearby::start(&config.network, &identity.key, udp.address())?) } else { None };
@@ -129,7 +145,7 @@ impl Node {
         if let Some(nearby) = nearby {
             runtime.spawn(nearby.run(running.links().clone()));
         }
-        Ok(Self { runtime, running, listener, token, signals })
+        Ok(Self { runtime, running, port, signals })
     }
 
     /// The device's calls.
@@ -144,11 +160,11 @@ impl Node {
 
     /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk. `more` is served beside its own API.
     pub fn run(self, more: api::Site) -> Result<(), Error> {
-        let Self { runtime, running, listener, token, signals: [mut terminate, mut interrupt] } = self;
+        let Self { runtime, running, port, signals: [mut terminate, mut interrupt] } = self;
         let stopped = runtime.block_on(async {
             let phone = running.phone();
             tokio::select! {
-                served = api::of_node(phone, running.peers()).merge(more).serve(listener, token) => served?,
+                served = port.serve(api::of_node(phone, running.peers()).merge(more)) => served?,
                 () = phone.handle().stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
@@ -158,15 +174,4 @@ impl Node {
         runtime.shutdown_background();
         Ok(stopped?)
     }
-}
-
-/// The connections that may wait for the API to accept them.
-const API_BACKLOG: u32 = 1024;
-
-/// A socket that has its port, and accepts no connections yet.
-fn bind(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    Ok(socket)
 }

@@ -46,7 +46,7 @@ impl Phone {
     /// Pays all of one debt now, from final money, and returns the repayment. A second call finds nothing owed.
     pub async fn repay(&self, rejected: BlockId) -> Result<Payment, Error> {
         let saved = self.handle.saved();
-        let id = self.reviewed(move |device| device.repay(&rejected)).await??;
+        let id = self.pin.permit()?.use_for(self.reviewed(move |device| device.repay(&rejected))).await??;
         await_witness(saved, id).await;
         self.handle.with(move |device| describe_paid(device, &id)).await?
     }

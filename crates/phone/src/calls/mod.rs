@@ -8,6 +8,7 @@ pub mod limit;
 pub mod overrule;
 pub mod pay;
 pub mod payee;
+pub mod pin;
 pub mod request;
 pub mod standings;
 pub mod till;
@@ -18,6 +19,7 @@ use kestrel_device::Device;
 use kestrel_lattice::Address;
 use kestrel_store::Folder;
 use limit::LimitFile;
+use pin::PinLock;
 
 use crate::advice_changes::AdviceChanges;
 use crate::view::View;
@@ -32,12 +34,14 @@ pub struct Phone {
     /// Tells this run of the device from every other.
     run: u64,
     limit: Arc<LimitFile>,
+    pin: Arc<PinLock>,
     advice: Arc<Mutex<AdviceChanges>>,
 }
 
 impl Phone {
-    pub(crate) fn new(handle: Handle, clock: Arc<dyn Clock>, limit: LimitFile, owner: Address) -> Self {
-        Self { owner, handle, clock, run: rand::random(), limit: Arc::new(limit), advice: Arc::default() }
+    pub(crate) fn new(handle: Handle, clock: Arc<dyn Clock>, limit: LimitFile, pin: PinLock, owner: Address) -> Self {
+        let (limit, pin) = (Arc::new(limit), Arc::new(pin));
+        Self { owner, handle, clock, run: rand::random(), limit, pin, advice: Arc::default() }
     }
 
     /// The owner's address.

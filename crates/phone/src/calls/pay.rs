@@ -92,6 +92,11 @@ impl Phone {
         if order.request.is_some() && order.to == self.owner {
             return Err(Error::OwnRequest);
         }
+        let mut permit = match self.pin.permit() {
+            Ok(permit) => permit,
+            // A retry signs nothing.
+            Err(needed) => return self.find_order(order).await?.ok_or(needed.into()),
+        };
         let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
@@ -106,7 +111,7 @@ impl Phone {
         };
         let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
-            match self.handle.with(pay.clone()).await? {
+            match permit.use_for(self.handle.with(pay.clone())).await? {
                 Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_ANSWER => {
                     awake::sleep(ASK_AGAIN).await
                 }

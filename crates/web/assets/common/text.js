@@ -31,7 +31,7 @@ export function t(id, values) {
 export function explain(error) {
   if (!error.status) return t("problem-no-answer");
   if (error.status === 401) return t("problem-token");
-  return bundle.hasMessage(`problem-${error.code}`) ? t(`problem-${error.code}`) : error.message;
+  return bundle.hasMessage(`problem-${error.code}`) ? t(`problem-${error.code}`, { number: error.number ?? 0 }) : error.message;
 }
 
 const DECIMALS = { minimumFractionDigits: 2, maximumFractionDigits: 2 };

@@ -4,6 +4,7 @@
 // unanswered until its payment has been on the screen, or the owner cancels it once it is known to be unpaid.
 
 import { call } from "../common/api.js";
+import { withPin } from "./pin.js";
 import { randomKey, recall, remember, state } from "./state.js";
 
 const KEPT_MS = 24 * 3600_000;
@@ -47,7 +48,7 @@ export function draft(to, amount, request) {
 
 /** Calls `/v1/PATH` with an order. */
 export const submit = (path, { key, to, amount, request, words }, distinct_from) =>
-  call(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } });
+  withPin(() => call(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } }));
 
 /**
  * What became of an order, with nothing signed: `{ id }` if it was paid, `{ earlier }` if that payment may be it, or

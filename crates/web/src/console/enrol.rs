@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_node::api::Problem;
+use kestrel_phone::enrolment::EnrolmentText;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_agency::{DoubleSpend, Loss, LossSearch, Losses};
 use kestrel_lattice::debts::Debts;
 use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
 use kestrel_node::api::Problem;
+use kestrel_phone::enrolment::EnrolmentText;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -214,3 +214,24 @@ debt-no-lost = لا، واحدة فقط
 debt-no-inherited-lost = لا، لست أنا
 problem-too-little-final = مالك النهائي لا يكفي لهذا. لم يُدفع شيء.
 problem-nothing-owed = لم يعد هذا دَينًا. لم يُدفع شيء.
+
+## The PIN
+
+joined = تم انضمامك.
+pin-title = رقم سري للدفع
+pin-means = مع الرقم السري، لا يستطيع من يأخذ هاتفك أن يدفع به.
+pin-ask = رقمك السري
+pin-present = رقمك السري الحالي
+pin-phrase = كلماتك الـ24 بالترتيب
+pin-new = رقم سري جديد، من 4 أرقام أو أكثر
+pin-again = أعد كتابته
+pin-differs = الرقمان غير متطابقين.
+pin-save = استخدم هذا الرقم
+pin-remove = دون رقم سري
+pin-not-now = ليس الآن
+pin-forgot = نسيت رقمي السري
+problem-pin-needed = تحتاج إلى رقمك السري لتدفع.
+problem-wrong-pin = هذا ليس رقمك السري.
+problem-pin-wait = محاولات خاطئة كثيرة. ثواني الانتظار: { $number }
+problem-bad-pin = الرقم السري من 4 إلى 12 رقمًا.
+problem-wrong-phrase = هذه ليست كلمات هذه المحفظة.

@@ -79,6 +79,27 @@ maybe-paid-unseen = You may have paid this already: you paid them { $amount } ({
 see-earlier = See that payment
 pay-anyway = This is another. Pay { $amount }
 
+## The PIN
+
+joined = You have joined.
+pin-title = PIN for paying
+pin-means = With a PIN, somebody who picks up your phone cannot pay with it.
+pin-ask = Your PIN
+pin-present = Your present PIN
+pin-phrase = Your 24 words, in order
+pin-new = New PIN, of 4 digits or more
+pin-again = The same again
+pin-differs = The two are not the same.
+pin-save = Use this PIN
+pin-remove = Use no PIN
+pin-not-now = Not now
+pin-forgot = I forgot my PIN
+problem-pin-needed = You need your PIN to pay.
+problem-wrong-pin = That is not your PIN.
+problem-pin-wait = Too many wrong tries. Seconds to wait: { $number }
+problem-bad-pin = A PIN has 4 to 12 digits.
+problem-wrong-phrase = Those are not this wallet’s words.
+
 ## Being paid
 
 show-code = Show my code

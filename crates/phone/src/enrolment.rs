@@ -20,6 +20,8 @@ pub enum EnrolmentText {
     Certificate(Certificate),
     /// The agency's answer to a full node.
     NodeCertificate(NodeCertificate),
+    /// Both of the agency's answers, for a kiosk that is a gateway.
+    Kiosk(Box<Certificate>, NodeCertificate),
 }
 
 /// Text that is no [`EnrolmentText`], or whose checksum fails.
@@ -36,6 +38,7 @@ impl fmt::Display for EnrolmentText {
             Self::Voucher(voucher) => write!(f, "kestrel-voucher:{}", encode(voucher)),
             Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
             Self::NodeCertificate(certificate) => write!(f, "kestrel-node-certificate:{}", encode(certificate)),
+            Self::Kiosk(registrar, node) => write!(f, "kestrel-kiosk:{}", encode(&(registrar, node))),
         }
     }
 }
@@ -51,6 +54,7 @@ impl FromStr for EnrolmentText {
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
             Some(("kestrel-certificate", rest)) => decode(rest).map(Self::Certificate),
             Some(("kestrel-node-certificate", rest)) => decode(rest).map(Self::NodeCertificate),
+            Some(("kestrel-kiosk", rest)) => decode(rest).map(|(registrar, node)| Self::Kiosk(registrar, node)),
             _ => None,
         };
         read.ok_or(BadEnrolmentText)

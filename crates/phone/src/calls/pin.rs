@@ -1,0 +1,205 @@
+//! The PIN, which stops somebody who picks up the phone from paying.
+//!
+//! The right PIN allows one payment within a minute. Wrong ones are counted on the disk before they are judged, and after
+//! five each try must wait. That wait runs on the monotonic clock and begins again at each start, so neither a restart nor
+//! a change of date shortens it. The recovery phrase replaces a forgotten PIN.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use argon2::{Argon2, PasswordHasher, PasswordVerifier};
+use kestrel_wallet::{Refusal, keystore};
+
+use crate::{Clock, Error, Phone, atomic_file};
+
+const DIGITS: std::ops::RangeInclusive<usize> = 4..=12;
+const UNLOCKED_FOR: Duration = Duration::from_secs(60);
+const FREE_TRIES: u32 = 5;
+/// It doubles with each further wrong try.
+const FIRST_WAIT: Duration = Duration::from_secs(30);
+const LONGEST_WAIT: Duration = Duration::from_secs(6 * 3600);
+
+/// Why the PIN stands in the way. Nothing was signed or changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum PinRefusal {
+    /// Call [`Phone::unlock`], and then try again.
+    #[error("this wallet needs its PIN for each payment")]
+    Needed,
+    /// It has been counted.
+    #[error("that is not the PIN")]
+    Wrong,
+    /// No PIN is judged for so many seconds.
+    #[error("too many wrong PINs: try again in {0} s, or set a new one with the recovery phrase")]
+    Wait(u64),
+    /// A new PIN is too short, too long, or not made of digits.
+    #[error("a PIN has 4 to 12 digits")]
+    Malformed,
+    /// The words are not this wallet's.
+    #[error("that is not this wallet's recovery phrase")]
+    WrongPhrase,
+}
+
+/// What shows that the owner herself is changing the PIN.
+#[derive(Debug, Clone)]
+pub enum PinAuthority {
+    /// The present PIN. Any text will do if there is none.
+    Pin(String),
+    /// The recovery phrase.
+    Phrase(String),
+}
+
+/// The PIN's file, which has the count of wrong tries and then the Argon2id hash.
+pub struct PinLock {
+    path: PathBuf,
+    clock: Arc<dyn Clock>,
+    /// Held while a PIN is judged, so that tries at one moment are counted one by one.
+    judging: Mutex<()>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone)]
+struct State {
+    hash: Option<String>,
+    wrong_tries: u32,
+    last_try: Instant,
+    unlocked_at: Option<Instant>,
+}
+
+/// Allows one payment. If it is dropped unspent, the next order may use it.
+pub(crate) struct Permit<'a> {
+    lock: &'a PinLock,
+    unlocked_at: Option<Instant>,
+}
+
+impl PinLock {
+    /// A file that cannot be read locks the wallet until the recovery phrase is given.
+    pub fn read(path: PathBuf, clock: Arc<dyn Clock>) -> Self {
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            text => Some(text.unwrap_or_default()),
+        };
+        let fields = text.as_deref().map(|text| text.split_once(' ').unwrap_or_default());
+        let wrong_tries = fields.and_then(|(tries, _)| tries.parse().ok()).unwrap_or(0);
+        let hash = fields.map(|(_, hash)| hash.to_owned());
+        let state = State { hash, wrong_tries, last_try: clock.now(), unlocked_at: None };
+        Self { path, clock, judging: Mutex::default(), state: Mutex::new(state) }
+    }
+
+    pub(crate) fn permit(&self) -> Result<Permit<'_>, PinRefusal> {
+        let mut state = self.state();
+        let unlocked_at = state.unlocked_at.take();
+        let is_unlocked = unlocked_at.is_some_and(|since| self.clock.now() < since + UNLOCKED_FOR);
+        if state.hash.is_some() && !is_unlocked {
+            return Err(PinRefusal::Needed);
+        }
+        Ok(Permit { lock: self, unlocked_at })
+    }
+
+    fn judge(&self, pin: &str) -> Result<(), Error> {
+        let _judging = self.judging.lock().unwrap_or_else(PoisonError::into_inner);
+        let State { hash, wrong_tries, last_try, .. } = self.state().clone();
+        let Some(hash) = hash else { return Ok(()) };
+        if let Some(excess) = wrong_tries.checked_sub(FREE_TRIES) {
+            let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(excess)).min(LONGEST_WAIT);
+            let left = (last_try + wait).saturating_duration_since(self.clock.now());
+            if !left.is_zero() {
+                return Err(PinRefusal::Wait(left.as_secs() + 1).into());
+            }
+        }
+        self.write(Some(hash.clone()), wrong_tries.saturating_add(1))?;
+        if Argon2::default().verify_password(pin.as_bytes(), hash.as_str()).is_err() {
+            return Err(PinRefusal::Wrong.into());
+        }
+        self.write(Some(hash), 0)
+    }
+
+    fn replace(&self, pin: Option<&str>) -> Result<(), Error> {
+        let _judging = self.judging.lock().unwrap_or_else(PoisonError::into_inner);
+        let hash = |pin: &str| Argon2::default().hash_password_with_salt(pin.as_bytes(), &rand::random::<[u8; 16]>());
+        self.write(pin.map(|pin| hash(pin).expect("the lengths are in range").to_string()), 0)
+    }
+
+    fn write(&self, hash: Option<String>, wrong_tries: u32) -> Result<(), Error> {
+        let written = match &hash {
+            Some(hash) => atomic_file::replace(&self.path, 0o600, format!("{wrong_tries} {hash}").as_bytes()),
+            None if self.path.exists() => {
+                fs::remove_file(&self.path).and_then(|()| atomic_file::sync_parent(&self.path))
+            }
+            None => Ok(()),
+        };
+        written.map_err(Error::NotWritten)?;
+        *self.state() = State { hash, wrong_tries, last_try: self.clock.now(), unlocked_at: None };
+        Ok(())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Permit<'_> {
+    /// Spends it on a call that signs, unless the wallet refuses. A caller who hangs up half way has spent it too.
+    pub async fn use_for<T, E>(
+        &mut self,
+        signing: impl Future<Output = Result<Result<T, Refusal>, E>>,
+    ) -> Result<Result<T, Refusal>, E> {
+        let unlocked_at = self.unlocked_at.take();
+        let signed = signing.await?;
+        if signed.is_err() {
+            self.unlocked_at = unlocked_at;
+        }
+        Ok(signed)
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        let mut state = self.lock.state();
+        state.unlocked_at = state.unlocked_at.max(self.unlocked_at);
+    }
+}
+
+impl Phone {
+    /// Whether paying needs a PIN.
+    pub fn has_pin(&self) -> bool {
+        self.pin.state().hash.is_some()
+    }
+
+    /// Allows one payment within a minute, if this is the PIN.
+    pub async fn unlock(&self, pin: String) -> Result<(), Error> {
+        self.with_lock(move |lock| {
+            lock.judge(&pin)?;
+            lock.state().unlocked_at = Some(lock.clock.now());
+            Ok(())
+        })
+        .await
+    }
+
+    /// Sets or changes the PIN, or with None removes it.
+    pub async fn set_pin(&self, authority: PinAuthority, pin: Option<String>) -> Result<(), Error> {
+        if pin.as_ref().is_some_and(|pin| !DIGITS.contains(&pin.len()) || !pin.bytes().all(|it| it.is_ascii_digit())) {
+            return Err(PinRefusal::Malformed.into());
+        }
+        let owner = self.owner;
+        self.with_lock(move |lock| {
+            match authority {
+                PinAuthority::Pin(present) => lock.judge(&present)?,
+                PinAuthority::Phrase(phrase) => {
+                    if !keystore::recover(&phrase).is_ok_and(|key| key.public().address() == owner) {
+                        return Err(PinRefusal::WrongPhrase.into());
+                    }
+                }
+            }
+            lock.replace(pin.as_deref())
+        })
+        .await
+    }
+
+    async fn with_lock(&self, work: impl FnOnce(&PinLock) -> Result<(), Error> + Send + 'static) -> Result<(), Error> {
+        let lock = self.pin.clone();
+        let done = tokio::task::spawn_blocking(move || work(&lock)).await;
+        done.unwrap_or_else(|stopped| Err(Error::NotWritten(stopped.into())))
+    }
+}
