@@ -22,7 +22,19 @@ Only the last was built.
 | A gateway answers such a query itself | It cannot speak for the ledger yet, so the relays would take its answer for that of a lesser node. |
 | A gateway looks at each query and gossip answer that leaves for the ledger, and sends a known loser's rival first | Chosen. It costs nothing unless a loser is really on its way. |
 
+## Four more ways
+Each was reproduced on virtual time, with a ledger that signs at every chance. The first three have 390 forks (`merge/agreed_losers.rs`).
+
+| The loser came first | Cure |
+|---|---|
+| In an earlier slice of one bundle. Only 256 fork points went ahead. | A large bundle for the ledger leaves out each loser whose rival the ledger lacks too. The session that follows any transfer brings them. |
+| In a bundle whose continuation had the rival: 1,506 losing blocks became final | The same. |
+| In the bundle that one valley had packed for the other, which the ledger fetched from the gateway unasked: 1,524 became final. Reading had missed this one. | The ledger fetches only bundles that answer its own requests. |
+| In a query, when the rival's chain had over 32 KB | The gateway drops that query, or that gossip answer. The backlog brings both halves. |
+
+I had expected the list of disputes to cure these. But the ledger would then hold back accounts on a gateway's word, and any enrolled key could
+stop finality by listing them all. Leaving losers out needs no trust.
+
 ## What remains
-By reading, and with no test yet:
-- A bundle of over 25,000 blocks is admitted in slices, and the ledger signs between them. Its forks go ahead, but only one for each 1,000 blocks. Exchanging all disputes first would end that.
-- A rival with over 32 KB of unanchored chain before it, or a loser over 1,024 blocks along its branch, is left to the backlog.
+A bundle has the winners that its gateway knew when it was packed. If the gateway learns of a lower rival while the bundle is on its way, or while the
+uplink is down in the middle of it, the ledger still finishes that bundle first.

@@ -2,18 +2,18 @@
 //!
 //! The ledger anchors whatever wins among the blocks that it holds. A relayed query or a gossip answer can overtake the
 //! gateway's backlog, and a loser in it would then become final, though the whole valley had agreed on the other block.
-//! So the gateway sends the rival first, in the urgent lane. See `journal/agreed-losers.md`.
+//! So the gateway sends the rival first, in the urgent lane. If it cannot, it keeps the loser back. See `journal/agreed-losers.md`.
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{BlockId, BlockStore, Lattice, Ref, Run, Verdict};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, Ref, Run, Verdict};
 use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, Answer};
 
 use crate::{Action, Context, GatewayMessage, Message};
 
-/// A rival is left to the backlog if its unanchored chain is larger than this, so that a cheat cannot fill the urgent lane.
+/// A rival is left to the backlog, and its loser with it, if its unanchored chain is larger than this, so that a cheat cannot fill the urgent lane.
 const MOST_BYTES: usize = 32 << 10;
 /// So many rivals are remembered for each link. After that some may be sent twice.
 const MOST_REMEMBERED: usize = 4096;
@@ -22,24 +22,39 @@ const MOST_REMEMBERED: usize = 4096;
 #[derive(Default)]
 pub(crate) struct SentRivals(BTreeSet<BlockId>);
 
+/// A loser whose rival cannot go ahead of it.
+struct MustWait;
+
 impl SentRivals {
-    /// The chain of a rival, unless it has been sent already or is too large.
-    fn chain_to_send(&mut self, lattice: &Lattice<impl BlockStore>, rival: BlockId) -> Option<Evidence> {
+    /// The chain that has beaten a block, unless it is no open loser or that chain has been sent already.
+    fn chain_to_send(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Result<Option<Evidence>, MustWait> {
+        let (account, status) = (lattice.fields(at).account, lattice.status(at));
+        if status.verdict != Verdict::Lost || status.is_final {
+            return Ok(None);
+        }
+        let fork = lattice.lineage(at).take(Run::PAGE as usize).find(|at| lattice.is_winner(*at)).ok_or(MustWait)?;
+        let rival = lattice.id(lattice.winner(account, lattice.fields(fork).seq + 1).ok_or(MustWait)?);
+        if self.0.contains(&rival) {
+            return Ok(None);
+        }
+        let chain = signed_chain(lattice, account, rival.seq).ok_or(MustWait)?;
         if self.0.len() == MOST_REMEMBERED {
             self.0.clear();
         }
-        if !self.0.insert(rival) {
-            return None;
-        }
-        let account = lattice.account(&rival.account)?;
-        let mut winners =
-            lattice.unanchored(account).iter().skip(rival.seq.checked_sub(lattice.anchored(account))? as usize);
-        let signed = lattice.id(*winners.find(|at| lattice.stored_proof(**at).is_some())?);
-        let prover = FullProver::new(lattice, None);
-        let mut builder = Builder::new(&prover, MOST_BYTES);
-        builder.add_tail(&signed, signed.seq + 1 - lattice.anchored(account)).ok()?;
-        Some(builder.finish_message().for_full_node())
+        self.0.insert(rival);
+        Ok(Some(chain))
     }
+}
+
+/// An account's unanchored winners, up to the first proof that covers this sequence number.
+fn signed_chain(lattice: &Lattice<impl BlockStore>, account: Acct, seq: u32) -> Option<Evidence> {
+    let winners = lattice.unanchored(account).iter().take(Run::PAGE as usize);
+    let mut later = winners.skip(seq.checked_sub(lattice.anchored(account))? as usize);
+    let signed = lattice.id(*later.find(|at| lattice.stored_proof(**at).is_some())?);
+    let prover = FullProver::new(lattice, None);
+    let mut builder = Builder::new(&prover, MOST_BYTES);
+    builder.add_tail(&signed, signed.seq + 1 - lattice.anchored(account)).ok()?;
+    Some(builder.finish_message().for_full_node())
 }
 
 /// Puts the rivals of any losers in the messages for the ledger ahead of those messages.
@@ -47,39 +62,56 @@ pub(crate) fn send_first<D: Disk>(lattice: &Lattice<impl BlockStore>, cx: &mut C
     if lattice.losers() == 0 {
         return;
     }
-    for action in std::mem::take(&mut cx.actions) {
-        if let Action::Send(peer, message) = &action
+    for mut action in std::mem::take(&mut cx.actions) {
+        if let Action::Send(peer, message) = &mut action
             && let Some(neighbour) = cx.neighbours.get_mut(peer)
             && neighbour.key == *lattice.network().ledger()
         {
-            for rival in runs_in(message).into_iter().filter_map(|run| rival_of(lattice, run)) {
-                if let Some(chain) = neighbour.gateway.rivals.chain_to_send(lattice, rival) {
+            let screened = screen(lattice, message, |at| {
+                if let Some(chain) = neighbour.gateway.rivals.chain_to_send(lattice, at)? {
                     cx.actions.push(Action::Send(*peer, GatewayMessage::Rival(chain).into()));
                 }
+                Ok(())
+            });
+            if screened.is_err() {
+                continue;
             }
         }
         cx.actions.push(action);
     }
 }
 
-fn runs_in(message: &Message) -> Vec<&Run> {
-    match message {
-        Message::Light(kestrel_light::Message::Query { query, .. }) => query.evidence.runs.iter().collect(),
-        Message::Light(kestrel_light::Message::FloodedQuery(flooded)) => flooded.query.evidence.runs.iter().collect(),
+/// Shows `clear` the blocks of a message. A gossip answer that must wait is taken out. A query is signed, so all of it must
+/// wait, and its wallet asks again.
+fn screen(
+    lattice: &Lattice<impl BlockStore>,
+    message: &mut Message,
+    mut clear: impl FnMut(Ref) -> Result<(), MustWait>,
+) -> Result<(), MustWait> {
+    let runs = match message {
+        Message::Light(kestrel_light::Message::Query { query, .. }) => &query.evidence.runs,
+        Message::Light(kestrel_light::Message::FloodedQuery(flooded)) => &flooded.query.evidence.runs,
         Message::Gossip(gossip::Message::Runs(answers)) => {
-            let answers = answers.iter().map(|(_, answer)| answer);
-            answers.filter_map(|answer| if let Answer::Full(run) = answer { Some(run) } else { None }).collect()
+            for (name, answer) in answers {
+                let block = match answer {
+                    Answer::Full(run) => first_loser(lattice, run),
+                    Answer::Compact(_) => name.find(lattice),
+                    Answer::Nothing | Answer::Again => None,
+                };
+                if block.is_some_and(|at| clear(at).is_err()) {
+                    *answer = Answer::Nothing;
+                }
+            }
+            return Ok(());
         }
-        _ => Vec::new(),
-    }
+        _ => return Ok(()),
+    };
+    runs.iter().filter_map(|run| first_loser(lattice, run)).try_for_each(clear)
 }
 
-/// The winner that has beaten a run's branch here, unless the ledger has already decided between them.
-fn rival_of(lattice: &Lattice<impl BlockStore>, run: &Run) -> Option<BlockId> {
-    let account = lattice.account(&run.account).filter(|account| lattice.is_forked(*account))?;
-    let is_open_loser = |at: &Ref| lattice.status(*at).verdict == Verdict::Lost && !lattice.status(*at).is_final;
+/// The first block that has lost here, of a run and the block that it follows.
+fn first_loser(lattice: &Lattice<impl BlockStore>, run: &Run) -> Option<Ref> {
+    lattice.account(&run.account).filter(|account| lattice.is_forked(*account))?;
     let ids = run.prev_id().into_iter().chain(run.blocks(lattice.network()).map(|(id, _)| id));
-    let loser = ids.filter_map(|id| lattice.find(&id)).find(is_open_loser)?;
-    let fork = lattice.lineage(loser).take(Run::PAGE as usize).find(|at| lattice.is_winner(*at))?;
-    Some(lattice.id(lattice.winner(account, lattice.fields(fork).seq + 1)?))
+    ids.filter_map(|id| lattice.find(&id)).find(|at| lattice.status(*at).verdict == Verdict::Lost)
 }

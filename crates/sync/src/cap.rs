@@ -326,8 +326,7 @@ impl MissingSet {
         for account in accounts {
             let open = lattice.winner(account, 0);
             let unanchored = lattice.unanchored(account).iter().copied().chain(lattice.others(account));
-            let is_missing = |at: &Ref| self.blocks.binary_search(at).is_ok() || self.deferred.contains(at);
-            withheld.extend(unanchored.filter(|at| Some(*at) != open && is_missing(at)));
+            withheld.extend(unanchored.filter(|at| Some(*at) != open && self.lacks(*at)));
         }
         withheld.sort_unstable();
         self.blocks.retain(|at| withheld.binary_search(at).is_err());

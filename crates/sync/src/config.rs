@@ -115,6 +115,11 @@ impl Role {
         self == Self::Mesh
     }
 
+    /// What wins there soon becomes final. So it takes only bundles that were packed for it, in which no loser comes first.
+    pub fn anchors(self) -> bool {
+        self == Self::Ledger
+    }
+
     /// It fetches any checkpoint that it hears of, since it must see one that it has forgotten.
     pub fn chases_checkpoints(self) -> bool {
         self == Self::Ledger

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Ref};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 
 /// What a peer is missing of the blocks that were held here at some mark.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -27,4 +27,33 @@ pub struct MissingSet {
     pub most_checkpoints: Option<usize>,
     /// The peer may hold any rival and any other account, so what it holds is named by whole hashes and long prefixes.
     pub has_long_names: bool,
+}
+
+impl MissingSet {
+    /// Defers each losing branch whose rival the peer is missing too, unless the ledger has decided between them.
+    ///
+    /// The ledger anchors a large bundle as it goes in, so it would make final whichever half of a fork came first. It gets
+    /// these losers in the session that follows. See `journal/agreed-losers.md`.
+    pub(crate) fn defer_losers(&mut self, lattice: &Lattice<impl BlockStore>) {
+        let mut losers = BTreeSet::new();
+        for account in lattice.accounts_with_others() {
+            for at in lattice.others(account).filter(|at| self.blocks.binary_search(at).is_ok()) {
+                let fields = lattice.fields(at);
+                let Some(prev) = fields.prev else { continue };
+                let is_awaited = |rival: Ref| !lattice.is_anchored(rival) && self.lacks(rival);
+                let begins_branch =
+                    lattice.is_winner(prev) && lattice.winner(account, fields.seq).is_some_and(is_awaited);
+                if begins_branch || losers.contains(&prev) {
+                    losers.insert(at);
+                }
+            }
+        }
+        self.blocks.retain(|at| !losers.contains(at));
+        self.deferred.append(&mut losers);
+    }
+
+    /// Whether the peer is missing a block, or may be.
+    pub(crate) fn lacks(&self, at: Ref) -> bool {
+        self.blocks.binary_search(&at).is_ok() || self.deferred.contains(&at)
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, StoredProof, Verdict};
 use kestrel_light::Destination;
 
 use crate::rig::{LEDGER, Mesh};
@@ -39,8 +39,14 @@ fn decided_double_spend(kinds: &str) -> (Mesh, BlockId, usize) {
 
 /// The stall that has the loser reaches the gateway just as the uplink comes back. The backlog takes 20 s to go up.
 fn assert_agreed_winner_is_anchored(kinds: &str) {
+    assert_so_after(kinds, |_, winner| winner);
+}
+
+/// `meanwhile` is given the winner once the gateway has both halves, and returns the winner after it.
+fn assert_so_after(kinds: &str, meanwhile: impl Fn(&mut Mesh, BlockId) -> BlockId) {
     for delay in [50, 150, 300, 600].map(Duration::from_millis) {
         let (mut mesh, winner, stall) = decided_double_spend(kinds);
+        let winner = meanwhile(&mut mesh, winner);
         mesh.delay(GATEWAY, LEDGER, delay);
         mesh.delay(LEDGER, GATEWAY, delay);
         mesh.meddle(
@@ -69,4 +75,27 @@ fn a_full_stall_cannot_get_a_known_loser_anchored_as_the_uplink_returns() {
 #[test]
 fn a_light_stall_cannot_get_a_known_loser_anchored_as_the_uplink_returns() {
     assert_agreed_winner_is_anchored("LGlll");
+}
+
+/// The gateway has got a still lower rival in a bundle, so its only signature is a thousand blocks on.
+#[test]
+fn nor_can_it_if_the_winner_is_too_long_to_go_first() {
+    assert_so_after("LGlll", |mesh, winner| {
+        let (network, key) = (mesh.town.fixture.network.clone(), mesh.town.keys[CHEAT].clone());
+        let lattice = mesh[GATEWAY].lattice();
+        let prev = lattice.block(lattice.find(&winner).unwrap()).prev_id().unwrap();
+        let payment =
+            |prev: &BlockId, minute| Block::after(prev, Body::send(prev.account, 1.try_into().unwrap(), minute));
+        let mut rivals = (0..).map(|minute| payment(&prev, minute));
+        let mut block = rivals.find(|block| network.id(block).hash < winner.hash).unwrap();
+        let lowest = network.id(&block);
+        mesh[GATEWAY].admit(|lattice| {
+            for left in (0..1000).rev() {
+                let id = network.id(&block);
+                lattice.insert(&id, &block, (left == 0).then(|| StoredProof::Signed(key.sign_block(&id))).as_ref());
+                block = payment(&id, 0);
+            }
+        });
+        lowest
+    });
 }

@@ -1,5 +1,6 @@
 //! Whole devices merging, on virtual time.
 
+mod agreed_losers;
 mod archive;
 mod carried;
 mod carried_attacks;

@@ -15,7 +15,7 @@ use super::rig::{History, Mesh, SLOW, as_keep};
 const LEDGER: usize = 0;
 
 /// Plays the database's part.
-fn anchor(mesh: &mut Mesh) {
+pub fn anchor(mesh: &mut Mesh) {
     let fixture = &mesh.fixture;
     mesh.phones[LEDGER].admit(|lattice| {
         let (heads, (number, hash)) = (lattice.propose(20_000).heads, lattice.last_checkpoint());

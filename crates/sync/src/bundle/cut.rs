@@ -25,7 +25,7 @@ impl MissingSet {
             return None;
         }
         let weight = |at: &Ref| if lattice.fields(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
-        let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
+        let blocks: Vec<Ref> = (0..self.mark).map(Ref).filter(|at| !self.deferred.contains(at)).collect();
         let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
         let wide = Self { checkpoint: 0, ..self.with(blocks) };
         let is_cut_by_checkpoints = wide.blocks.len() > most && wide.needs_checkpoints(lattice);
@@ -40,8 +40,7 @@ impl MissingSet {
     pub fn cut(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most && self.needs_checkpoints(lattice) {
-            let is_missing = |at, _: &_| self.blocks.binary_search(&at).is_ok() || self.deferred.contains(&at);
-            return self.next_checkpoints(lattice, most, is_missing);
+            return self.next_checkpoints(lattice, most, |at, _| self.lacks(at));
         }
         if kept > most {
             let store = lattice.store();

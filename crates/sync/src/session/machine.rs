@@ -12,7 +12,7 @@ use super::pack::{Offer, Packed};
 use super::{Context, forks};
 use crate::reconcile::{self, Asker, Reconciliation};
 use crate::transfer::BundleId;
-use crate::{Clock, Peer, Requests, Timer};
+use crate::{Clock, Peer, Requests, Role, Timer};
 
 /// The most frames that are kept of a session which we have not joined yet. An honest peer sends one.
 const MOST_EARLY_FRAMES: usize = 8;
@@ -236,8 +236,12 @@ impl Session {
         }
         let Some(mut outcome) = outcome else { return Ok(()) };
         let withheld = outcome.missing.withhold(cx.lattice, &self.capped);
+        let is_large = outcome.missing.blocks.len() > cx.config.large_blocks;
+        if is_large && Role::of(cx.lattice.network(), &self.address).anchors() {
+            outcome.missing.defer_losers(cx.lattice);
+        }
+        outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
         if withheld > 0 {
-            outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
             self.has_withheld = true;
             self.send(cx, Frame::Withheld(withheld));
         }
