@@ -349,7 +349,13 @@ fn the_ledger_takes_each_piece_once_over_sixty_links() {
         Transfers::open(&Clock::default(), &mesh.phones[0].lattice, BTreeMap::new(), 0, Role::Ledger);
     for gateway in 1..=60 {
         let link = mesh.join(gateway, 0, (10_000.0, 0.7));
-        mesh.pack(gateway, link, 1010, 0);
+        let id = mesh.pack(gateway, link, 1010, 0);
+        // One session is answered with it, since the ledger fetches nothing unasked.
+        if gateway == 1 {
+            let manifest = mesh.phones[gateway].transfers.offer(&Clock::default(), link, id).unwrap();
+            let Phone { lattice, transfers, .. } = &mut mesh.phones[0];
+            transfers.fetch(&Clock::default(), lattice, link, &manifest, None);
+        }
     }
     let pieces = std::rc::Rc::new(std::cell::Cell::new(0));
     let counter = pieces.clone();
