@@ -37,7 +37,7 @@ def measure(program, case, seed, folder):
     (name, binary), (kind, scale) = program.split("="), case.split(":")
     trace = folder / f"{name}-{kind}-{scale}.csv"
     tool("economy.py", kind, trace, "--scale", scale, "--seed", seed)
-    run = json.loads(tool("merge.py", Path(binary).resolve(), trace))
+    run = json.loads(tool("merge.py", Path(binary).resolve(), trace, "--agree-only"))
     new = sum(run["verdicts"].values()) - min(run["held_before"])
     print(name, kind, scale, seed, new, run["link_bytes"], run["agree_s"], sep=",", flush=True)
 
