@@ -93,7 +93,8 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn own_height(&self) -> u32 {
+    /// The length of the owner's chain here, as her questions state it.
+    pub fn own_height(&self) -> u32 {
         self.role.view().head().map_or(1, |head| head.seq + 1)
     }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use kestrel_wallet::Refusal;
 
-use crate::{PinRefusal, Stopped};
+use crate::{BadCode, PinRefusal, Stopped};
 
 const NOT_DURABLE: &str = "the disk is full, so this device cannot record what has become final; free some room";
 
@@ -53,6 +53,9 @@ pub enum Error {
     /// The PIN stands in the way.
     #[error(transparent)]
     Pin(#[from] PinRefusal),
+    /// A QR code cannot be shown or taken.
+    #[error(transparent)]
+    BadCode(#[from] BadCode),
     /// The device has stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

@@ -10,6 +10,7 @@
 //! | `calls` | the calls, one file for each subject |
 //! | `view`, `advice_changes` | the owner's money and payments as of one moment, and how they change |
 //! | `error`, `text` | why a call has no answer, and how answers are written as JSON |
+//! | `code` | what one phone shows to another's camera |
 //! | `peers` | the peers that the host finds and loses, and its radio's datagrams |
 //! | `driver`, `awake` | the device's thread, and measuring work |
 //! | `gate`, `restore` | who may link to this device |
@@ -19,6 +20,7 @@ mod advice_changes;
 pub mod atomic_file;
 mod awake;
 mod calls;
+pub mod code;
 mod driver;
 pub mod enrolment;
 mod error;
@@ -33,6 +35,7 @@ mod view;
 pub use calls::Phone;
 pub use calls::account::Account;
 pub use calls::changes::{Change, Changes};
+pub use calls::codes::Scanned;
 pub use calls::debts::Debt;
 pub use calls::history::{HistoryFilter, HistoryPage};
 pub use calls::limit::mark_limit_unknown;
@@ -43,6 +46,7 @@ pub use calls::pin::{PinAuthority, PinRefusal};
 pub use calls::request::Request;
 pub use calls::standings::{FlaggedAccounts, Standing};
 pub use calls::till::{Arrival, OpenRequest};
+pub use code::BadCode;
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;
 pub use gate::{RESET_SALT_FILE, VERSIONS};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Ref};
-use kestrel_light::Item;
+use kestrel_light::{Item, Want};
 use kestrel_proof::{Builder, Evidence, Forged, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, MOST_HEADS, missing_funds};
@@ -67,6 +67,14 @@ impl<D: Disk> Full<D> {
             self.sources.remove(&peer);
         }
         is_coming
+    }
+
+    /// The evidence for a light wallet's request. None while the state tree is being moved.
+    pub(crate) fn supply(&self, want: &Want, proof_bytes: usize) -> Option<Evidence> {
+        if self.roots.is_busy(&self.lattice) {
+            return None;
+        }
+        Some(want.evidence(&self.roots.prover(&self.lattice), proof_bytes))
     }
 
     /// The highest block that is held of an account, and what shows that its chain is longer than `height`.

@@ -160,6 +160,7 @@ fn the_description_is_true() {
     api.post("wallet/overrule", json!({ "confirm": false }), 422);
     assert_eq!(api.post("wallet/overrule", json!({ "confirm": true }), 200)["overruled"], Value::Null);
     examine_requests(&mut api);
+    examine_codes(&mut api, &Examiner::new(neighbour.clone(), town.read("stall/api-token")), &id);
     examine_claims(&mut api, &mut town, &neighbour);
     assert_eq!(&api.untried & &examine_a_debtor().untried, BTreeSet::new());
     examine_refusals(&api, &order(1));
@@ -265,6 +266,15 @@ fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
     for (key, status) in [("later", 409), ("b", 200), ("b", 200), ("a", 409), ("unopened", 409)] {
         api.check(api.request(&format!("put /v1/requests/{key}/answer")).json(&json!({ "id": id })), status);
     }
+}
+
+fn examine_codes(api: &mut Examiner, stall: &Examiner, id: &str) {
+    api.get("wallet/code", 200);
+    api.get(&format!("history/{}/code", id.replace(".2.", ".9.")), 422);
+    let payment = api.get(&format!("history/{id}/code"), 200);
+    assert_eq!(api.post("codes", payment.clone(), 422)["code"], "code-not-yours");
+    let scanned = api.check(stall.request("post /v1/codes").json(&payment), 200);
+    assert_eq!(api.post("codes", json!({ "frames": scanned["reply"] }), 200), json!({ "kind": "receipt", "id": id }));
 }
 
 fn examine_requests(api: &mut Examiner) {

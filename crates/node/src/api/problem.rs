@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
-use kestrel_phone::{BadNote, Error, PinRefusal};
+use kestrel_phone::{BadCode, BadNote, Error, PinRefusal};
 use kestrel_wallet::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -26,6 +26,7 @@ pub struct Problem {
     /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
     /// Also `bad-note`, for an order's `request` or `words`, and `own-code`, when it answers the owner's own request.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
+    /// Also `not-a-code`, and those that begin with `code-`, for another phone's QR code.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
     /// Also `payee-behind`, when the payee is a full node in range that lacks the blocks that the money comes from.
     /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
@@ -81,6 +82,7 @@ impl From<Error> for Problem {
             Error::Refused(refusal) => refusal.into(),
             Error::Pin(refusal) => refusal.into(),
             Error::Stopped(stopped) => stopped.into(),
+            Error::BadCode(bad) => bad.into(),
             Error::NotCaughtUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready"),
             Error::LookingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("looking-up"),
             Error::NotDurable | Error::NotWritten(_) => {
@@ -144,6 +146,22 @@ impl From<BadText> for Problem {
             BadText::Address => "bad-address",
             BadText::BlockId => "bad-id",
             BadText::Amount => "bad-amount",
+        };
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad).code(code)
+    }
+}
+
+impl From<BadCode> for Problem {
+    fn from(bad: BadCode) -> Self {
+        let code = match bad {
+            BadCode::NotACode => "not-a-code",
+            BadCode::Damaged => "code-damaged",
+            BadCode::TooLarge => "code-too-large",
+            BadCode::OtherVersion => "code-other-version",
+            BadCode::OtherNetwork => "code-other-network",
+            BadCode::NotForThisPhone => "code-not-yours",
+            BadCode::NotKept => "code-not-kept",
+            BadCode::Unavailable => "code-unavailable",
         };
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad).code(code)
     }

@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod changes;
+pub mod codes;
 pub mod debts;
 pub mod history;
 pub mod limit;

@@ -5,6 +5,7 @@ mod inbox;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -29,9 +30,12 @@ const BATCH: Duration = Duration::from_millis(10);
 const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 const QUEUE: usize = 256;
 
-/// Work for the device's thread. What it returns is run after the next flush.
+/// Work for the device's thread. What it returns is run after the next flush, and sees that flush's actions.
 type Call = Box<dyn FnOnce(&mut Device<Folder>) -> Reply + Send>;
-type Reply = Box<dyn FnOnce()>;
+type Reply = Box<dyn FnOnce(&mut Device<Folder>, &[Action])>;
+
+/// Links have lower numbers, and the device's own names for restarted links and circuits are higher.
+static NEXT_VISITOR: AtomicU64 = AtomicU64::new(1 << 61);
 
 /// The node is shutting down.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +71,25 @@ impl Handle {
         answer.blocking_recv().map_err(|_| Stopped)
     }
 
+    /// Gives the device a link that brings these messages and ends after one flush. Returns what the device said on it.
+    pub(crate) async fn visit(&self, visitor: PublicKey, messages: Vec<Message>) -> Result<Vec<Message>, Stopped> {
+        let (link, (reply, answer)) = (Peer(NEXT_VISITOR.fetch_add(1, Ordering::Relaxed)), oneshot::channel());
+        let leave = move |device: &mut Device<Folder>, actions: &[Action]| {
+            device.link_down(link);
+            let said = actions.iter().filter_map(|action| match action {
+                Action::Send(to, message) if *to == link => Some(message.clone()),
+                _ => None,
+            });
+            _ = reply.send(said.collect());
+        };
+        let call: Call = Box::new(move |device| {
+            device.hear_code(link, visitor, messages);
+            Box::new(leave)
+        });
+        self.calls.send(call).await.map_err(|_| Stopped)?;
+        answer.await.map_err(|_| Stopped)
+    }
+
     /// Hears of each payment that is saved from now on.
     pub fn saved(&self) -> broadcast::Receiver<BlockId> {
         self.saved.subscribe()
@@ -94,7 +117,7 @@ fn call<T: Send + 'static>(
     let (reply, answer) = oneshot::channel();
     let call: Call = Box::new(move |device| {
         let value = work(device);
-        Box::new(move || _ = reply.send(value))
+        Box::new(move |_, _| _ = reply.send(value))
     });
     (call, answer)
 }
@@ -187,8 +210,8 @@ impl Driver {
                 self.device.keep_final();
             }
             let actions = self.device.flush(self.uptime())?;
-            self.act(actions);
-            replies.into_iter().for_each(|reply| reply());
+            self.act(&actions);
+            replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
             for job in self.device.take_jobs() {
                 let finish = finish.clone();
                 std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;
@@ -233,13 +256,13 @@ impl Driver {
         self.queue.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
     }
 
-    fn act(&self, actions: Vec<Action>) {
+    fn act(&self, actions: &[Action]) {
         let mut messages = Vec::new();
         for action in actions {
             match action {
-                Action::Send(peer, message) => messages.push((LinkId(peer.0), lane(&message), message.encode())),
+                Action::Send(peer, message) => messages.push((LinkId(peer.0), lane(message), message.encode())),
                 Action::Close(peer) => self.links.close(LinkId(peer.0)),
-                Action::Saved(id) => _ = self.saved.send(id),
+                Action::Saved(id) => _ = self.saved.send(*id),
             }
         }
         self.links.send_all(&messages);

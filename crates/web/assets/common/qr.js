@@ -15,8 +15,8 @@ const MARGIN = 4;
 const SHOW_EACH_MS = 250;
 // A picture is taken more often than an animated code changes, so that few of its frames are missed.
 const PICTURE_EVERY_MS = 80;
-const PICTURE_SIDE = 720;
-// Shrinking a photo of a screen blurs its pixels into the code's modules, so a smaller size may read where a larger fails.
+// Shrinking a picture of a screen blurs its pixels into the code's modules, so a smaller size may read where a larger fails.
+const FILM_SIDES = [1280, 960];
 const PHOTO_SIDES = [1280, 800, 480];
 
 /** @type {(ms: number) => Promise<void>} */
@@ -89,9 +89,9 @@ async function film(video, left, offer) {
   if (!camera) return;
   Object.assign(video, { srcObject: camera, muted: true, hidden: false });
   await video.play().catch(() => {});
-  while (!left.aborted) {
-    const rested = sleep(PICTURE_EVERY_MS);
-    const text = video.videoWidth > 0 && (await read(video, video.videoWidth, video.videoHeight, PICTURE_SIDE));
+  for (let turn = 0; !left.aborted; turn++) {
+    const [rested, side] = [sleep(PICTURE_EVERY_MS), FILM_SIDES[turn % FILM_SIDES.length]];
+    const text = video.videoWidth > 0 && (await read(video, video.videoWidth, video.videoHeight, side));
     if (text) await offer(text);
     await rested;
   }

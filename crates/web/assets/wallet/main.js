@@ -13,11 +13,11 @@ import { to } from "./parts.js";
 import { amount, choosePayee, confirm } from "./pay.js";
 import { payment } from "./payment.js";
 import { limit, request } from "./request.js";
-import { scan } from "./scan.js";
+import { code, reply, scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
 import { arrival, sale, till } from "./till.js";
 
-const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, sale, arrival, limit, overrule };
+const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();
@@ -47,6 +47,7 @@ function notices() {
     wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
     wallet.waiting && note("care", "wait", t("notice-waiting")),
     !wallet.may_sign && note("care", "wait", t(whyNotReady(wallet))),
+    wallet.waits_for === "neighbours" && !wallet.can_overrule && !wallet.peers && h("a.button", { href: to("code") }, t("code-question-offer")),
     wallet.may_sign && wallet.can_overrule && note("care", "wait", t("notice-missing-income")),
     wallet.can_overrule && h("a.button", { href: to("overrule") }, t("overrule-offer")),
   ];

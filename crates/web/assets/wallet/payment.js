@@ -175,6 +175,7 @@ function sent(payment, isRepeat, request) {
     wordsOf(payment),
     isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
+    payment.direction === "out" && payment.stage !== "rejected" && h("a.button", { href: to("code", { id: payment.id }) }, icon("code"), t("code-payment-offer")),
     isRepeat && payment.stage !== "rejected" && payAnother(payment, request),
   ];
 }

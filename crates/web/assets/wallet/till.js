@@ -78,7 +78,8 @@ export function till(request, { watch, left }) {
   watch(() => (state.trouble ? showUnknown() : refresh()));
   document.addEventListener("visibilitychange", refresh, { signal: left });
   const { address } = state.wallet ?? { address: "" };
-  return [heading(t("request")), h("div.row.asking", {}, person(address), amount && h("p.total", {}, money(Number(amount)))), code, progress, others, copy];
+  const scan = h("a.button", { href: to("scan", { only: 1, amount, key }) }, icon("scan"), t("code-scan-offer"));
+  return [heading(t("request")), h("div.row.asking", {}, person(address), amount && h("p.total", {}, money(Number(amount)))), code, progress, others, scan, copy];
 }
 
 /**

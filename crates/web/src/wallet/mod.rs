@@ -1,5 +1,6 @@
 //! The wallet's page, and its calls over HTTP. Each handler parses, calls the [`Phone`], and prints.
 
+mod codes;
 mod debts;
 mod events;
 mod history;
@@ -10,7 +11,7 @@ mod till;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use kestrel_node::api::{Problem, Site};
 pub use kestrel_phone::Request;
 use kestrel_phone::{Phone, Summary};
@@ -28,6 +29,10 @@ const MOST_STREAMS: usize = 64;
 pub fn site(phone: Phone) -> Site {
     let wallet = Wallet { phone, streams: Arc::new(Semaphore::new(MOST_STREAMS)) };
     let calls = OpenApiRouter::new()
+        .routes(routes!(codes::take))
+        .layer(DefaultBodyLimit::max(codes::LARGEST_BODY))
+        .routes(routes!(codes::payment))
+        .routes(routes!(codes::catch_up))
         .routes(routes!(request::make))
         .routes(routes!(request::read))
         .routes(routes!(till::open))

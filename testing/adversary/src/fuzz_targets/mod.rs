@@ -1,6 +1,7 @@
 //! Every reader of a peer's, a disk's or a client's bytes. A target panics if it finds a fault.
 
 mod circuit;
+mod code;
 mod disk;
 mod floor;
 mod http;
@@ -19,7 +20,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -38,6 +39,7 @@ pub const TARGETS: [Target; 19] = [
     Target { name: "floor", run: floor::neighbour, seeds: scripts },
     Target { name: "circuit", run: circuit::far_end, seeds: circuit::seeds },
     Target { name: "light-log", run: light::log, seeds: scripts },
+    Target { name: "code", run: code::frames, seeds: code::seeds },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
 ];
 

@@ -58,6 +58,29 @@ notice-unanswered-paid = لم يصل رد على دفعتك بمبلغ { $amount
 
 ## Paying
 
+code-payment-offer = لا إشارة؟ اعرضها عليهم
+code-payment = دفعتك
+code-payment-means = دعهم يمسحون هذا الرمز. ثبّته حتى يعرض هاتفهم إيصالًا.
+code-payment-next = امسح إيصالهم
+code-scan-offer = لا إشارة؟ امسح دفعتهم
+code-reading = جارٍ القراءة. لا تتحرك.
+code-receipt = إيصال
+code-receipt-means = دع الدافع يمسح هذا الرمز. ثم اضغط «التالي» لتعرف هل تسلّم البضاعة.
+code-known = هذه الدفعة موجودة في هذا الهاتف من قبل. قد تكون قديمة.
+code-question-offer = لا إشارة؟ حدّث هاتفك برمز
+code-question = تحديث
+code-question-means = دع هاتف Kestrel آخر يمسح هذا الرمز. لن يُدفع شيء.
+code-question-next = امسح ردّهم
+code-answer = الردّ
+code-answer-means = هاتفهم بحاجة إلى تحديث. دعهم يمسحون هذا الرمز. هذه ليست دفعة.
+problem-not-a-code = هذا ليس دفعة أو إيصالًا من Kestrel.
+problem-code-damaged = هذا الرمز تالف. اطلب منهم عرضه مرة أخرى.
+problem-code-too-large = هذا أكبر من أن يحمله رمز. يحتاج الهاتفان إلى Wi-Fi.
+problem-code-other-version = هذا الرمز من إصدار آخر من Kestrel. اطلب تحديثًا من كشك الوكالة.
+problem-code-other-network = هذا الرمز ليس من هاتف تابع لوكالتك. لا يدفع لك شيئًا.
+problem-code-not-yours = هذا الرمز موجّه إلى هاتف آخر. لا يدفع لك شيئًا.
+problem-code-not-kept = تعذّر على هذا الهاتف فحص الدفعة وحفظها. لا تسلّم البضاعة.
+problem-code-unavailable = لا يستطيع هذا الهاتف عرض هذه الدفعة كرمز.
 scan = امسح الرمز
 paste = أو الصق الرمز
 past-payees = دفعت لهم سابقًا

@@ -55,6 +55,29 @@ notice-unanswered-paid = Your payment of { $amount } to { $name } ({ $time }) go
 
 ## Paying
 
+code-payment-offer = No signal? Show it to them
+code-payment = Your payment
+code-payment-means = Let them scan this. Hold it still until their phone shows a receipt.
+code-payment-next = Scan their receipt
+code-scan-offer = No signal? Scan their payment
+code-reading = Reading. Hold still.
+code-receipt = Receipt
+code-receipt-means = Let the payer scan this. Then tap Next to see whether to hand over the goods.
+code-known = This phone had that payment already. It may be an old one.
+code-question-offer = No signal? Catch up with a code
+code-question = Catch up
+code-question-means = Let another Kestrel phone scan this. Nothing is paid.
+code-question-next = Scan their answer
+code-answer = Answer
+code-answer-means = Their phone needs to catch up. Let them scan this. It is not a payment.
+problem-not-a-code = That is not a Kestrel payment or receipt.
+problem-code-damaged = That code is damaged. Ask them to show it again.
+problem-code-too-large = That is too much for a code. Both phones need Wi-Fi for it.
+problem-code-other-version = That code is from another version of Kestrel. Ask at an agency kiosk for an update.
+problem-code-other-network = That code is not from a phone of your agency. It pays you nothing.
+problem-code-not-yours = That code is meant for another phone. It pays you nothing.
+problem-code-not-kept = This phone could not check and keep that payment. Do not hand over the goods.
+problem-code-unavailable = This phone cannot show that payment as a code.
 scan = Scan a code
 paste = Or paste a code
 past-payees = Paid before

@@ -1,0 +1,129 @@
+// Phones with no radio. Each sees the other's real screen, as a film that Chromium takes for its camera.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
+
+const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+// Chromium plays 30 pictures a second, and the page shows four frames in that time.
+const PICTURES_A_FRAME = 8;
+
+/** Light wallets that have had their grants, and are then cut off from everything, each other included. */
+async function apart(t, accounts) {
+  const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream"];
+  const rig = new Rig(t, flags);
+  rig.film = join(rig.dir, "camera.mjpeg");
+  flags.push(`--use-file-for-fake-video-capture=${rig.film}`);
+  rig.forge([...accounts, 9].map((account) => `${TODAY},all,0,${account},5000,1`), [...accounts, 9]);
+  const phones = await Promise.all(accounts.map((account) => rig.phone(account, { side: null, flags: ["--light"] })));
+  const ledger = await rig.ledger();
+  const gateway = await rig.phone(9, { peers: [ledger, ...phones] });
+  for (const phone of phones) await until(async () => (await phone.call("wallet")).money?.final === 5000);
+  await Promise.all([gateway.stop(), ledger.stop()]);
+  for (const phone of phones) await until(async () => (await phone.call("wallet")).peers === 0);
+  return [rig, ...phones];
+}
+
+/** Points the camera at a page, until each frame that is to be seen there has been filmed. */
+async function film(rig, page, frames = 1) {
+  const pictures = new Map();
+  const shown = () => page.locator(".qr path").getAttribute("d");
+  await until(async () => {
+    const [before, picture, after] = [await shown(), await page.screenshot({ type: "jpeg" }), await shown()];
+    if (before === after) pictures.set(before, picture);
+    return pictures.size === frames;
+  });
+  writeFileSync(rig.film, Buffer.concat([...pictures.values()].flatMap((picture) => Array(PICTURES_A_FRAME).fill(picture))));
+}
+
+/** Films the answer that a page shows to a code. */
+async function filmReply(rig, page) {
+  await page.waitForURL(/#\/reply/);
+  await film(rig, page, await page.evaluate(() => JSON.parse(sessionStorage.getItem("reply")).reply.length));
+}
+
+async function ask(till, amount) {
+  await till.getByLabel("How much?").fill(amount);
+  await tap(till, "Show my code");
+  await till.locator(".qr").waitFor();
+}
+
+test("a restarted phone catches up, pays and gets its receipt through cameras alone", async (t) => {
+  const [rig, resident, stall] = await apart(t, [1, 2]);
+  await resident.stop("SIGKILL");
+  await resident.start();
+  const [purse, till] = await Promise.all([rig.open(resident.link), rig.open(stall.link)]);
+  await tap(till, "Get paid");
+  await ask(till, "12.50");
+
+  await tap(purse, "Catch up with a code");
+  await film(rig, purse, (await resident.call("wallet/code")).frames.length);
+  await tap(till, "Scan their payment");
+  await filmReply(rig, till);
+  await sees(till, "main", "It is not a payment");
+  await tap(purse, "Scan their answer");
+  await sees(purse, ".part.final", "50.00");
+  await resident.ready();
+
+  await tap(till, "Next");
+  await film(rig, till);
+  await tap(purse, /^Pay$/);
+  await tap(purse, "Scan a code");
+  await purse.locator("button.sign:enabled").tap();
+  await sees(purse, "main", "no other phone is near");
+  const [{ id }] = (await resident.call("history")).payments;
+  await tap(purse, "Show it to them");
+  const { frames } = await resident.call(`history/${id}/code`);
+  assert.ok(frames.length > 1, "the code is not animated");
+  await film(rig, purse, frames.length);
+  await shot(purse, "code-payment");
+  await tap(till, "Scan their payment");
+  await filmReply(rig, till);
+  await shot(till, "code-receipt");
+  assert.equal((await resident.call(`payments/${id}`)).saved, false);
+  await tap(purse, "Scan their receipt");
+  await sees(purse, ".banner.paid", "12.50");
+  assert.equal((await resident.call(`payments/${id}`)).saved, true);
+  await tap(till, "Next");
+  await sees(till, ".banner.accept", "12.50");
+  await sees(till, ".checks .unchecked", "No agency-approved phone has checked");
+
+  // The same code buys nothing from the next sale.
+  await tap(till, "Next customer");
+  await ask(till, "12.50");
+  await tap(purse, "Show it to them");
+  await film(rig, purse, frames.length);
+  await tap(till, "Scan their payment");
+  await sees(till, "main", "had that payment already");
+  await tap(till, "Next");
+  await sees(till, "main", "Not paid yet");
+  for (const phone of [resident, stall]) assert.equal((await phone.call("status")).peers, 0);
+});
+
+test("a damaged, foreign or oversized code gets its own message", async (t) => {
+  const [rig, resident, stall, other] = await apart(t, [1, 2, 3]);
+  const { id } = await resident.pay(other, 300);
+  const { frames } = await resident.call(`history/${id}/code`);
+  const [till, screen] = await Promise.all([rig.open(stall.link), rig.open(resident.link, PHONE)]);
+  await tap(till, "Get paid");
+  await ask(till, "3");
+  for (const [texts, message] of [
+    [["https://example.org"], "not a Kestrel payment or receipt"],
+    [[(await other.call("request?amount=300")).text], "not a Kestrel payment or receipt"],
+    [[frames[0].slice(0, -2)], "That code is damaged"],
+    [[frames[0].replace(/1-\d+/, "1-99999")], "too much for a code"],
+    [frames, "meant for another phone"],
+  ]) {
+    await screen.evaluate(async (texts) => {
+      const { qrCode } = await import("/assets/common/qr.js");
+      document.body.replaceChildren(qrCode(texts, new AbortController().signal));
+    }, texts);
+    await film(rig, screen, texts.length);
+    await tap(till, "Scan their payment");
+    await sees(till, "[role=alert]", message);
+    await tap(till, "Back");
+    await sees(till, "main", "Not paid yet");
+  }
+});

@@ -1,0 +1,137 @@
+//! Paying with no radio: the payee scans the payment, and the payer scans the receipt.
+
+use kestrel_device::{Device, Message, NoteMessage};
+use kestrel_lattice::{BlockId, PublicKey};
+use kestrel_store::Folder;
+use kestrel_wallet::{Keep, Message as Owner};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::code::{BadCode, Content, Reading};
+use crate::text::text;
+use crate::{Error, Phone};
+
+/// What has come of the frames that a camera has seen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Scanned {
+    /// More frames are needed.
+    Partly {
+        /// How many of the code's fragments are known.
+        read: usize,
+        /// How many it has.
+        of: usize,
+    },
+    /// A payment to the owner, which is now on her disk. That is no advice: the till gives that, as for any payment.
+    Payment {
+        /// The id of its send.
+        #[serde(serialize_with = "text")]
+        #[schema(value_type = String)]
+        id: BlockId,
+        /// Whether this device had it before. Tell the owner so, since a payer can show an old code again.
+        was_known: bool,
+        /// The frames of the receipt, to show to the payer.
+        reply: Vec<String>,
+    },
+    /// A receipt. The owner's payment is now saved.
+    Receipt {
+        /// The id of its send.
+        #[serde(serialize_with = "text")]
+        #[schema(value_type = String)]
+        id: BlockId,
+    },
+    /// Another phone's [`Phone::catch_up_code`].
+    Question {
+        /// The frames of the answer, to show to that phone.
+        reply: Vec<String>,
+    },
+    /// The answer to this phone's. It counts as a neighbour's would.
+    Answer,
+}
+
+impl Phone {
+    /// One of the owner's payments with its proof of funds, as the texts of QR codes to show in turn.
+    pub async fn payment_code(&self, id: BlockId) -> Result<Vec<String>, Error> {
+        let payment = self.history_entry(id).await?.filter(|_| id.account == self.owner);
+        let to = payment.ok_or(BadCode::Unavailable)?.with;
+        self.show(move |device| {
+            let keep = device.keep_for_payee(id).ok_or(BadCode::Unavailable)?;
+            Ok(Content::Payment { to, keep, note: device.note_for_payee(&id) })
+        })
+        .await
+    }
+
+    /// The question that a wallet must ask another after each start, before it may sign or advise.
+    pub async fn catch_up_code(&self) -> Result<Vec<String>, Error> {
+        let challenge = self.run;
+        self.show(move |device| Ok(Content::HeadRequest { challenge, height: device.own_height() })).await
+    }
+
+    /// Takes the frames that a camera has seen so far, with the latest last. Taking a code again does no harm.
+    pub async fn take_code(&self, frames: Vec<String>) -> Result<Scanned, Error> {
+        let network = self.handle.with(|device| device.network().clone()).await?;
+        let (author, content) = match Content::read(&network, &frames)? {
+            Reading::Partly { read, of } => return Ok(Scanned::Partly { read, of }),
+            Reading::Whole(author, content) => (author, *content),
+        };
+        match content {
+            _ if author.address() == self.owner => Err(BadCode::NotForThisPhone.into()),
+            Content::Payment { to, keep, note } if to == self.owner => self.take_payment(author, keep, note).await,
+            Content::Receipt { receipt, note } if receipt.id.account == self.owner => {
+                let id = receipt.id;
+                self.handle.visit(author, with_note(note, Owner::Receipt(receipt))).await?;
+                match self.handle.with(move |device| device.is_saved(&id)).await? {
+                    Some(true) => Ok(Scanned::Receipt { id }),
+                    Some(false) => Err(BadCode::Damaged.into()),
+                    None => Err(BadCode::NotForThisPhone.into()),
+                }
+            }
+            Content::HeadRequest { challenge, height } => self.answer(author, challenge, height).await,
+            Content::HeadReply { challenge, reply } if challenge == self.run => {
+                self.handle.visit(author, vec![Owner::HeadReply(reply).into()]).await?;
+                Ok(Scanned::Answer)
+            }
+            _ => Err(BadCode::NotForThisPhone.into()),
+        }
+    }
+
+    async fn take_payment(&self, payer: PublicKey, keep: Keep, note: Option<NoteMessage>) -> Result<Scanned, Error> {
+        let id = keep.id;
+        let is_listed = async || self.look(move |view| view.page.number_of(&id).is_some()).await;
+        let was_known = is_listed().await?;
+        let (mut receipt, mut note_receipt) = (None, None);
+        for answer in self.handle.visit(payer, with_note(note, Owner::Keep(keep))).await? {
+            match answer {
+                Message::Owner(Owner::Receipt(given)) => receipt = Some(given),
+                Message::Note(given @ NoteMessage::Receipt(_)) => note_receipt = Some(given),
+                _ => {}
+            }
+        }
+        let (Some(receipt), true) = (receipt, is_listed().await?) else { return Err(BadCode::NotKept.into()) };
+        let reply = self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt })).await?;
+        Ok(Scanned::Payment { id, was_known, reply })
+    }
+
+    async fn answer(&self, asker: PublicKey, challenge: u64, height: u32) -> Result<Scanned, Error> {
+        for answer in self.handle.visit(asker, vec![Owner::HeadRequest(height).into()]).await? {
+            if let Message::Owner(Owner::HeadReply(reply)) = answer
+                && reply.is_caught_up
+            {
+                let reply = self.show(move |_| Ok(Content::HeadReply { challenge, reply })).await?;
+                return Ok(Scanned::Question { reply });
+            }
+        }
+        Err(Error::NotCaughtUp)
+    }
+
+    async fn show<F>(&self, content: F) -> Result<Vec<String>, Error>
+    where
+        F: FnOnce(&Device<Folder>) -> Result<Content, BadCode> + Send + 'static,
+    {
+        Ok(self.handle.with(|device| content(device)?.frames(device.network(), device.identity())).await??)
+    }
+}
+
+fn with_note(note: Option<NoteMessage>, message: Owner) -> Vec<Message> {
+    Vec::from_iter(note.map(Message::Note).into_iter().chain([message.into()]))
+}
