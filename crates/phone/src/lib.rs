@@ -46,6 +46,7 @@ pub use calls::pin::{PinAuthority, PinRefusal};
 pub use calls::request::Request;
 pub use calls::standings::{FlaggedAccounts, Standing};
 pub use calls::till::{Arrival, OpenRequest};
+pub use calls::wait::Awaited;
 pub use code::BadCode;
 pub use driver::{Handle, Stopped, await_witness, lane};
 pub use error::Error;

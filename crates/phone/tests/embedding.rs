@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use kestrel_phone::{
-    Advice, Alarm, Clock, Config, Error, HistoryFilter, PeerAddress, PeerError, Phone, RadioId, Recovered, SystemClock,
+    Advice, Alarm, Awaited, Clock, Config, Error, HistoryFilter, Order, PeerAddress, PeerError, Phone, RadioId,
+    Recovered, SystemClock, Verdict,
 };
 
 use crate::village::{AGENCY, Village, await_balance, grant, pay, radio, until};
@@ -78,6 +79,37 @@ async fn two_phones_pay_each_other_over_the_hosts_radio() -> Result<()> {
     await_balance(stall.phone(), 1000).await?;
     buyer.stop().await?;
     Ok(stall.stop().await?)
+}
+
+#[tokio::test]
+async fn a_waiting_call_ends_with_the_payment() -> Result<()> {
+    const LONG: Duration = Duration::from_secs(600);
+    let village = Village::new()?;
+    let (agency, buyer) = (village.start_agency().await?, village.start(BUYER, village.enrol())?);
+    let stall = village.start(STALL, village.enrol())?;
+    for phone in [&buyer, &stall] {
+        phone.peers().add(radio(AGENCY))?;
+    }
+    grant(agency.phone(), buyer.phone(), 5000).await?;
+    await_balance(stall.phone(), 0).await?;
+    buyer.peers().remove(radio(AGENCY));
+    await_peers(buyer.phone(), 0).await?;
+    let order = Order::new(b"rice", stall.phone().address(), 1250.try_into()?);
+    let send = until("the order", async || Ok(buyer.phone().pay(order.clone()).await?)).await?.id;
+
+    let cursor = Some(stall.phone().changes(None).await?.cursor);
+    let quiet = stall.phone().await_changes(cursor.clone(), Duration::from_millis(300)).await?;
+    assert_eq!(Some(quiet.cursor), cursor);
+    assert!(stall.phone().await_payment(send, Awaited::Verdict, Duration::from_millis(300)).await?.is_none());
+    let (payment, changes, ()) = tokio::join!(
+        stall.phone().await_payment(send, Awaited::Verdict, LONG),
+        stall.phone().await_changes(cursor.clone(), LONG),
+        async { buyer.peers().add(radio(STALL)).unwrap() },
+    );
+    assert_eq!(payment?.map(|it| (it.verdict, it.moved)), Some((Verdict::Applied, 1250)));
+    assert_ne!(Some(changes?.cursor), cursor);
+    assert!(stall.phone().await_payment(send, Awaited::Final, Duration::from_millis(300)).await?.is_none());
+    Ok(())
 }
 
 #[tokio::test]

@@ -130,6 +130,9 @@ fn the_description_is_true() {
         api.get(&format!("payments/{path}"), status);
         api.get(&format!("history/{path}"), status);
     }
+    assert_eq!(api.get(&format!("payments/{id}/wait"), 200)["verdict"], "applied");
+    assert_eq!(api.request(&format!("get /v1/payments/{id}/wait?until=final&seconds=0")).send().unwrap().status(), 204);
+    api.get(&format!("payments/{id}/wait?seconds=61"), 422);
     for (path, status) in
         [("status", 200), ("wallet", 200), ("accounts/x", 422), ("history?stage=x", 422), ("request?amount=0", 422)]
     {

@@ -22,6 +22,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kestrel_phone::{Peers, Phone};
 pub use kestrel_phone::{await_witness, hash_of_key, minute};
+pub use payments::seconds_to_wait;
 pub use port::Port;
 pub use problem::Problem;
 pub use token::Token;
@@ -75,6 +76,7 @@ pub(crate) fn of_node(phone: &Phone, peers: &Peers) -> Site {
         .routes(routes!(reports::account))
         .routes(routes!(payments::pay))
         .routes(routes!(payments::find_order))
+        .routes(routes!(payments::wait))
         .routes(routes!(payments::look_up));
     metrics::measure(calls.with_state(phone.clone()).merge(peers), phone.handle().clone())
 }

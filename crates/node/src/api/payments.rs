@@ -1,15 +1,20 @@
 //! Making a payment, and asking after one.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
-use kestrel_phone::{Order, Payment, Phone};
+use kestrel_phone::{Awaited, Order, Payment, Phone};
 use serde::Deserialize;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Problem;
+
+const MOST_SECONDS: u64 = 60;
 
 #[derive(Deserialize, ToSchema)]
 #[schema(as = Order)]
@@ -80,6 +85,46 @@ pub async fn find_order(State(phone): State<Phone>, headers: HeaderMap, body: By
 pub async fn look_up(State(phone): State<Phone>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let payment = phone.payment(id.parse()?).await?;
     payment.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wait {
+    /// `verdict`, which is any but `waiting` and is the default, or `final`.
+    #[param(value_type = Option<String>)]
+    until: Option<Awaited>,
+    /// At most 60, which is the default.
+    seconds: Option<u64>,
+}
+
+/// Wait for a payment
+///
+/// Unlike a look-up, this never makes a light wallet use its radio.
+#[utoipa::path(get, path = "/v1/payments/{id}/wait", operation_id = "await_payment", params(Wait), responses(
+    (status = 200, description = "It has got that far here", body = Payment),
+    (status = 204, description = "It has not yet, as far as this node may say"),
+    (status = 422, description = "That is no block id, or the wait is too long"),
+    (status = 507, description = "The disk is full, and its verdict might not outlast a crash"),
+))]
+pub async fn wait(
+    State(phone): State<Phone>,
+    Path(id): Path<String>,
+    Query(Wait { until, seconds }): Query<Wait>,
+) -> Result<Response, Problem> {
+    let limit = seconds_to_wait(seconds.unwrap_or(MOST_SECONDS))?;
+    let payment = phone.await_payment(id.parse()?, until.unwrap_or_default(), limit).await?;
+    Ok(payment.map_or(StatusCode::NO_CONTENT.into_response(), |payment| Json(payment).into_response()))
+}
+
+/// How long a call may be asked to wait.
+pub fn seconds_to_wait(seconds: u64) -> Result<Duration, Problem> {
+    if seconds > MOST_SECONDS {
+        return Err(Problem::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            format!("a call waits at most {MOST_SECONDS} seconds"),
+        ));
+    }
+    Ok(Duration::from_secs(seconds))
 }
 
 fn order<'a>(headers: &'a HeaderMap, body: &[u8]) -> Result<Order<'a>, Problem> {

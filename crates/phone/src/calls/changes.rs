@@ -63,13 +63,15 @@ impl Changes {
         let since = cursor.strip_prefix(&history).and_then(parse_versions).filter(|(since, _)| *since <= version);
 
         let changed = since.and_then(|since| changed_since(view, advice, since));
-        let cursor = format!("{history}{version}-{}", advice.version());
+        // So two cursors are equal only if there is nothing to tell.
+        let summary = blake3::hash(&postcard::to_stdvec(&wallet).expect("plain data always serialises")).to_hex();
+        let cursor = format!("{history}{version}-{}-{summary:.16}", advice.version());
         Self { cursor, reset: changed.is_none(), wallet, changed: changed.unwrap_or_default() }
     }
 }
 
 fn parse_versions(text: &str) -> Option<(u64, u64)> {
-    let (history, advice) = text.split_once('-')?;
+    let [history, advice, _] = Vec::from_iter(text.split('-'))[..] else { return None };
     Some((history.parse().ok()?, advice.parse().ok()?))
 }
 

@@ -13,6 +13,7 @@ pub mod pin;
 pub mod request;
 pub mod standings;
 pub mod till;
+pub mod wait;
 
 use std::sync::{Arc, Mutex};
 

@@ -210,7 +210,7 @@ pub(super) fn describe_paid(device: &mut Device<Folder>, id: &BlockId) -> Result
 }
 
 /// None if it is final, and a full disk keeps that from being durable.
-fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> Option<Payment> {
+pub(super) fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Judgement) -> Option<Payment> {
     let Judgement { verdict, is_final, moved } = judgement;
     if is_final && !device.keep_final() {
         return None;

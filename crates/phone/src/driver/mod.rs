@@ -2,6 +2,7 @@
 
 mod fair_queue;
 mod inbox;
+mod watchers;
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
+use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
 
@@ -48,6 +50,7 @@ pub struct Handle {
     calls: mpsc::Sender<Call>,
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
+    watchers: Watchers,
 }
 
 impl Handle {
@@ -90,6 +93,11 @@ impl Handle {
         answer.await.map_err(|_| Stopped)
     }
 
+    /// Ends once the device has done more than answer calls, and the condition then holds. Call it before looking.
+    pub(crate) fn watch(&self, condition: impl Fn(&Device<Folder>) -> bool + Send + 'static) -> oneshot::Receiver<()> {
+        self.watchers.add(Box::new(condition))
+    }
+
     /// Hears of each payment that is saved from now on.
     pub fn saved(&self) -> broadcast::Receiver<BlockId> {
         self.saved.subscribe()
@@ -129,7 +137,8 @@ pub fn spawn(
     clock: Arc<dyn Clock>,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
-    let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
+    let handle =
+        Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default(), watchers: Watchers::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
     let inbox = Inbox::start(events);
     let driver = Driver {
@@ -140,6 +149,7 @@ pub fn spawn(
         calls: incoming,
         saved,
         stop,
+        watchers: handle.watchers.clone(),
         started: clock.now(),
         clock,
     };
@@ -157,6 +167,7 @@ struct Driver {
     calls: mpsc::Receiver<Call>,
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
+    watchers: Watchers,
     started: Instant,
     clock: Arc<dyn Clock>,
 }
@@ -189,7 +200,7 @@ impl Driver {
             };
             self.device.set_time(self.uptime());
             self.device.set_minute(minute_of(&*self.clock));
-            let mut replies = Vec::new();
+            let (mut replies, is_only_call) = (Vec::new(), matches!(woken, Woken::Call(_)));
             match woken {
                 Woken::Job(finished) => self.device.finish(finished),
                 Woken::Call(call) => replies.push(call(&mut self.device)),
@@ -209,9 +220,14 @@ impl Driver {
             if !replies.is_empty() {
                 self.device.keep_final();
             }
+            // A call that only reads leaves the device with nothing to do.
+            let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
             let actions = self.device.flush(self.uptime())?;
             self.act(&actions);
             replies.into_iter().for_each(|reply| reply(&mut self.device, &actions));
+            if has_news {
+                self.watchers.ring(&self.device);
+            }
             for job in self.device.take_jobs() {
                 let finish = finish.clone();
                 std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
-use kestrel_node::api::Problem;
+use kestrel_node::api::{Problem, seconds_to_wait};
 use kestrel_phone::{Changes, Summary};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -26,6 +26,8 @@ const HEARTBEAT: Duration = Duration::from_millis(1500);
 pub struct Since {
     /// The `cursor` of the last answer.
     since: Option<String>,
+    /// If nothing has changed, wait up to so many seconds for that. At most 60.
+    seconds: Option<u64>,
 }
 
 /// What one stream has been told.
@@ -42,9 +44,10 @@ struct Told {
 /// make no other call.
 #[utoipa::path(get, path = "/v1/changes", operation_id = "changes", params(Since), responses(
     (status = 200, description = "As of now", body = Changes),
+    (status = 422, description = "The wait is too long"),
 ))]
 pub async fn changes(State(wallet): State<Arc<Wallet>>, Query(query): Query<Since>) -> Result<Json<Changes>, Problem> {
-    Ok(Json(wallet.phone.changes(query.since).await?))
+    Ok(Json(wallet.phone.await_changes(query.since, seconds_to_wait(query.seconds.unwrap_or(0))?).await?))
 }
 
 /// Changes as they happen, as server-sent events
