@@ -21,6 +21,9 @@ pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
 /// and looks for that answer this often.
 pub(super) const ASK_AGAIN: Duration = Duration::from_millis(25);
 
+/// On lossy links, about one look-up of a payment in 2,000 takes over 2 s.
+const WAIT_FOR_LOOK_UP: Duration = Duration::from_secs(4);
+
 /// An order to pay.
 #[derive(Debug, Clone)]
 pub struct Order<'a> {
@@ -165,7 +168,7 @@ impl Phone {
         let began = Stopwatch::start();
         loop {
             match self.handle.with(look).await? {
-                (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_ANSWER => awake::sleep(ASK_AGAIN).await,
+                (Some(Lookup::Pending), true) if began.elapsed() < WAIT_FOR_LOOK_UP => awake::sleep(ASK_AGAIN).await,
                 (lookup, _) => return Ok(lookup),
             }
         }
