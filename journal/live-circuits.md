@@ -51,12 +51,8 @@ The third run after was stopped at 270 s with no figures, when the others took 2
 ## What the filter covered
 The filter also held an owner back, for up to 120 s after her start, while her block waited behind other queries. It could overtake those since it was small. Any key could set it, and so hold up every start.
 
-The block itself now overtakes them. Once its owner has gone, a light witness whose query is slow sends up to 8 KB in the urgent lane (`light/src/wallet/hurrying.rs`). That is evidence, so it stops her however long ago she started.
-
-A road that delays every lane by over 6 s would have delayed the filter too. But these cases were covered within 120 s of a start, and are now part of the [known issue](../docs/known-issues.md):
-- The road is congested, and the chain is over 8 KB, or others have used up the urgent budget.
-- The road is congested, and the witness is a full node. Gossip crosses it three times, where the filter did once.
-- The block waits at a full node that is not its witness, or has restarted, while that node's circuit opens.
+At first only a light witness's chain of up to 8 KB overtook them, in a query. That reopened three cases: a longer chain or a used-up budget, a full witness behind a congested road,
+and a full node that holds a block which it has not witnessed while its circuit opens. [Signed heads](signed-heads.md) now cover those.
 
 ## Tests that were changed
 | Test | Change | Why it is as strict |

@@ -458,7 +458,7 @@ impl<D: Disk> Device<D> {
         let id = self.log_signed(entry)?;
         self.insert_own_blocks(Some(id));
         if is_receive && self.full().is_some() {
-            self.circuits.witnessed.add(id);
+            self.expediter.late.add(self.cx.clock.now(), id);
         }
         Ok(id)
     }

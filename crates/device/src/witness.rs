@@ -120,7 +120,7 @@ impl<D: Disk> Device<D> {
                     let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
                     self.cx.promises.push(Action::Send(peer, receipt.into()));
                     if self.full().is_some() {
-                        self.circuits.witnessed.add(id);
+                        self.expediter.late.add(self.cx.clock.now(), id);
                     }
                 }
                 Some(Answer::NoRoom) => self.cx.send(peer, Message::NoRoom),

@@ -222,6 +222,11 @@ impl Mesh {
         self.links.values().copied().collect()
     }
 
+    /// The name that both ends have for their link.
+    pub fn link_between(&self, a: usize, b: usize) -> Peer {
+        *self.links.iter().find(|(_, ends)| ends.contains(&a) && ends.contains(&b)).expect("they are linked").0
+    }
+
     pub fn cut(&mut self, a: usize, b: usize) {
         self.cut_where(|ends| ends.contains(&a) && ends.contains(&b));
     }

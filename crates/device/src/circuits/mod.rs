@@ -7,12 +7,10 @@
 //! |---|---|
 //! | `parent` | when a node opens the circuit to its parent |
 //! | `opening`, `progress` | the probes that it opens when nothing shows that the tree works |
-//! | `witnessed` | how witnessed blocks travel while that circuit is not ready |
 
 mod opening;
 mod parent;
 mod progress;
-mod witnessed;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,7 +23,6 @@ use kestrel_sync::{Peer, Timer};
 use self::opening::Opener;
 use self::parent::Parent;
 pub(crate) use self::progress::Progress;
-use self::witnessed::Witnessed;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
@@ -42,7 +39,6 @@ pub(crate) struct Circuits {
     next_peer: u64,
     parent: Parent,
     opener: Opener,
-    pub witnessed: Witnessed,
     /// What it has sent on circuits, if a test is watching.
     watched: Option<Vec<Message>>,
 }
@@ -77,7 +73,6 @@ impl Circuits {
             next_peer: Peer::FIRST_CIRCUIT.0,
             parent: Parent::default(),
             opener: Opener::default(),
-            witnessed: Witnessed::default(),
             watched: None,
         }
     }

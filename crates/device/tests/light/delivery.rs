@@ -1,9 +1,9 @@
 //! A block that a full node has witnessed crosses the circuits to the ledger before its payer, on an old disk, can sign over it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use kestrel_device::Message;
+use kestrel_device::{Lane, Message};
 use kestrel_lattice::BlockId;
 use kestrel_light::Message as Light;
 use kestrel_store::MemoryDisk;
@@ -66,7 +66,7 @@ fn a_full_witness_whose_gossip_flows_sends_no_blocks_in_a_query() {
         mesh.meddle(move |_, _, message| {
             let is_delivery = matches!(&message, Message::Light(Light::Query { query, .. })
                 if query.question.asker == witness && !query.evidence.is_empty());
-            counter.set(counter.get() + u32::from(is_delivery));
+            counter.set(counter.get() + u32::from(is_delivery || matches!(message, Message::Expedited(_))));
             vec![message]
         });
         let paid = mesh.pay(OWNER, GATEWAY, 500);
@@ -250,6 +250,62 @@ fn nor_does_a_payer_whose_witness_is_still_opening_its_circuit() {
     mesh.wait(20);
     is_open.set(true);
     assert_next_payment_follows(&mut mesh, paid);
+}
+
+/// Until the returned flag is set, only the urgent lane moves towards the gateway.
+fn jam_road(mesh: &mut Mesh) -> Rc<Cell<bool>> {
+    let is_clear = Rc::new(Cell::new(false));
+    let (passes, stuck) = (is_clear.clone(), RefCell::new(Vec::new()));
+    mesh.meddle(move |from, to, message| {
+        if to != GATEWAY || from == LEDGER || message.lane() == Lane::Urgent {
+            return vec![message];
+        }
+        stuck.borrow_mut().push(message);
+        if passes.get() { stuck.take() } else { Vec::new() }
+    });
+    is_clear
+}
+
+/// She starts on an old disk beside the other gateway, and the road clears a minute later.
+fn come_back_during_jam(mesh: &mut Mesh, disk: MemoryDisk, is_clear: &Cell<bool>, paid: BlockId) {
+    mesh.start_from(OWNER, disk);
+    mesh.join(OWNER, OTHER_GATEWAY);
+    mesh.throughout(60, |mesh| !mesh[OWNER].may_sign() || mesh[OWNER].view().unwrap().holds(&paid));
+    is_clear.set(true);
+    assert_next_payment_follows(mesh, paid);
+}
+
+#[test]
+fn a_full_witness_behind_a_congested_road_stops_an_owner_on_an_old_disk() {
+    for (owner, payments) in [('F', 1), ('l', 1), ('F', 400), ('l', 400)] {
+        println!("{payments} payments by {owner}");
+        let (mut mesh, _) = crowded_road(owner, "ll", 0);
+        mesh[OWNER].sync().unwrap();
+        let (disk, is_clear) = (mesh.backup(OWNER), jam_road(&mut mesh));
+        let paid = (0..payments).map(|_| mesh.pay(OWNER, WITNESS, 5)).last().unwrap();
+        mesh.within(2, |mesh| mesh.is_saved(OWNER, &paid));
+        come_back_during_jam(&mut mesh, disk, &is_clear, paid);
+    }
+}
+
+/// The witness has restarted, or has passed the blocks to another full node and gone. That node's circuit is slow to open.
+#[test]
+fn a_full_node_that_has_not_witnessed_a_block_stops_its_owner_while_its_circuit_opens() {
+    for (holder, payments) in [(WITNESS, 1), (WITNESS, 400), (FAR_TRADER, 1), (FAR_TRADER, 3)] {
+        println!("{payments} payments wait at {holder}");
+        let (mut mesh, disk, paid) = pay_beside_cut_off_witness("ll", payments);
+        mesh.cut_off(FAR_TRADER);
+        if holder == WITNESS {
+            mesh.cut_power(WITNESS);
+        }
+        mesh.join(WITNESS, FAR_TRADER);
+        mesh.within(20, |mesh| mesh[FAR_TRADER].lattice().find(&paid).is_some());
+        mesh.wait(10);
+        mesh.cut_off(WITNESS);
+        let is_clear = jam_road(&mut mesh);
+        mesh.join(holder, FAR_TRADER + 1);
+        come_back_during_jam(&mut mesh, disk, &is_clear, paid);
+    }
 }
 
 /// The block has been gossiped to a full node that then dies.

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Body, Run};
 use kestrel_light::{Destination, Message as Light};
+use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 
 use crate::rig::{LEDGER, Mesh};
@@ -152,6 +153,59 @@ fn nor_over_a_block_that_is_stuck_behind_other_queries_on_her_witness_s_road() {
             assert_next_payment_follows(&mut mesh, saved);
         }
     }
+}
+
+/// So many payments that their chain is too long for the urgent lane.
+const VERY_LONG_RUN: usize = 400;
+
+#[test]
+fn a_chain_that_is_too_long_for_the_urgent_lane_stops_its_owner_until_the_road_clears() {
+    for is_old in [false, true] {
+        let (mut mesh, old) = village("llll");
+        jam_road(&mut mesh);
+        let saved = pay(&mut mesh, GATEWAY, VERY_LONG_RUN);
+        come_back(&mut mesh, if is_old { old } else { MemoryDisk::default() });
+        jam_road(&mut mesh);
+        mesh.throughout(150, |mesh| !mesh[PAYER].may_sign());
+        mesh.stop_meddling();
+        mesh.cut(RELAY + 3, GATEWAY);
+        mesh.join(RELAY + 3, GATEWAY);
+        assert_next_payment_follows(&mut mesh, saved);
+    }
+}
+
+/// Another neighbour of the first relay sends heads and chains as fast as its link carries them.
+#[test]
+fn a_flood_of_expedited_blocks_is_bounded_and_does_not_hold_up_a_witness_s() {
+    let (mut mesh, old) = village("llll");
+    let (flooder, bytes) = (KIOSK, Rc::new(Cell::new(0)));
+    mesh.join(flooder, RELAY);
+    let (link, counter) = (mesh.link_between(flooder, RELAY), bytes.clone());
+    mesh.meddle(move |from, to, message| {
+        if to == GATEWAY && matches!(message, Message::Expedited(_)) {
+            counter.set(counter.get() + message.encode().len());
+        }
+        let is_stuck = to == GATEWAY && from != LEDGER && message.lane() != Lane::Urgent;
+        if is_stuck { Vec::new() } else { vec![message] }
+    });
+    let mut serial = 0;
+    let mut flood = |mesh: &mut Mesh| {
+        serial += 1;
+        let send = Body::Send { to: mesh.address(GATEWAY), amount: 1.try_into().unwrap(), minute: 0, purpose: None };
+        let bodies = vec![send; if serial % 50 == 0 { 200 } else { 1 }];
+        let run = Run { account: mesh.address(flooder), seq: serial, prev: Default::default(), bodies, proof: None };
+        let now = mesh.uptime(RELAY);
+        mesh[RELAY].receive(link, &Message::Expedited(Evidence::of_run(run)).encode(), now);
+        true
+    };
+    mesh.throughout(60, &mut flood);
+    let saved = pay(&mut mesh, GATEWAY, VERY_LONG_RUN);
+    mesh.start_from(PAYER, old);
+    mesh.join(PAYER, OTHER_GATEWAY);
+    bytes.set(0);
+    mesh.throughout(60, |mesh| flood(mesh) && !mesh[PAYER].may_sign());
+    assert!((2_000..3_500).contains(&(bytes.get() / 60)), "{} bytes crossed the road in a minute", bytes.get());
+    assert!(mesh[LEDGER].lattice().find(&saved).is_none());
 }
 
 /// The payer has finished her start when the road heals, and pays 10 s after that.
@@ -328,6 +382,7 @@ fn a_witness_sends_no_blocks_while_their_payer_delivers_them_promptly() {
         {
             counter.set(counter.get() + query.evidence.runs.len());
         }
+        counter.set(counter.get() + usize::from(matches!(message, Message::Expedited(_))));
         vec![message]
     });
     for payments in [1, LONG_RUN] {

@@ -2,7 +2,8 @@
 //!
 //! It is a distance-vector protocol with split horizon, as RIP is. A device tells each neighbour one more than the least
 //! distance that the others have told it. No path is chosen, held down or taken for a loop. So along an honest path of `n`
-//! links the distance is at most `n`, whatever anybody else says. Only whether it is finite is ever used.
+//! links the distance is at most `n`, whatever anybody else says. Nothing but the last resort for
+//! an expedited block reads more than whether it is finite.
 
 use std::time::Duration;
 

@@ -140,6 +140,15 @@ impl Floor {
         self.links.values().fold(Distances::default(), |distances, link| distances.or_through(link.heard))
     }
 
+    /// The neighbour that claims to be nearest the ledger, unless this is the ledger.
+    pub fn nearest_to_ledger(&self) -> Option<Peer> {
+        if self.own == Some(Destination::Ledger) {
+            return None;
+        }
+        let claims = self.links.iter().filter_map(|(peer, link)| Some((link.heard.ledger?, *peer)));
+        claims.min().map(|(_, peer)| peer)
+    }
+
     /// Takes a heartbeat from a neighbour.
     pub fn hear_heartbeat(&mut self, clock: &Clock, network: &Network, peer: Peer, heartbeat: Heartbeat) {
         self.heartbeats.hear(clock, network, self.minute, peer, heartbeat);

@@ -3,11 +3,15 @@
 //! A node that is cut off has no opinion of such a payment, so a payer who keeps his settled blocks from it could spend the
 //! same money at every stall in its reach. But two of his blocks with one sequence number show a fork all the same. And a
 //! payment that turns up after a leaf which has passed its sequence number replays an older state.
+//!
+//! They also tell an owner who starts on an old disk that her chain goes on, while the blocks between are still on their way.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Body, Hash, Lattice, Ref};
 use kestrel_proof::{Base, Conflict, Standings, Verified};
+
+use super::verdict::head;
 
 /// So many blocks are remembered, which takes about 25 MB. The oldest go first.
 const MOST_BLOCKS: usize = 1 << 16;
@@ -20,6 +24,8 @@ pub(super) struct Unrooted {
     order: VecDeque<(Address, u32)>,
     forked: BTreeSet<Address>,
     forks: Forks,
+    /// How many blocks have been put in `hashes`.
+    pub revision: u64,
     /// The heads of leaves, each with the first block that the lattice took after it.
     leaves: BTreeMap<BlockId, Ref>,
     leaf_order: VecDeque<BlockId>,
@@ -100,6 +106,7 @@ impl Unrooted {
         }
         self.hashes.insert(slot, id.hash);
         self.order.push_back(slot);
+        self.revision += 1;
         if self.order.len() > MOST_BLOCKS
             && let Some(oldest) = self.order.pop_front()
         {
@@ -127,6 +134,14 @@ impl Unrooted {
         let first = BlockId { hash: Hash::default(), ..*id };
         let leaves = self.leaves.range(first..).take_while(|(head, _)| head.account == id.account);
         leaves.filter(move |(head, _)| *head != id && lattice.find(head).is_none()).map(|(_, next)| *next)
+    }
+
+    /// The highest block that an account is known to have signed, if the lattice lacks it and it is beyond the account's head.
+    pub fn later_block(&self, lattice: &Lattice<impl BlockStore>, account: Address) -> Option<BlockId> {
+        let (&(_, seq), &hash) = self.hashes.range((account, 0)..=(account, u32::MAX)).next_back()?;
+        let id = BlockId { account, seq, hash };
+        let is_later = head(lattice, &account).is_none_or(|head| head.seq < seq);
+        if is_later && lattice.find(&id).is_none() { Some(id) } else { None }
     }
 
     /// Whether the owner of this block has a fork that is not cleared, or has signed another block in its place.

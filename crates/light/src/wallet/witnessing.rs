@@ -35,6 +35,15 @@ impl LightWallet {
         self.holdings.is_witnessed(id) && !self.neighbours.contains(&id.account)
     }
 
+    /// The witnessed blocks that no gateway has confirmed, although it is time for the wallet to ask about them.
+    pub fn undelivered_witnessed(&self, clock: &Clock) -> Vec<BlockId> {
+        let is_undelivered = |id: &BlockId| {
+            let Some(watch) = self.watches.get(id).filter(|watch| !watch.is_at_gateway) else { return false };
+            watch.standing.is_some() || self.watches.is_due(clock.now(), id)
+        };
+        self.holdings.witnessed().copied().filter(is_undelivered).collect()
+    }
+
     /// A witnessed block that the node may lack is due as soon as its owner has gone.
     pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Router) {
         if router.neighbours().eq(&self.neighbours) {

@@ -109,7 +109,7 @@ impl<D: Disk> Full<D> {
         if !self.can_answer_head_queries(&cx.clock) {
             return Heads::Unknown;
         }
-        let later = |(account, held): &(_, u32)| self.provable_head(account).filter(|head| head.seq > *held);
+        let later = |(account, held): &(_, u32)| self.last_signed_block(account).filter(|head| head.seq > *held);
         Heads::Later(challenge.accounts.iter().filter_map(later).collect())
     }
 }

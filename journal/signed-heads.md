@@ -1,0 +1,32 @@
+# A late block's signed head goes ahead of it
+
+## The problem
+An owner on an old disk waits 6 s after the ledger has told her where her chain ends. A saved block that is still on a congested road then forks.
+[Deleting the filter](live-circuits.md#what-the-filter-covered) of waiting accounts left three such cases open, and two mechanisms for the rest: one kind of query for light witnesses, and another for full nodes.
+
+## Options
+| Option | Outcome |
+|---|---|
+| The filter again | Not built. Any key could set it and hold up every start, and it held an owner for 120 s at most. One filter of 2,048 bits would always be full at a ledger with 400,000 accounts. |
+| The ledger withholds its answer while it knows of a later block | Not built. It holds her for 120 s at most, and not at all once she has had an answer. |
+| The signed head in a query | Not built. The first certified node ends a check, and it may stand before the congestion. |
+| The signed head from hop to hop | Chosen. It is one block and its signature, and only the owner's key can make one. |
+
+The ledger cannot attach such a block, but a full node already remembered those, to spot forks while it is cut off. A head query is now told of the highest.
+That is proof, so it stops the owner until she has the chain or overrules the wait.
+
+Heads and chains have a queue each. In one queue, a flooder's chain of 8 KB would hold a head up for 4 s at each relay.
+
+## What failed
+Heads first went only along the route. After a minute of congestion the relays gave that route up for a kiosk nearby, and the test with a flooder forked.
+A device with no route to the ledger now uses the neighbour with the least distance.
+
+## What remains
+- A head may be on a branch that has already lost, if its owner forked before it arrived and then starts again. A light wallet then waits until she overrules that, as it does when a neighbour shows her such a block.
+- A block that came in a large bundle has no signature of its own, so only its witness can send its head.
+- A gateway that answers a crowd's head queries itself does not name such a head. It withholds its answer until it has the chain, which holds the owner for 120 s.
+- A relay that drops heads is not detected. The witness's query and gossip still find a way round it.
+
+## Tests
+`a_chain_that_is_too_long_for_the_urgent_lane…` and `a_flood_of_expedited_blocks…` are in `light_witness.rs`. `a_full_witness_behind_a_congested_road…` and `a_full_node_that_has_not_witnessed…` are in `delivery.rs`.
+The two tests that a prompt road carries nothing extra now count `Expedited` too.
