@@ -34,13 +34,19 @@ The price is that a liar who is her only neighbour can stop her until she does.
 | 3 of them, 230 a minute | Circuits while nobody here pays, B/s | 317 | 331 | |
 | | Final on a light payer, s | 22.5, 40.7 | 22.4, 39.5 | |
 
-A heartbeat is 69 bytes a minute on each link. This step buys safety and saves nothing yet: few wallets' routes pass through a kiosk, and it answers only their idle watches.
+A heartbeat is 69 bytes on each link. This step buys safety and saves nothing yet: few wallets' routes pass through a kiosk, and it answers only their idle watches.
 The gain needs routes that end at the nearest full node. Stamps cost 8 B/s for each certified node, since their challenges seldom fall in the same second. A shared beat would make that 8 B/s for all.
 
 ## What failed
 A heartbeat at first came back to life when the distance became finite again. A false distance then held up a village that had just been cut off, which two tests forbid. So a lapse is final, and the ledger signs a new heartbeat for each new link.
 
 A new neighbour was at first given the last heartbeat. A walker then brought one into a village that was cut off, where honest payments were Risky for 10 s. Now only a new heartbeat is passed on.
+
+Honest payments were still `unanswered` in a village that a walker visited ([finding 3](promise-check-8.md)). Each time she left, the village's distances counted to infinity, and after eight such losses they may rise
+by only one link in 4 s. So the last heartbeat lived its whole 150 s, while a check ends in 60. A heartbeat from before a payment says nothing of the road during its check.
+The ledger now signs one every 25 s, and one counts for 55 s. It also takes two in a row, since a link that has stalled can deliver one late. That costs each link 2.8 B/s, where it was 1.2.
+We first guessed that the walker carried heartbeats in links that stalled and resumed. Four seeds of that on virtual time showed no `unanswered`. `walker.rs` has the case that did.
+A change of role also leaves a payment `unanswered` if its check was under way, and both failing runs drew that fault. Their records were not kept, so we cannot say which cause each had.
 
 ## What remains
 - A wallet sees the gateway's signature on her head, and not the ledger's stamp. A certified gateway that lies is believed, as before.

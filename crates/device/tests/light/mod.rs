@@ -49,4 +49,5 @@ mod tip_check;
 mod tree;
 mod village;
 mod waits;
+mod walker;
 mod warnings;

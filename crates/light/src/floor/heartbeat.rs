@@ -18,7 +18,7 @@ const CALENDAR_SLACK: u32 = 5;
 pub struct Heartbeat {
     /// By the ledger's calendar, since 1970.
     pub minute: u32,
-    /// How many it has signed before in that minute, which is none unless its calendar has stopped.
+    /// How many it has signed before in that minute.
     pub serial: u32,
     /// The ledger's.
     pub signature: Signature,
@@ -37,8 +37,8 @@ impl Heartbeat {
 #[derive(Default)]
 pub(super) struct Heartbeats {
     newest: Option<Newest>,
-    /// Whether that still shows that the ledger is in reach.
-    is_live: bool,
+    /// How many have come in a row, each before the last had lapsed. It is 0 if the newest has lapsed.
+    streak: u32,
     links: BTreeMap<Peer, Link>,
     /// At the ledger: when it last signed one for all its links.
     told_all_at: Duration,
@@ -75,7 +75,12 @@ impl Heartbeats {
     }
 
     pub fn is_live(&self) -> bool {
-        self.is_live
+        self.streak > 0
+    }
+
+    /// A walker can bring one heartbeat to a village that is cut off. Only a path brings the next in time.
+    pub fn is_steady(&self) -> bool {
+        self.streak > 1
     }
 
     /// A false one is no offence, since it may be of a ledger key that only one end knows.
@@ -94,7 +99,7 @@ impl Heartbeats {
         }
         if network.ledger().signed(Domain::Heartbeat, &subject(network, number), &heartbeat.signature) {
             self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: Some(peer) });
-            self.is_live = true;
+            self.streak = self.streak.saturating_add(1);
         } else {
             link.ignored_until = clock.now() + Timer::Heartbeat.period();
         }
@@ -103,15 +108,15 @@ impl Heartbeats {
     /// The ledger calls this in each flush while it serves. A new link gets a heartbeat of its own, since those behind it may
     /// have seen the last one lapse.
     pub fn beat(&mut self, clock: &Clock, network: &Network, key: &SecretKey, minute: u32) {
-        self.is_live = true;
-        let last = self.newest.as_ref().filter(|last| last.heartbeat.minute == minute);
+        self.streak = u32::MAX;
+        let last = self.newest.as_ref();
         let is_for_all = last.is_none() || clock.expired(Timer::Heartbeat, self.told_all_at);
         let has_new_link = self.links.values().any(|link| !link.has_had_new);
         let is_for_new_links = has_new_link && last.is_some_and(|last| clock.expired(Timer::HeartbeatGap, last.at));
         if !is_for_all && !is_for_new_links {
             return;
         }
-        let serial = last.map_or(0, |last| last.heartbeat.serial + 1);
+        let serial = last.filter(|last| last.heartbeat.minute == minute).map_or(0, |last| last.heartbeat.serial + 1);
         let signature = key.sign(Domain::Heartbeat, &subject(network, (minute, serial)));
         let heartbeat = Heartbeat { minute, serial, signature };
         self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: None });
@@ -135,13 +140,15 @@ impl Heartbeats {
             newest.only_way = None;
         }
         let has_way = has_distance || newest.only_way.is_some_and(|peer| self.links.contains_key(&peer));
-        self.is_live = self.is_live && has_way && !clock.expired(Timer::LiveHeartbeat, newest.at);
+        if self.streak > 0 && (!has_way || clock.expired(Timer::LiveHeartbeat, newest.at)) {
+            self.streak = 0;
+        }
     }
 
     /// The live heartbeat, for each neighbour that has not had it.
     pub fn take_due(&mut self) -> Vec<(Peer, Heartbeat)> {
         let mut due = Vec::new();
-        let Some(&Newest { heartbeat, .. }) = self.newest.as_ref().filter(|_| self.is_live) else { return due };
+        let Some(&Newest { heartbeat, .. }) = self.newest.as_ref().filter(|_| self.is_live()) else { return due };
         for (peer, link) in &mut self.links {
             if link.told != heartbeat.number() && link.heard != heartbeat.number() {
                 link.told = heartbeat.number();

@@ -163,9 +163,9 @@ impl Floor {
         }
     }
 
-    /// Whether a heartbeat proves that the ledger is in reach.
+    /// Whether heartbeats prove that the ledger is in reach.
     pub fn hears_ledger(&self) -> bool {
-        self.heartbeats.is_live()
+        self.heartbeats.is_steady()
     }
 
     /// The best node that may be in reach, if that is better than this device itself.
