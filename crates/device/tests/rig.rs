@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use kestrel_device::{Action, Device, Message, SettlementState};
+use kestrel_device::{Action, Device, Lane, Message, SettlementState};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Address, BlockId, BlockStore, Checkpoint, Hash, Network, NodeCertificate, Ref, Verdict};
 use kestrel_light::Destination;
@@ -33,6 +33,14 @@ struct Node {
     busy: Duration,
 }
 
+#[derive(Default)]
+struct SlowLink {
+    bytes_a_second: u32,
+    /// When the last message will have left, and the last urgent one.
+    busy_until: Duration,
+    urgent_until: Duration,
+}
+
 pub struct Mesh {
     /// The first history. Device `n` has account `n`, and two more accounts have no device.
     pub town: Town,
@@ -41,14 +49,16 @@ pub struct Mesh {
     pub is_settling: bool,
     /// Whether a link that a device closes comes up again. If not, closing one fails the test.
     pub redials: bool,
+    /// Whether an urgent message overtakes the others on a slow link.
+    pub has_lanes: bool,
     meddler: Meddler,
     nodes: Vec<Node>,
     links: BTreeMap<Peer, [usize; 2]>,
     flying: VecDeque<(Duration, Peer, usize, Vec<u8>)>,
     /// How much longer than usual a message takes, by its sender and its receiver.
     delays: BTreeMap<(usize, usize), Duration>,
-    /// The slow links, by sender and receiver: their bytes a second, and when the last message will have left.
-    rates: BTreeMap<(usize, usize), (u32, Duration)>,
+    /// The slow links, by sender and receiver.
+    rates: BTreeMap<(usize, usize), SlowLink>,
     settled_at: Duration,
     paused: Option<usize>,
     /// Counts links, starts and orders, so that each is new.
@@ -81,6 +91,7 @@ impl Mesh {
             now: Duration::ZERO,
             is_settling: true,
             redials: false,
+            has_lanes: false,
             meddler: Box::new(|_, _, message| vec![message]),
             nodes: Vec::new(),
             links: BTreeMap::new(),
@@ -252,7 +263,9 @@ impl Mesh {
 
     /// Makes the link between two devices carry so many bytes a second each way, one message at a time.
     pub fn limit_rate(&mut self, a: usize, b: usize, bytes_a_second: u32) {
-        self.rates.extend([(a, b), (b, a)].map(|ends| (ends, (bytes_a_second, self.now))));
+        for ends in [(a, b), (b, a)] {
+            self.rates.entry(ends).or_default().bytes_a_second = bytes_a_second;
+        }
     }
 
     pub fn stop_meddling(&mut self) {
@@ -430,9 +443,14 @@ impl Mesh {
                 let delay = DELAY + self.delays.get(&(from, to)).copied().unwrap_or_default();
                 for message in (self.meddler)(from, to, message) {
                     let (bytes, mut arrives_at) = (message.encode(), self.now + delay);
-                    if let Some((rate, busy_until)) = self.rates.get_mut(&(from, to)) {
-                        *busy_until = self.now.max(*busy_until) + Duration::from_secs(bytes.len() as u64) / *rate;
-                        arrives_at = *busy_until + delay;
+                    if let Some(link) = self.rates.get_mut(&(from, to)) {
+                        let sending = Duration::from_secs(bytes.len() as u64) / link.bytes_a_second;
+                        link.busy_until = self.now.max(link.busy_until) + sending;
+                        arrives_at = link.busy_until + delay;
+                        if self.has_lanes && message.lane() == Lane::Urgent {
+                            link.urgent_until = self.now.max(link.urgent_until) + sending;
+                            arrives_at = link.urgent_until + delay;
+                        }
                     }
                     let place = self.flying.partition_point(|(at, ..)| *at <= arrives_at);
                     self.flying.insert(place, (arrives_at, peer, to, bytes));

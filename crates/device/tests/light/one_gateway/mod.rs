@@ -3,9 +3,11 @@
 //!     VILLAGES=5 PHASES=idle,peak,cut cargo test -p kestrel-device one_gateway -- --ignored --nocapture
 //!
 //! The map and the phases are those of `bench/catchment.py`. [`Settings`] lists the environment variables. Bytes are those
-//! of messages, without the links' headers. Links lose nothing, and have no lanes.
+//! of messages, without the links' headers. Links lose nothing, and their urgent lane goes first. The phases `overload`, `slow`
+//! and `valley` run only if they are named.
 
 mod map;
+mod stress;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -68,6 +70,8 @@ struct Tally {
     by_kind: BTreeMap<&'static str, [usize; 3]>,
     /// By sender and receiver.
     by_road: BTreeMap<(usize, usize), usize>,
+    /// Sent and heard.
+    by_phone: BTreeMap<usize, usize>,
 }
 
 struct Catchment {
@@ -119,13 +123,14 @@ impl Catchment {
         let mut dice = Dice::new(settings.seed as u64);
         let map = Map::draw(&mut dice, settings.villages, settings.full_nodes, settings.certified);
         let mut mesh = Mesh::new(&map.kinds);
-        mesh.redials = true;
+        (mesh.redials, mesh.has_lanes) = (true, true);
         let (tally, roads, trunks) = (Rc::<RefCell<Tally>>::default(), map.roads.clone(), map.trunks.clone());
         let shared = tally.clone();
         mesh.meddle(move |from, to, message| {
             let (tally, bytes) = (&mut *shared.borrow_mut(), message.encode().len());
             let counts = tally.by_kind.entry(kind_of(&message)).or_default();
             counts[2] += bytes;
+            [from, to].into_iter().for_each(|phone| *tally.by_phone.entry(phone).or_default() += bytes);
             if village_of(from) != village_of(to) && (roads.contains(&(from, to)) || roads.contains(&(to, from))) {
                 counts[0] += if trunks.contains(&(from, to)) { bytes } else { 0 };
                 counts[1] += if trunks.contains(&(to, from)) { bytes } else { 0 };
@@ -246,6 +251,9 @@ impl Catchment {
                 self.restart(&phones[..phones.len() / 3], 60, rate / 10, Mesh::cut_power);
             }
             "move" => self.trade(rate / 10, 120, |this, tick| this.map.move_phones(&mut this.mesh, tick, 400)),
+            "overload" => return self.overload(2, 1),
+            "slow" => return self.overload(1, 10),
+            "valley" => return self.trade_in_valley(),
             _ => panic!("there is no phase {phase}"),
         }
         self.finish();
