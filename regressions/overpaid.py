@@ -45,6 +45,23 @@ def programme_pays_a_lost_phone_and_then_its_heir(binary, trigger):
 
 
 @case
+def programme_pays_the_heir_before_the_closing_has_come_back(binary, trigger):
+    """With the trigger, the agency's uplink is down from the order until after the corrected file is paid."""
+    with with_reserve(binary, "o-A h-A") as mesh:
+        agency, old, heir = mesh["A o h"]
+        pay_grants(mesh, "address,cents,reference", f"{old.address},700,101").check_returncode()
+        has(old, GRANT + 700)
+        if trigger:
+            mesh.cut("A-L")
+            at_agency(mesh, "close", old.address, "--heir", heir.address)
+        else:
+            close(mesh, old, heir)
+        report = pay_grants(mesh, "address,cents,reference", f"{heir.address},700,101").stdout
+        paid = GRANT - agency.money()["balance"]
+        return paid == 700 and "held back" in report, f"the programme has paid {paid} cents for one row of 700"
+
+
+@case
 def forked_agency_signs_the_wrong_grant_again(binary, trigger):
     """Three households share a phone. The agency pays them while cut off, is restored, and pays one of them again."""
     with with_reserve(binary, "A-G p-G p-A") as mesh:

@@ -13,6 +13,8 @@ struct Agency {
     index: NameIndex,
     /// The first of its blocks that the test has signed.
     first_seq: u32,
+    /// Each account that it has ordered closed, and the heir.
+    ordered: Vec<(usize, usize)>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -25,7 +27,7 @@ struct Run {
 impl Agency {
     fn new() -> Self {
         let town = Town::new(&[0, 0, 0]);
-        Self { owner: empty_log(&town), index: NameIndex::default(), first_seq: town.heads[0].seq + 1, town }
+        Self { owner: empty_log(&town), index: NameIndex::default(), first_seq: town.heads[0].seq + 1, ordered: Vec::new(), town }
     }
 
     fn lose_disk(&mut self) {
@@ -47,7 +49,9 @@ impl Agency {
         file.grants.sort_by_key(|grant| grant.to);
         let (programme, confirmed) = (Name::new(Kind::Programme, programme), confirmed.parse().unwrap());
         let payees = file.grants.iter().map(|grant| (grant.to, grant.line)).collect();
-        let round = Round { programme, confirmed, payees, unnamed_from: Some(self.first_seq), minute: 0 };
+        let address = |number: usize| self.town.heads[number].account;
+        let closings = self.ordered.iter().map(|(account, heir)| (address(*account), address(*heir))).collect();
+        let round = Round { programme, confirmed, payees, unnamed_from: Some(self.first_seq), closings, minute: 0 };
         let record = self.record();
         let mut outcomes =
             Vec::from_iter(file.grants.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows)));
@@ -263,6 +267,17 @@ fn a_row_for_the_heir_of_a_paid_account_is_held_back_until_it_is_confirmed() {
     assert_eq!(agency.check("June", "{3},50,a", "").0, run(&[2], &[], &[]));
     assert_eq!(agency.pay("{3},50,b", "2"), run(&[2], &[], &[]));
     assert_eq!(agency.pay("{3},50,b", "2"), run(&[], &[2], &[]));
+}
+
+#[test]
+fn so_is_one_for_an_heir_whose_closing_is_only_ordered() {
+    let (mut agency, held) = (Agency::new(), Fault::PaidOtherAccount(50));
+    agency.ordered = vec![(1, 2)];
+    assert_eq!(agency.check("May", "{1},50,a {2},50,a", "").0, run(&[3], &[], &[(2, Fault::HeirListed(3))]));
+    agency.pay("{1},50,a", "");
+    assert_eq!(agency.pay("{2},50,a", ""), run(&[], &[], &[(2, held)]));
+    agency.close(2, 3);
+    assert_eq!(agency.pay("{3},50,a", ""), run(&[], &[], &[(2, held)]));
 }
 
 #[test]

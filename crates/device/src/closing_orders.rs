@@ -216,6 +216,13 @@ impl<D: Disk> Device<D> {
         self.closing_orders.orders.keys().copied()
     }
 
+    /// Each account, with its heir, that this node's own order or a standing says is to be closed, and whose `close` it lacks.
+    pub fn unconfirmed_closings(&self) -> impl Iterator<Item = (Address, Address)> {
+        let ordered = self.closing_orders.orders.iter().map(|(account, order)| (*account, order.heir));
+        let heard = self.standings().iter().filter_map(|it| Some((it.account(), it.finding.order.as_ref()?.heir)));
+        ordered.chain(heard).filter(|(account, _)| !self.lattice_if_full().is_some_and(|it| it.is_closed(account)))
+    }
+
     /// On the ledger, the orders that have come since the last call. The agency has signed each.
     pub fn take_closing_orders(&mut self) -> BTreeMap<Address, ClosingOrder> {
         std::mem::take(&mut self.closing_orders.orders)

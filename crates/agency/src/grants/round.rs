@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use kestrel_lattice::debts::Debts;
-use kestrel_lattice::{Address, Amount, BlockStore, Lattice};
+use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
 
+use super::succession::{OrderedClosings, Succession};
 use super::{Fault, Grant, Name};
 
 /// Another programme counts as recent for so many minutes.
@@ -30,6 +30,8 @@ pub struct Round {
     pub payees: BTreeMap<Address, u64>,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
+    /// They count as if they were carried out.
+    pub closings: OrderedClosings,
     /// This device's clock.
     pub minute: u32,
 }
@@ -106,7 +108,7 @@ impl Round {
     fn possible_grant_for_send(&self, record: &AgencyRecord<impl BlockStore>, row: &Grant) -> Option<Fault> {
         let send = row.keys.send?.to_string();
         let (all_series, mut paid) = (record.totals(), Vec::new());
-        for payee in Succession::of(record.lattice, &row.to).others.iter().chain([&row.to]) {
+        for payee in Succession::of(record.lattice, &self.closings, &row.to).others.iter().chain([&row.to]) {
             let named = all_series.keys().flat_map(|series| record.payments(series, payee).into_values());
             paid.extend(named.chain(record.unnamed_payments(payee)).filter(|payment| !record.knows_request(payment)));
             paid.extend(record.signed_for(&self.programme.keys(payee, &send).current));
@@ -138,7 +140,7 @@ impl Round {
             return Some(Fault::PaidBefore(total_cents(&paid)));
         }
 
-        let Succession { heirs, others } = Succession::of(record.lattice, &to);
+        let Succession { heirs, others } = Succession::of(record.lattice, &self.closings, &to);
         paid.extend(others.iter().flat_map(|other| record.payments(&self.programme.series(), other).into_values()));
         if !paid.is_empty() {
             return Some(Fault::PaidOtherAccount(total_cents(&paid)));
@@ -153,31 +155,6 @@ impl Round {
 
 fn total_cents(payments: &[AgencyPayment]) -> u64 {
     payments.iter().map(|payment| payment.amount.cents()).fold(0, u64::saturating_add)
-}
-
-/// The accounts that closings have joined to a payee.
-#[derive(Default)]
-struct Succession {
-    /// Its heir, that one's heir, and so on.
-    heirs: Vec<Address>,
-    /// Every other account whose money ends where the payee's does.
-    others: Vec<Address>,
-}
-
-impl Succession {
-    fn of(lattice: &Lattice<impl BlockStore>, payee: &Address) -> Self {
-        let Some(payee) = lattice.account(payee) else { return Self::default() };
-        let debts = Debts::new(lattice);
-        let heirs = debts.heirs(payee);
-        let last_heir = heirs.last().copied().unwrap_or(payee);
-        // Accounts that are closed to the agency have nothing to do with each other.
-        if last_heir != payee && lattice.address(last_heir) == lattice.network().agency_address() {
-            return Self::default();
-        }
-        let others = debts.predecessors(last_heir).into_iter().chain([last_heir]).filter(|other| *other != payee);
-        let address = |account| lattice.address(account);
-        Self { heirs: heirs.into_iter().map(address).collect(), others: others.map(address).collect() }
-    }
 }
 
 /// One account's rows, as they are paired with its payments.

@@ -8,7 +8,7 @@ use super::{Debt, Debts, up_to};
 use crate::{Acct, BlockStore};
 
 /// An account is followed through so many closings, one after another.
-const MOST_HEIRS: usize = 32;
+pub const MOST_HEIRS: usize = 32;
 /// A claim by a closed account is compared with so many of its latest failed claims.
 const MOST_FAILED_CLAIMS: usize = 256;
 

@@ -27,6 +27,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use book::Book;
+pub use heirs::MOST_HEIRS;
 pub(crate) use sends::debtor_prefix;
 pub use sends::{DEEPEST_REPAYMENT, forfeit_name, is_forfeit_payout};
 use serde::{Deserialize, Serialize};

@@ -65,7 +65,9 @@ impl Plan {
                 (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
             });
             let (payees, grants) = by_account.await?;
-            plan.add(console, Round { programme, confirmed, payees, unnamed_from, minute: minute() }, grants).await?;
+            let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
+            let round = Round { programme, confirmed, payees, unnamed_from, closings, minute: minute() };
+            plan.add(console, round, grants).await?;
         }
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)

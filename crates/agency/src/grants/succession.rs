@@ -1,0 +1,57 @@
+//! The accounts that share their money because one is, or is about to be, another's heir.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::debts::MOST_HEIRS;
+use kestrel_lattice::{Address, BlockStore, Lattice};
+
+/// The closings that the agency has ordered, and whose `close` its node may lack. The ledger may have carried them out.
+#[derive(Debug, Clone, Default)]
+pub struct OrderedClosings {
+    heirs: BTreeMap<Address, Address>,
+    accounts_by_heir: BTreeMap<Address, Vec<Address>>,
+}
+
+/// From each account and its heir.
+impl FromIterator<(Address, Address)> for OrderedClosings {
+    fn from_iter<I: IntoIterator<Item = (Address, Address)>>(orders: I) -> Self {
+        let mut closings = Self { heirs: orders.into_iter().collect(), ..Self::default() };
+        for (account, heir) in &closings.heirs {
+            closings.accounts_by_heir.entry(*heir).or_default().push(*account);
+        }
+        closings
+    }
+}
+
+/// The accounts that closings join to a payee.
+#[derive(Default)]
+pub(super) struct Succession {
+    /// Its heir, that one's heir, and so on.
+    pub heirs: Vec<Address>,
+    /// Every other account whose money ends where the payee's does.
+    pub others: BTreeSet<Address>,
+}
+
+impl Succession {
+    pub fn of(lattice: &Lattice<impl BlockStore>, ordered: &OrderedClosings, payee: &Address) -> Self {
+        let heir_of = |account: &Address| match lattice.account(account).and_then(|account| lattice.heir(account)) {
+            Some(heir) => Some(lattice.address(heir)),
+            None => ordered.heirs.get(account).copied(),
+        };
+        let heirs = Vec::from_iter(std::iter::successors(heir_of(payee), heir_of).take(MOST_HEIRS));
+        // Accounts that are closed to the agency have nothing to do with each other.
+        if heirs.last() == Some(&lattice.network().agency_address()) {
+            return Self::default();
+        }
+        let (mut others, mut unread) = (BTreeSet::new(), vec![*heirs.last().unwrap_or(payee)]);
+        while let Some(heir) = unread.pop() {
+            if others.insert(heir) {
+                let closed = lattice.account(&heir).into_iter().flat_map(|heir| lattice.closed_to(heir));
+                unread.extend(closed.map(|account| lattice.address(account)));
+                unread.extend(ordered.accounts_by_heir.get(&heir).into_iter().flatten());
+            }
+        }
+        others.remove(payee);
+        Self { heirs, others }
+    }
+}
