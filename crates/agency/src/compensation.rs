@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::{Debt, Debts, forfeit_name};
-use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose, Ref};
+use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose};
 
 use crate::{Caps, Forfeit, sum};
 
@@ -120,7 +120,7 @@ struct Estate {
 
 impl Estate {
     fn of<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, account: Acct, cap: u64) -> Self {
-        let paid_by_payee = totals(&debts.paid_by_agency(account), |debt| debt.to);
+        let paid_by_payee = totals_by_payee(&debts.paid_by_agency(account));
         let is_heir =
             lattice.heir(account).is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address());
         let inherited = if is_heir { lattice.forwarded(account) } else { 0 };
@@ -133,10 +133,8 @@ impl Estate {
         if debts.has_passed_to_agency(self.account) {
             due = [debts.due(self.account), debts.stuck(self.account)].concat();
         } else if approved.iter().any(|send| send.account == lattice.address(self.account)) {
-            let paid = paid_beside_heir(debts, self.account);
-            for debt in debts.lost(self.account).into_iter().filter(|debt| approved.contains(&lattice.id(debt.send))) {
-                due.push(Debt { cents: debt.cents.saturating_sub(paid.get(&debt.send).copied().unwrap_or(0)), ..debt });
-            }
+            due = debts.lost(self.account);
+            due.retain(|debt| approved.contains(&lattice.id(debt.send)));
         }
         due.retain(|debt| debt.to != self.account && can_be_paid(lattice, &lattice.address(debt.to)));
         due.retain(|debt| !lattice.has_void_voucher(debt.to) || approved.contains(&lattice.id(debt.send)));
@@ -162,7 +160,7 @@ impl Estate {
     /// the debts would let one accomplice take nearly all.
     fn shares(&self, due: &[Debt]) -> BTreeMap<Acct, u64> {
         let (left, owed) =
-            (self.inherited.saturating_add(self.cap).saturating_sub(self.paid), totals(due, |debt| debt.to));
+            (self.inherited.saturating_add(self.cap).saturating_sub(self.paid), totals_by_payee(due));
         let shares_at = |level: u64| {
             owed.iter().map(move |(payee, owed)| {
                 (*payee, level.saturating_sub(self.paid_by_payee.get(payee).copied().unwrap_or(0)).min(*owed))
@@ -178,18 +176,10 @@ impl Estate {
     }
 }
 
-/// By send, what the agency has repaid for an account whose last heir is somebody else. [`Debts`] counts only the heirs' repayments.
-pub(crate) fn paid_beside_heir(debts: &Debts<impl BlockStore>, account: Acct) -> BTreeMap<Ref, u64> {
-    if debts.has_passed_to_agency(account) {
-        return BTreeMap::new();
-    }
-    totals(&debts.paid_by_agency(account), |debt| debt.send)
-}
-
-fn totals<K: Ord>(debts: &[Debt], key: impl Fn(&Debt) -> K) -> BTreeMap<K, u64> {
-    let mut totals = BTreeMap::<K, u64>::new();
+fn totals_by_payee(debts: &[Debt]) -> BTreeMap<Acct, u64> {
+    let mut totals = BTreeMap::<Acct, u64>::new();
     for debt in debts {
-        let total = totals.entry(key(debt)).or_default();
+        let total = totals.entry(debt.to).or_default();
         *total = total.saturating_add(debt.cents);
     }
     totals

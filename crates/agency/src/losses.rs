@@ -8,7 +8,6 @@ use std::fmt::Write;
 use kestrel_lattice::debts::{Debt, Debts, Owing};
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, LocalBody, Purpose, Ref, Verdict};
 
-use crate::compensation::paid_beside_heir;
 use crate::sum;
 
 /// The first line of the file of losses.
@@ -117,9 +116,8 @@ impl LossSearch {
     }
 
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>, debts: &Debts<S>, account: Acct) {
-        let (address, approved) = (lattice.address(account), paid_beside_heir(debts, account));
-        let approved_for = |at: &Ref| approved.get(at).copied().unwrap_or(0);
-        let loss_of = |at| Loss::of(lattice, debts, at).map(|loss| loss.after_payment(approved_for(&at)));
+        let address = lattice.address(account);
+        let loss_of = |at| Loss::of(lattice, debts, at);
 
         let (mut fork_seqs, mut spends) = (BTreeMap::new(), BTreeMap::new());
         for at in lattice.others(account).filter(|at| lattice.status(*at).verdict == Verdict::Lost) {
@@ -144,7 +142,7 @@ impl LossSearch {
 
         let final_cents = |debts: Vec<Debt>| {
             let final_debts = debts.into_iter().filter(|debt| lattice.status(debt.send).is_final);
-            sum(final_debts.map(|debt| debt.cents.saturating_sub(approved_for(&debt.send))))
+            sum(final_debts.map(|debt| debt.cents))
         };
         let [lost, short, stuck] =
             [debts.lost(account), debts.due_short(account), debts.stuck(account)].map(final_cents);
@@ -174,12 +172,6 @@ impl Loss {
             owing: debts.owing(at),
             is_final: status.is_final,
         })
-    }
-
-    fn after_payment(self, cents: u64) -> Self {
-        let Owing { owed, due, repaid } = self.owing;
-        let cents = cents.min(owed);
-        Self { owing: Owing { owed: owed - cents, due: due.saturating_sub(cents), repaid: repaid + cents }, ..self }
     }
 }
 

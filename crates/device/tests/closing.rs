@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::{Message, StandingMessage};
-use kestrel_lattice::Verdict;
+use kestrel_lattice::{Body, Purpose, Verdict};
 use kestrel_proof::{AccountStanding, Finding, Flag};
 use kestrel_wallet::{Check, Refusal};
 
@@ -125,6 +125,31 @@ fn a_closed_keys_queries_go_no_further_than_the_first_device_that_has_heard() {
     mesh.chain(&[STOLEN, RELAY, STALL]);
     mesh.wait(200);
     assert_eq!(furthest.get(), STALL);
+}
+
+#[test]
+fn an_heir_cannot_pay_a_late_send_that_the_agency_has_approved() {
+    for kinds in ["LGlll", "LGFFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.join(STOLEN, STALL);
+        mesh.wait(1);
+        let late = mesh.pay(STOLEN, STALL, 700);
+        mesh.within(90, |mesh| mesh.is_claimed(STALL, &late));
+        mesh.cut_off(STOLEN);
+        close(&mut mesh);
+        let is_asked = |mesh: &Mesh| mesh[HEIR].owner().unwrap().debts().any(|debt| debt.send == late);
+        mesh.within(120, |mesh| is_asked(mesh));
+
+        let (to, amount) = (mesh.address(STALL), 700.try_into().unwrap());
+        let purpose = Some(Box::new(Purpose::Repays { send: late, face: amount }));
+        mesh.town.sign(0, Body::Mint { amount, purpose: None });
+        mesh.town.sign(0, Body::Send { to, amount, minute: 0, purpose });
+        mesh.publish_to(GATEWAY);
+        mesh.publish_to(LEDGER);
+        mesh.within(60, |mesh| !is_asked(mesh) && mesh.balance(STALL) == BALANCE + 700);
+        while !mesh[HEIR].review_history() {}
+        assert_eq!(mesh[HEIR].repay(&late), Err(Refusal::NothingOwed), "{kinds}");
+    }
 }
 
 #[test]

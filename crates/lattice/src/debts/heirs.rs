@@ -46,14 +46,15 @@ impl<S: BlockStore> Debts<'_, S> {
         found
     }
 
-    /// The winners of an account's heirs that name one of its sends.
+    /// The winners that name a send of a closed account: its heirs', and the agency's, which may approve one whoever the heir is.
     pub(super) fn repayments_by_heirs(&self, account: Acct) -> Vec<Send> {
         let (lattice, mut winners) = (self.lattice, BTreeSet::new());
+        if lattice.heir(account).is_some() {
+            winners.extend(lattice.agency_payments_for(account).filter(|at| lattice.is_winner(*at)));
+        }
         for heir in self.heirs(account) {
             // The agency's chain has a send for every resident.
-            if lattice.address(heir) == lattice.network().agency_address() {
-                winners.extend(lattice.agency_payments_for(account).filter(|at| lattice.is_winner(*at)));
-            } else {
+            if lattice.address(heir) != lattice.network().agency_address() {
                 winners.extend(self.winners_from(heir, 0));
             }
         }

@@ -29,6 +29,10 @@ pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
     if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {
         (lattice.last_checkpoint().0, lattice.losers()).hash(&mut state);
     }
+    // The agency may approve a debt that she has inherited, and her page must not offer that until the next checkpoint.
+    if is_heir && let Some(agency) = lattice.account(&lattice.network().agency_address()) {
+        lattice.height(agency).hash(&mut state);
+    }
     if !lattice.unanchored(owner).is_empty() {
         lattice.revisions().hash(&mut state);
     }
