@@ -111,7 +111,9 @@ def closed_wallet_shows_its_money_as_final(binary, trigger):
         finals = poll(
             lambda: [node.money().get("final", 0) for node in (old, heir)], lambda cents: sum(cents) == 2 * GRANT, 15
         )
-        return sum(finals) == 2 * GRANT, f"the two phones show {finals} as final, of {2 * GRANT} cents"
+        finals.append(old.ask(f"accounts/{old.address}")[1].get("final_balance", 0))
+        is_well = sum(finals[:2]) == 2 * GRANT and finals[2] == finals[0]
+        return is_well, f"the two phones and the old one's account show {finals} as final, of {2 * GRANT} cents"
 
 
 if __name__ == "__main__":

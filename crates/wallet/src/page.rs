@@ -2,6 +2,7 @@
 
 use kestrel_lattice::debts::Liability;
 use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_proof::Flag;
 
 use crate::claims::is_safe_to_claim;
 use crate::history::{Advice, AdviceContext, Direction, History, Money, Stage, State};
@@ -42,7 +43,7 @@ pub struct Summary {
     /// Whether her own key has signed two blocks with one sequence number.
     pub is_forked: bool,
     /// Why payees find her provisional money risky, if they do.
-    pub flag: Option<kestrel_proof::Flag>,
+    pub flag: Option<Flag>,
     /// Whether the ledger has contradicted itself.
     pub is_disputed: bool,
     /// The number that the next payment will get.
@@ -90,16 +91,22 @@ impl<'a> Page<'a> {
 
     /// The account as a whole.
     pub fn summary(&self) -> Summary {
-        let is_caught_up = self.view.is_caught_up();
+        let (is_caught_up, flag) = (self.view.is_caught_up(), self.view.own_flag());
+        let money = match flag {
+            // The heir has it all. No peer gives a closed wallet the blocks that say so.
+            Some(Flag::Closed) => Some(Money::default()),
+            _ if self.view.is_balance_known() => Some(self.money()),
+            _ => None,
+        };
         Summary {
-            money: if self.view.is_balance_known() { Some(self.money()) } else { None },
+            money,
             owed: self.debts().map(Liability::owed).fold(0, u64::saturating_add),
             due: self.debts().map(|debt| debt.due).fold(0, u64::saturating_add),
             readiness: self.owner.readiness(&*self.view),
             has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
             unsaved: self.owner.why_unsaved(),
             is_forked: self.view.is_forked(),
-            flag: self.view.own_flag(),
+            flag,
             is_disputed: self.view.is_disputed(),
             next_number: self.view.next_number(),
         }

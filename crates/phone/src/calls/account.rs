@@ -45,10 +45,15 @@ impl Phone {
             if !device.keep_final() {
                 return Err(Error::NotDurable);
             }
-            match device.owners_wallet() {
+            let account = match device.owners_wallet() {
                 Some(light) if is_owners || !device.has_stand_in() => own_account(&light.view(), is_owners),
                 _ => any_account(device.lattice(), &address, device.flag(&address)),
+            }?;
+            // The heir has the money of a closed account, even if this device lacks the blocks that say so.
+            if device.is_closed(&address) && !device.lattice_if_full().is_some_and(|it| it.is_closed(&address)) {
+                return Ok(account.map(|account| Account { balance: 0, final_balance: 0, ..account }));
             }
+            Ok(account)
         });
         account.await?
     }
