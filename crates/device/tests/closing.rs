@@ -157,14 +157,7 @@ fn a_thief_of_the_ledgers_key_cannot_end_anybodys_links() {
     let mut mesh = Mesh::new("LGlll");
     mesh.redials = true;
     let (network, head) = (mesh.town.fixture.network.clone(), mesh.town.heads[GATEWAY]);
-    let lie = Finding {
-        head,
-        checkpoint: 9,
-        flag: Some(Flag::Closed),
-        is_forked: false,
-        dead_forks: Vec::new(),
-        order: None,
-    };
+    let lie = Finding::new(head, 9, Some(Flag::Closed));
     let lie = StandingMessage::of(&network, vec![AccountStanding::sign(&network, &mesh.town.fixture.ledger, lie)]);
     mesh.meddle(move |from, _, message| if from == STOLEN { vec![lie.clone().into()] } else { vec![message] });
     mesh.chain(&[GATEWAY, STALL, STOLEN]);

@@ -221,7 +221,7 @@ mod tests {
 
     fn standing(fixture: &Fixture, number: u32, checkpoint: u64) -> AccountStanding {
         let head = BlockId { account: Address(blake3::hash(&number.to_le_bytes()).into()), ..BlockId::FIRST };
-        let finding = Finding { head, checkpoint, flag: None, is_forked: true, dead_forks: Vec::new(), order: None };
+        let finding = Finding { is_forked: true, ..Finding::new(head, checkpoint, None) };
         AccountStanding::sign(&fixture.network, &fixture.ledger, finding)
     }
 

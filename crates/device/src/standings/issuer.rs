@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::debts::WriteOff;
-use kestrel_lattice::{Acct, BlockStore, Lattice};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice};
 use kestrel_proof::{Conflict, Finding, Flag, Flags, Standings};
 use kestrel_sync::{Clock, Meter, Timer};
 
@@ -16,7 +16,7 @@ use kestrel_sync::{Clock, Meter, Timer};
 const WORK_A_SLICE: u32 = 16_384;
 const ACCOUNT_WORK: u32 = 256;
 /// Every standing goes to every phone. So an account is cleared this often at once, and then once in each
-/// [`Timer::ClearingRefill`]. A bad standing never waits.
+/// [`Timer::ClearingRefill`]. A worse standing never waits.
 const CLEARINGS: u32 = 16;
 
 pub(crate) struct Issuer {
@@ -147,7 +147,7 @@ impl Issuer {
         let short_since = self.short_since.remove(&account).unwrap_or(now);
 
         let last = standings.finding(&finding.head.account);
-        if !is_news(lattice, account, &finding, last) {
+        if !is_news(flags, account, &finding, last) {
             return None;
         }
         if flags.is_only_short(account) && now < short_since + Timer::ShortArrearsGrace.period() {
@@ -157,23 +157,26 @@ impl Issuer {
         }
         // At one checkpoint a bad standing beats a good one, and a ledger that was restored may not have got that far.
         let would_lose = last.is_some_and(|last| (last.checkpoint, last.flag) > (finding.checkpoint, finding.flag));
-        if would_lose || finding.flag.is_none() && !self.clearings.take(now, account) {
+        let is_worse = finding.flag > last.and_then(|last| last.flag);
+        if would_lose || !is_worse && !self.clearings.take(now, account) {
             self.postponed.insert(account, now + Timer::DebtorSweep.period());
             return None;
         }
-        Some(finding)
+        Some(Finding { serial: last.map_or(0, |last| last.serial.saturating_add(1)), ..finding })
     }
 }
 
 /// Whether a finding tells light wallets anything that the last standing does not.
-fn is_news(lattice: &Lattice<impl BlockStore>, account: Acct, finding: &Finding, last: Option<&Finding>) -> bool {
+fn is_news(flags: &Flags<impl BlockStore>, account: Acct, finding: &Finding, last: Option<&Finding>) -> bool {
+    let lattice = flags.lattice();
     // The next checkpoints decide the fork, and until then its proof speaks for itself.
     if finding.flag == Some(Flag::Conflict) {
         return false;
     }
     let Some(last) = last else { return finding.flag.is_some() || finding.is_forked };
-    // Only a ledger that has lost blocks finds no fork where there was one, or finds a cheat or a closed account any better.
-    let has_lost_blocks = last.is_forked && !finding.is_forked || last.flag > Some(Flag::Arrears);
+    // Only a ledger that has lost blocks lacks a loser or a fork that it knew, or finds a cheat or a closed account any better.
+    let lacks_loser = last.unpaid.as_ref().is_some_and(|send| lattice.find(send).is_none());
+    let has_lost_blocks = lacks_loser || last.is_forked && !finding.is_forked || last.flag > Some(Flag::Arrears);
     if finding.flag < last.flag && has_lost_blocks {
         return false;
     }
@@ -181,7 +184,9 @@ fn is_news(lattice: &Lattice<impl BlockStore>, account: Acct, finding: &Finding,
         return true;
     }
     if finding.flag.is_some() {
-        return false;
+        // The standing must go on naming a send that is owed.
+        let is_owed = |send: &BlockId| lattice.find(send).is_none_or(|at| flags.debts().owing(at).owed > 0);
+        return finding.unpaid.is_some() && finding.unpaid != last.unpaid && !last.unpaid.as_deref().is_some_and(is_owed);
     }
     let mut conflicts = lattice.forks(account).into_iter().map(|(parent, _)| Conflict::After(lattice.id(parent)));
     conflicts.any(|conflict| finding.clears(&conflict) && !last.clears(&conflict))

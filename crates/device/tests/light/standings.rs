@@ -232,7 +232,7 @@ fn a_good_standing_does_not_cover_a_payment_on_a_branch_that_the_ledger_did_not_
         mesh.within(60, |mesh| advice(mesh, STALL, &replayed) == Some(ACCEPTED));
 
         let head = mesh.town.fork(PAYER, &replayed, true);
-        let good = Finding { head, checkpoint: 2, flag: None, is_forked: true, dead_forks: Vec::new(), order: None };
+        let good = Finding { is_forked: true, ..Finding::new(head, 2, None) };
         let network = mesh.town.fixture.network.clone();
         let good = AccountStanding::sign(&network, &mesh.town.fixture.ledger, good);
         mesh.meddle(move |_, _, message| vec![message, StandingMessage::of(&network, vec![good.clone()]).into()]);
@@ -312,6 +312,43 @@ fn a_ledger_signs_no_standing_again_after_a_restart_and_all_of_them_after_a_rest
     assert_eq!(signed(&mesh), [Some((None, 4)), Some((Some(Flag::Arrears), 4))]);
 }
 
+/// The payer has a harmless fork, and then a debt that only a walker and the stall know of. The ledger is restored.
+#[test]
+fn a_restored_ledger_that_lacks_a_loser_does_not_clear_its_payer() {
+    for has_standings in [true, false] {
+        let mut mesh = town('l');
+        let harmless = lose_a_send(&mut mesh, PAYER, 5);
+        repay(&mut mesh, harmless, 5);
+        let fork = mesh.town.heads[PAYER];
+        mesh.town.send(PAYER, STALL, 1);
+        settle(&mut mesh);
+        mesh[LEDGER].sync().unwrap();
+        let mut restored = mesh.backup(LEDGER);
+
+        let head = std::mem::replace(&mut mesh.town.heads[PAYER], fork);
+        let lost = mesh.town.send(PAYER, BAKER, 300);
+        mesh.town.heads[PAYER] = head;
+        mesh.cut(LEDGER, GATEWAY);
+        mesh.chain(&[LEDGER, WALKER, STALL]);
+        mesh.publish_to(LEDGER);
+        mesh.within(30, |mesh| flag(mesh, STALL, PAYER) == Some(Flag::Arrears));
+        mesh.cut_off(GATEWAY);
+
+        if !has_standings {
+            restored.remove(STANDINGS_FILE);
+        }
+        mesh.start_from(LEDGER, restored);
+        mesh.is_settling = true;
+        mesh.join(LEDGER, GATEWAY);
+        let later = mesh.pay(GATEWAY, STALL, 1);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &later));
+        mesh.join(LEDGER, WALKER);
+        mesh.wait(5);
+        assert!(mesh.verdict(LEDGER, &lost).is_none(), "the loser must still be away");
+        mesh.throughout(90, |mesh| flag(mesh, STALL, PAYER) == Some(Flag::Arrears));
+    }
+}
+
 #[test]
 fn a_new_ledger_key_voids_what_a_thief_of_the_old_one_signed_and_repeats_the_true_standings() {
     for stall in ['l', 'F'] {
@@ -322,7 +359,7 @@ fn a_new_ledger_key_voids_what_a_thief_of_the_old_one_signed_and_repeats_the_tru
         let lies = [(PAYER, None), (BAKER, Some(Flag::Cheat))].map(|(account, flag)| {
             let head = mesh.town.heads[account];
             let lie =
-                Finding { head, checkpoint: u64::MAX, flag, is_forked: true, dead_forks: Vec::new(), order: None };
+                Finding { serial: u32::MAX, is_forked: true, ..Finding::new(head, u64::MAX, flag) };
             AccountStanding::sign(&network, &mesh.town.fixture.ledger, lie)
         });
         mesh.meddle(move |_, _, message| vec![message, StandingMessage::of(&network, lies.to_vec()).into()]);
@@ -345,7 +382,7 @@ fn a_standing_that_the_ledger_did_not_sign_clears_nobody() {
     lose_a_send(&mut mesh, PAYER, 300);
     settle(&mut mesh);
     let network = mesh.town.fixture.network.clone();
-    let good = Finding { flag: None, checkpoint: 99, ..finding(&mesh, STALL, PAYER).unwrap().clone() };
+    let good = Finding { flag: None, checkpoint: 99, serial: 99, ..finding(&mesh, STALL, PAYER).unwrap().clone() };
     let mut forged =
         Some(StandingMessage::of(&network, vec![AccountStanding::sign(&network, &mesh.town.keys[PAYER], good)]));
     mesh.meddle(move |from, _, message| {

@@ -100,7 +100,12 @@ impl<'a, S: BlockStore> Flags<'a, S> {
         }
         let (checkpoint, is_forked) = (lattice.last_checkpoint().0, lattice.is_forked(account));
         let order = lattice.close(account).and_then(|close| lattice.closing_order(close)).map(Box::new);
-        Finding { head, checkpoint, flag, is_forked, dead_forks, order }
+        let mut unpaid = None;
+        if flag == Some(Flag::Arrears) {
+            let last_debt = self.debts.lost(account).pop().or_else(|| self.settled_debts.lost(account).pop());
+            unpaid = last_debt.map(|debt| Box::new(lattice.id(debt.send)));
+        }
+        Finding { is_forked, dead_forks, unpaid, order, ..Finding::new(head, checkpoint, flag) }
     }
 
     /// The flag that the lattice's own blocks need not show.

@@ -52,6 +52,9 @@ pub struct Finding {
     pub head: BlockId,
     /// The ledger's last checkpoint.
     pub checkpoint: u64,
+    /// How many standings of the account came before it, as far as the ledger knew. A ledger that was restored counts from
+    /// too low, so what it signs in ignorance replaces nothing.
+    pub serial: u32,
     /// With none, the standing is good.
     pub flag: Option<Flag>,
     /// Whether the account has ever forked. A light wallet forgets a conflict once that is cleared.
@@ -59,6 +62,8 @@ pub struct Finding {
     /// The hashes of the blocks beyond `head` at which a dead branch forks again. Their height alone would not clear them.
     #[serde(deserialize_with = "at_most::<_, _, { Finding::MOST_DEAD_FORKS }>")]
     pub dead_forks: Vec<Hash>,
+    /// For an account in arrears, the last lost send that it owes for. A ledger that lacks this send cannot clear it.
+    pub unpaid: Option<Box<BlockId>>,
     /// For a closed account, the agency's order. Its key's links end, and a thief of the ledger's key must not be able to cause that.
     pub order: Option<Box<ClosingOrder>>,
 }
@@ -66,6 +71,11 @@ pub struct Finding {
 impl Finding {
     /// One less than [`Conflict::MOST_AN_ACCOUNT`], so that dead forks cannot crowd a live one out of a wallet.
     pub const MOST_DEAD_FORKS: usize = Conflict::MOST_AN_ACCOUNT - 1;
+
+    /// A first standing, with no fork, debt or order.
+    pub fn new(head: BlockId, checkpoint: u64, flag: Option<Flag>) -> Self {
+        Self { head, checkpoint, serial: 0, flag, is_forked: false, dead_forks: Vec::new(), unpaid: None, order: None }
+    }
 
     /// Whether it ends a conflict of its account. The ledger has then chosen a branch, and the other leaves no debt.
     pub fn clears(&self, conflict: &Conflict) -> bool {
@@ -106,11 +116,11 @@ impl AccountStanding {
         network.ledger().signed(Domain::Standing, &subject(network, &self.finding), &self.signature)
     }
 
-    /// Whether it replaces another standing of its account. The later checkpoint wins, and then the worse flag.
+    /// Whether it replaces another standing of its account. The higher serial number wins, then the worse flag, then the later checkpoint.
     /// Any two are ordered, so that all devices end with the same one.
     pub fn replaces(&self, other: &Self) -> bool {
         let rank = |Self { finding, signature }: &Self| {
-            (finding.checkpoint, finding.flag, finding.is_forked, finding.dead_forks.len(), signature.0)
+            (finding.serial, finding.flag, finding.checkpoint, finding.is_forked, finding.dead_forks.len(), signature.0)
         };
         rank(self) > rank(other)
     }
