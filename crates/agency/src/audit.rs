@@ -140,14 +140,10 @@ impl Audit {
                 Piece::Checkpoint(checkpoint) => checkpoints.push(checkpoint),
                 Piece::Block(block, proof) => chunk.push((block, proof)),
                 Piece::WriteOff(write_off, signature) => {
-                    let digest = write_off.digest(network);
-                    let later_keys = lattice.network().successors().iter().map(|successor| &successor.key);
-                    let mut keys = later_keys.chain([network.agency(), network.ledger_for(0)]);
-                    if !keys.any(|key| key.signed(Domain::WriteOff, &digest, &signature)) {
+                    if !network.agency().signed(Domain::WriteOff, &write_off.digest(network), &signature) {
                         return Err(Finding::WriteOff);
                     }
-                    drop(keys);
-                    lattice.extend_write_off(&write_off);
+                    lattice.set_write_off(write_off);
                 }
                 Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
                 Piece::End => return Err(Finding::Garbled),

@@ -159,8 +159,7 @@ impl Estate {
     /// Shares out what is left so that all payees have had the same, except those who are owed less. Shares in proportion to
     /// the debts would let one accomplice take nearly all.
     fn shares(&self, due: &[Debt]) -> BTreeMap<Acct, u64> {
-        let (left, owed) =
-            (self.inherited.saturating_add(self.cap).saturating_sub(self.paid), totals_by_payee(due));
+        let (left, owed) = (self.inherited.saturating_add(self.cap).saturating_sub(self.paid), totals_by_payee(due));
         let shares_at = |level: u64| {
             owed.iter().map(move |(payee, owed)| {
                 (*payee, level.saturating_sub(self.paid_by_payee.get(payee).copied().unwrap_or(0)).min(*owed))

@@ -27,7 +27,7 @@ pub(crate) enum Piece {
 pub struct Evidence {
     /// The latest handover, until it has been written.
     handover: Option<Checkpoint>,
-    write_offs: Vec<(WriteOff, Signature)>,
+    write_off: Option<(WriteOff, Signature)>,
     /// Where in the store they are. Those that a handover has voided are left out.
     checkpoints: std::vec::IntoIter<u32>,
     blocks: std::ops::Range<u32>,
@@ -42,7 +42,7 @@ impl Evidence {
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         Self {
             handover: lattice.network().handover().cloned(),
-            write_offs: Vec::new(),
+            write_off: None,
             checkpoints: Vec::from_iter(lattice.checkpoints_after(0)).into_iter(),
             blocks: 0..lattice.len(),
             anchored: (0..lattice.store().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
@@ -51,8 +51,8 @@ impl Evidence {
     }
 
     /// The same, for a network that is older than debts.
-    pub fn with_write_offs(self, write_offs: Vec<(WriteOff, Signature)>) -> Self {
-        Self { write_offs, ..self }
+    pub fn with_write_off(self, write_off: Option<(WriteOff, Signature)>) -> Self {
+        Self { write_off, ..self }
     }
 
     /// About `most` more bytes of it.
@@ -74,7 +74,7 @@ impl Evidence {
         if let Some(carrier) = self.handover.take() {
             return Piece::Checkpoint(carrier);
         }
-        if let Some((write_off, signature)) = self.write_offs.pop() {
+        if let Some((write_off, signature)) = self.write_off.take() {
             return Piece::WriteOff(write_off, signature);
         }
         if let Some(index) = self.checkpoints.next() {

@@ -79,19 +79,19 @@ fn an_audit_takes_no_signature_of_a_closed_key() {
 }
 
 #[test]
-fn an_audit_takes_a_write_off_only_from_the_agency_or_the_ledger() {
+fn an_audit_takes_a_write_off_only_from_the_agency() {
     let mut town = town();
     town.pay(CHEAT, 4, 100);
     let (network, write_off) = (&town.fixture.network, WriteOff::of(&town.lattice));
     let debtors = |signer: &SecretKey| {
         let signed = (write_off.clone(), signer.sign(Domain::WriteOff, &write_off.digest(network)));
         let evidence =
-            Evidence::start(&town.lattice).with_write_offs(vec![signed]).step(&town.lattice, usize::MAX).unwrap();
+            Evidence::start(&town.lattice).with_write_off(Some(signed)).step(&town.lattice, usize::MAX).unwrap();
         Audit::of(network, &evidence[..]).map(|audit| audit.losses.debtors.len())
     };
     assert_eq!(
         [&town.keys[0], &town.fixture.ledger, &town.keys[CHEAT]].map(debtors),
-        [Ok(0), Ok(0), Err(Finding::WriteOff)]
+        [Ok(0), Err(Finding::WriteOff), Err(Finding::WriteOff)]
     );
 }
 

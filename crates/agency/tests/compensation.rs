@@ -371,7 +371,7 @@ fn nothing_from_before_the_upgrade_is_paid() {
     town.anchor();
     town.sign(3, late);
     town.anchor();
-    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
     assert_eq!(compensate(&mut town, &[CHEAT, 4]) + pay_plan(&mut town, &approving([loser])), 0);
 }
 

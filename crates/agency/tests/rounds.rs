@@ -27,7 +27,13 @@ struct Run {
 impl Agency {
     fn new() -> Self {
         let town = Town::new(&[0, 0, 0]);
-        Self { owner: empty_log(&town), index: NameIndex::default(), first_seq: town.heads[0].seq + 1, ordered: Vec::new(), town }
+        Self {
+            owner: empty_log(&town),
+            index: NameIndex::default(),
+            first_seq: town.heads[0].seq + 1,
+            ordered: Vec::new(),
+            town,
+        }
     }
 
     fn lose_disk(&mut self) {

@@ -93,7 +93,7 @@ impl<D: Disk> Device<D> {
     /// Signs the agency's repayments of other accounts' debts, and its payouts of forfeits, up to the first that is refused. Returns the
     /// last. They must have been worked out from [`Device::agency_record`] in this very turn. One sync and one piece of news cover them all.
     pub fn pay_for_others(&mut self, sends: Vec<Body>) -> Result<Option<BlockId>, Refusal> {
-        if self.write_offs.is_awaited() || self.agency_record()?.lattice.is_disputed() {
+        if self.write_offs.is_awaited(&self.role) || self.agency_record()?.lattice.is_disputed() {
             return Err(Refusal::NotReady);
         }
         let mut last = None;

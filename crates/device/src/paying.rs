@@ -176,7 +176,7 @@ impl<D: Disk> Device<D> {
 
     /// See [`Owner::repay_optional`]. Call it straight after [`Device::review_history`] has said that no work is left.
     pub fn repay(&mut self, send: &BlockId) -> Result<BlockId, Refusal> {
-        if self.write_offs.is_awaited() {
+        if self.write_offs.is_awaited(&self.role) {
             return Err(Refusal::NotReady);
         }
         self.sign(self.propose(|owner, view| owner.repay_optional(view, send))?)
@@ -407,7 +407,7 @@ impl<D: Disk> Device<D> {
 
     /// Repays what is due, as far as the balance goes. Says whether it has stopped early, to let other work go on.
     fn repay_due(&mut self) -> bool {
-        if self.write_offs.is_awaited() {
+        if self.write_offs.is_awaited(&self.role) {
             return false;
         }
         self.write_offs.tell_wallet(&mut self.role);

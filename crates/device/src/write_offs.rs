@@ -1,117 +1,117 @@
 //! How every device of an upgraded network learns which rejections are no debts. A network that began with debts has none of this.
 //!
-//! The ledger and the agency's node each sign a [`WriteOff`] when they first open a folder of an earlier version. Devices
-//! offer those on each new link, and keep them for good. A device that knows of an upgrade, and lacks the ledger's, repays nothing.
+//! There is one [`WriteOff`], and until a device has it, its owner repays nothing.
+//!
+//! 1. The agency's node lists the rejections in its old folder, when it first opens that.
+//! 2. The ledger lists those that are anchored, just before it signs its first checkpoint, and gives that list to the agency's node.
+//! 3. The agency's node signs the two lists as one. Devices offer it on each new link, and keep it for good.
+//!
+//! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use kestrel_lattice::debts::WriteOff;
-use kestrel_lattice::{Domain, Hash, Network, Signature};
+use kestrel_lattice::{Domain, Signature};
 use kestrel_store::{Disk, Error, FORMAT, RecordLog, ReplaceError, UPGRADE_MARKER};
 use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::role::AnyRole;
-use crate::{Context, Device, Message};
+use crate::{Context, Device, Message, SettlementState};
 
 const FILE: &str = "write-offs.log";
-/// A signer that is put back on a folder from before the upgrade signs another, and a device keeps so many of each signer.
-const MOST_OF_A_SIGNER: usize = 4;
 const _: () =
     assert!(FORMAT == 9, "under a later format, the upgrade marker does not show that a folder is from before debts");
 
-/// What devices tell each other of write-offs.
+/// What devices tell each other of the write-off.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOffMessage {
-    /// The sender has the one with this seal.
-    Have(Seal),
-    /// Send those that this party has signed.
-    Want(Signer),
-    /// Here it is.
-    Supply(Seal, WriteOff),
+    /// The sender has the one with this signature.
+    Have(Signature),
+    /// Send it.
+    Want,
+    /// Here it is, under the agency's signature.
+    Supply(WriteOff, Signature),
+    /// From the ledger to the agency's node: the ledger's list.
+    Anchored(WriteOff),
 }
 
-/// Shows that a write-off is authentic.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    signer: Signer,
-    digest: Hash,
-    signature: Signature,
-}
-
-/// The ledger knows of most rejections. The agency knows of all that it has compensated, and its key is never replaced.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Signer {
-    Ledger,
-    Agency,
+/// What is on the disk.
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    /// The list that the agency's node, or the ledger, has made.
+    own_list: Option<WriteOff>,
+    signed: Option<(WriteOff, Signature)>,
 }
 
 #[derive(Default)]
 pub(crate) struct WriteOffs {
-    /// The first few of each signer.
-    held: Vec<(Seal, WriteOff)>,
-    /// All that they cover.
-    merged: Arc<WriteOff>,
-    /// Whether the folder, or a peer's seal, has shown that the network is older than debts.
-    is_upgraded: bool,
-    /// Each is sent on a link only once, since it may be large. The number is its place in `held`.
-    supplied: BTreeSet<(Peer, usize)>,
-}
-
-impl Seal {
-    fn is_authentic(&self, network: &Network) -> bool {
-        let key = if self.signer == Signer::Ledger { network.ledger() } else { network.agency() };
-        key.signed(Domain::WriteOff, &self.digest, &self.signature)
-    }
+    stored: Stored,
+    /// The signed one, as a light wallet shares it.
+    in_force: Arc<WriteOff>,
+    /// The links on which it, or else the ledger's list, has been sent. That is done once, since either may be large.
+    supplied: BTreeSet<Peer>,
 }
 
 impl WriteOffs {
-    /// Reads those on the disk. If the folder has just been upgraded, and the device is a signer, it signs its own.
     pub fn open<D: Disk>(cx: &mut Context<D>, role: &mut AnyRole<D>) -> Result<Self, Error> {
-        let is_upgraded = cx.disk.names()?.iter().any(|name| name == UPGRADE_MARKER || name == FILE);
-        let mut write_offs = Self { is_upgraded, ..Self::default() };
-        if !is_upgraded {
-            return Ok(write_offs);
+        if !role.network().predates_debts() {
+            return Ok(Self::default());
         }
-        let records = RecordLog::read(&mut cx.disk, FILE)?;
-        for (seal, write_off) in records.sound {
-            write_offs.hold(role, seal, write_off);
-        }
-        let key = cx.identity.key.public();
-        let signers = [(Signer::Ledger, role.network().ledger()), (Signer::Agency, role.network().agency())];
-        let signer = signers.into_iter().find(|(_, theirs)| **theirs == key).map(|(signer, _)| signer);
-        // A signer whose file is damaged gets its write-off back from a peer. A new one would cover later debts too.
-        if let Some(signer) = signer
-            && write_offs.seals_of(signer).next().is_none()
-            && records.dropped_bytes == 0
-            && let AnyRole::Full(full) = role
+        let stored = RecordLog::read(&mut cx.disk, FILE)?.sound.pop().unwrap_or_default();
+        let mut write_offs = Self { stored, ..Self::default() };
+        write_offs.enforce(role);
+        if let AnyRole::Full(full) = role
+            && *full.lattice.network().agency() == cx.identity.key.public()
+            && write_offs.stored.own_list.is_none()
+            && cx.disk.names()?.iter().any(|name| name == UPGRADE_MARKER)
         {
-            let write_off = WriteOff::of(&full.lattice);
-            write_offs.sign(cx, role, signer, write_off);
+            write_offs.stored.own_list = Some(WriteOff::of(&full.lattice));
             write_offs.save(&mut cx.disk)?;
         }
-        write_offs.countersign(cx, role);
         Ok(write_offs)
     }
 
-    /// Whether a rejection that looks like a debt may have been made good by an earlier version. The agency's write-off
-    /// does not end the wait, since its folder may have been behind.
-    pub fn is_awaited(&self) -> bool {
-        self.is_upgraded && self.seals_of(Signer::Ledger).next().is_none()
+    /// Whether a rejection that looks like a debt may have been made good by an earlier version.
+    pub fn is_awaited<D: Disk>(&self, role: &AnyRole<D>) -> bool {
+        role.network().predates_debts() && self.stored.signed.is_none()
     }
 
     /// Tells the wallet that the owner reads, which may be a new stand-in.
     pub fn tell_wallet<D: Disk>(&self, role: &mut AnyRole<D>) {
-        if let Some(wallet) = role.wallet_mut().filter(|_| !self.held.is_empty()) {
-            wallet.set_write_off(&self.merged);
+        if self.stored.signed.is_some()
+            && let Some(wallet) = role.wallet_mut()
+        {
+            wallet.set_write_off(&self.in_force);
         }
     }
 
     pub fn link_up<D>(&self, cx: &mut Context<D>, peer: Peer) {
-        for (seal, _) in &self.held {
-            cx.send(peer, Message::WriteOff(WriteOffMessage::Have(*seal)));
+        if let Some((_, signature)) = self.stored.signed {
+            cx.send(peer, Message::WriteOff(WriteOffMessage::Have(signature)));
+        }
+    }
+
+    /// On the ledger, makes its list and gives that to the agency's node.
+    pub fn poll<D: Disk>(&mut self, cx: &mut Context<D>, role: &AnyRole<D>) {
+        let AnyRole::Full(full) = role else { return };
+        if !self.is_awaited(role) {
+            return;
+        }
+        let Some(report) = full.settlement() else { return };
+        if self.stored.own_list.is_none() && report.state == SettlementState::Signing {
+            self.stored.own_list = Some(WriteOff::of_anchored(&full.lattice));
+            let saved = self.save(&mut cx.disk);
+            cx.note_sync(saved);
+        }
+        let Some(list) = &self.stored.own_list else { return };
+        let agencies = cx.neighbours.iter().filter(|(_, it)| it.key == *role.network().agency());
+        for peer in Vec::from_iter(agencies.map(|(peer, _)| *peer)) {
+            if !peer.is_circuit() && self.supplied.insert(peer) {
+                cx.send(peer, Message::WriteOff(WriteOffMessage::Anchored(list.clone())));
+            }
         }
     }
 
@@ -122,91 +122,79 @@ impl WriteOffs {
         peer: Peer,
         message: WriteOffMessage,
     ) {
-        match message {
-            WriteOffMessage::Have(seal) if self.is_news(role.network(), &seal) => {
-                self.is_upgraded = true;
-                cx.send(peer, Message::WriteOff(WriteOffMessage::Want(seal.signer)));
+        let network = role.network();
+        if !network.predates_debts() {
+            return;
+        }
+        let is_agency = *network.agency() == cx.identity.key.public();
+        let is_from_ledger = cx.neighbours.get(&peer).is_some_and(|it| it.key == *network.ledger());
+        match (message, &self.stored.signed) {
+            (WriteOffMessage::Have(signature), held) if held.as_ref().is_none_or(|(_, ours)| *ours != signature) => {
+                cx.send(peer, Message::WriteOff(WriteOffMessage::Want));
             }
-            WriteOffMessage::Want(signer) => {
-                self.supplied.retain(|(other, _)| *other == peer || cx.neighbours.contains_key(other));
-                for (place, (seal, write_off)) in self.held.iter().enumerate() {
-                    if seal.signer == signer && self.supplied.insert((peer, place)) {
-                        cx.send(peer, Message::WriteOff(WriteOffMessage::Supply(*seal, write_off.clone())));
-                    }
+            (WriteOffMessage::Want, Some((write_off, signature))) => {
+                self.supplied.retain(|other| cx.neighbours.contains_key(other));
+                if self.supplied.insert(peer) {
+                    cx.send(peer, Message::WriteOff(WriteOffMessage::Supply(write_off.clone(), *signature)));
                 }
             }
-            WriteOffMessage::Supply(seal, write_off)
-                if self.is_news(role.network(), &seal) && seal.digest == write_off.digest(role.network()) =>
+            (WriteOffMessage::Supply(write_off, signature), held)
+                if held.as_ref().is_none_or(|(ours, _)| write_off.replaces(ours))
+                    && network.agency().signed(Domain::WriteOff, &write_off.digest(network), &signature) =>
             {
-                self.hold(role, seal, write_off);
-                self.countersign(cx, role);
-                let saved = self.save(&mut cx.disk);
-                cx.note_sync(saved);
-                announce(cx, seal, Some(peer));
+                if is_agency {
+                    self.sign(cx, role, write_off);
+                } else {
+                    self.hold(cx, role, write_off, signature);
+                }
             }
+            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => self.sign(cx, role, list),
             _ => {}
         }
     }
 
-    fn is_news(&self, network: &Network, seal: &Seal) -> bool {
-        self.seals_of(seal.signer).count() < MOST_OF_A_SIGNER
-            && self.seals_of(seal.signer).all(|held| held.digest != seal.digest)
-            && seal.is_authentic(network)
+    /// Adds the agency's own list. That is news even to a signed write-off, if its node was first started on another folder.
+    fn sign<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, mut write_off: WriteOff) {
+        if let Some(own_list) = &self.stored.own_list {
+            write_off.extend(own_list);
+        }
+        let signature = cx.identity.key.sign(Domain::WriteOff, &write_off.digest(role.network()));
+        self.hold(cx, role, write_off, signature);
     }
 
-    fn seals_of(&self, signer: Signer) -> impl Iterator<Item = &Seal> {
-        self.held.iter().map(|(seal, _)| seal).filter(move |seal| seal.signer == signer)
-    }
-
-    /// A ledger that had no old folder signs what it has been given, since wallets wait for its word.
-    fn countersign<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>) {
-        let is_ledger = *role.network().ledger() == cx.identity.key.public();
-        if is_ledger
-            && !self.held.is_empty()
-            && !self.seals_of(Signer::Ledger).any(|it| it.is_authentic(role.network()))
-        {
-            let seal = self.sign(cx, role, Signer::Ledger, WriteOff::clone(&self.merged));
-            announce(cx, seal, None);
+    fn hold<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, write_off: WriteOff, signature: Signature) {
+        self.stored.signed = Some((write_off, signature));
+        self.enforce(role);
+        let saved = self.save(&mut cx.disk);
+        cx.note_sync(saved);
+        self.supplied.clear();
+        for peer in Vec::from_iter(cx.neighbours.keys().copied().filter(|peer| !peer.is_circuit())) {
+            self.link_up(cx, peer);
         }
     }
 
-    fn sign<D: Disk>(&mut self, cx: &Context<D>, role: &mut AnyRole<D>, signer: Signer, write_off: WriteOff) -> Seal {
-        let digest = write_off.digest(role.network());
-        let seal = Seal { signer, digest, signature: cx.identity.key.sign(Domain::WriteOff, &digest) };
-        self.hold(role, seal, write_off);
-        seal
-    }
-
-    fn hold<D: Disk>(&mut self, role: &mut AnyRole<D>, seal: Seal, write_off: WriteOff) {
+    fn enforce<D: Disk>(&mut self, role: &mut AnyRole<D>) {
+        let Some((write_off, _)) = &self.stored.signed else { return };
         if let AnyRole::Full(full) = role {
-            full.lattice.extend_write_off(&write_off);
+            full.lattice.set_write_off(write_off.clone());
         }
-        Arc::make_mut(&mut self.merged).extend(&write_off);
-        self.is_upgraded = true;
-        self.held.push((seal, write_off));
+        self.in_force = Arc::new(write_off.clone());
         self.tell_wallet(role);
     }
 
-    /// A full disk is no error, since a peer offers them again after the next start.
+    /// A full disk is no error, since a peer offers the write-off again after the next start.
     fn save(&self, disk: &mut impl Disk) -> io::Result<()> {
-        let Ok((mut log, _)) = RecordLog::open::<(Seal, WriteOff)>(disk, FILE.to_owned()) else { return Ok(()) };
-        match log.replace(disk, &self.held) {
+        let Ok((mut log, _)) = RecordLog::open::<Stored>(disk, FILE.to_owned()) else { return Ok(()) };
+        match log.replace(disk, std::slice::from_ref(&self.stored)) {
             Ok(()) | Err(ReplaceError::Harmless(_)) => Ok(()),
             Err(ReplaceError::Fatal(error)) => Err(error),
         }
     }
 }
 
-/// Offers a write-off to each neighbour but the one that it came from.
-fn announce<D>(cx: &mut Context<D>, seal: Seal, source: Option<Peer>) {
-    for peer in Vec::from_iter(cx.neighbours.keys().copied().filter(|it| Some(*it) != source && !it.is_circuit())) {
-        cx.send(peer, Message::WriteOff(WriteOffMessage::Have(seal)));
-    }
-}
-
 impl<D: Disk> Device<D> {
-    /// The write-offs that it holds, each with its signer's signature, for an export.
-    pub fn signed_write_offs(&self) -> Vec<(WriteOff, Signature)> {
-        self.write_offs.held.iter().map(|(seal, write_off)| (write_off.clone(), seal.signature)).collect()
+    /// The write-off that it holds, with the agency's signature.
+    pub fn signed_write_off(&self) -> Option<(WriteOff, Signature)> {
+        self.write_offs.stored.signed.clone()
     }
 }

@@ -380,29 +380,42 @@ fn a_lying_certified_node_cannot_make_a_light_wallet_pay_more_than_its_own_send_
     assert_eq!(settled(&mesh), [0, 9000 - PRICE, 2 * BALANCE + PRICE]);
 }
 
+const AGENCY: usize = 5;
+const KINDS_WITH_AGENCY: [&str; 2] = ["LGlllA", "LGFFFA"];
+
 /// Starts a device again, as if its folder were one that an earlier version had begun.
-fn upgrade(mesh: &mut Mesh, node: usize) {
-    let mut disk = mesh.backup(node);
+fn start_on_old_folder(mesh: &mut Mesh, node: usize, mut disk: MemoryDisk) {
     kestrel_store::mark_upgraded(&mut disk, 7).unwrap();
     assert!(!disk.open(UPGRADE_MARKER).unwrap().bytes().is_empty());
     mesh.start_from(node, disk);
 }
 
+/// Every device is upgraded, and none has a link.
+fn upgrade(mesh: &mut Mesh) {
+    mesh.town.fixture.network = mesh.town.fixture.network.clone().founded_before_debts();
+    for node in LEDGER..=AGENCY {
+        mesh[node].sync().unwrap();
+        start_on_old_folder(mesh, node, mesh.backup(node));
+    }
+}
+
 #[test]
 fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_later_one_is() {
-    for kinds in KINDS {
+    for kinds in KINDS_WITH_AGENCY {
         let mut mesh = Mesh::new(kinds);
         let (_, earlier) = fork(&mut mesh, BALANCE);
         hamlet_comes_to_town(&mut mesh);
-        mesh[LEDGER].sync().unwrap();
-        upgrade(&mut mesh, LEDGER);
-        upgrade(&mut mesh, PAYER);
+        upgrade(&mut mesh);
 
-        mesh.join(GATEWAY, PAYER);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        mesh.within(200, |mesh| mesh[GATEWAY].may_sign());
         let income = mesh.pay(GATEWAY, PAYER, 5000);
         mesh.within(200, |mesh| mesh.is_claimed(PAYER, &income));
         mesh.throughout(20, |mesh| mesh.balance(PAYER) == 5000);
         restore_in_town(&mut mesh, MemoryDisk::default());
+        mesh.wait(30);
+        assert_eq!(settled(&mesh), [5000, BALANCE, BALANCE], "{kinds}, with no write-off");
+        mesh.join(LEDGER, AGENCY);
         mesh.wait(30);
         assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([5000, BALANCE, BALANCE], 0), "{kinds}");
         assert_eq!(owing(&mut mesh, PAYER, &earlier), Owing::default());
@@ -416,27 +429,72 @@ fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_l
     }
 }
 
+/// The stall's claim has reached the agency's node, and not the ledger. That node may first start on an empty folder.
 #[test]
-fn a_ledger_that_is_put_back_on_a_folder_from_before_the_upgrade_gets_its_first_write_off_back() {
-    for kinds in KINDS {
+fn a_loss_that_only_the_agency_has_seen_is_written_off() {
+    for (kinds, starts_empty) in ["LGlFlA", "LGFFFA"].into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
+        let mut mesh = Mesh::new(kinds);
+        let (_, lost) = fork(&mut mesh, BALANCE - PRICE);
+        mesh.join(LEDGER, AGENCY);
+        mesh.wait(20);
+        mesh.cut_off(AGENCY);
+        mesh.join(AGENCY, STALL);
+        mesh.wait(60);
+        assert!(mesh.is_final(AGENCY, &lost) && mesh.verdict(LEDGER, &lost).is_none(), "{kinds}");
+        upgrade(&mut mesh);
+        if starts_empty {
+            let old_folder = mesh.backup(AGENCY);
+            mesh.lose_disk(AGENCY);
+            mesh.join(LEDGER, AGENCY);
+            mesh.within(30, |mesh| mesh[LEDGER].signed_write_off().is_some());
+            mesh.start_from(AGENCY, old_folder);
+        }
+        mesh.chain(&[AGENCY, LEDGER, GATEWAY, PAYER]);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([PRICE, BALANCE, BALANCE], 0), "{kinds}");
+    }
+}
+
+#[test]
+fn a_ledger_that_is_put_back_on_a_folder_from_before_the_upgrade_gets_the_write_off_back() {
+    for kinds in KINDS_WITH_AGENCY {
         let mut mesh = Mesh::new(kinds);
         fork(&mut mesh, BALANCE);
         mesh[LEDGER].sync().unwrap();
-        let mut without_loser = mesh.backup(LEDGER);
+        let without_loser = mesh.backup(LEDGER);
         hamlet_comes_to_town(&mut mesh);
-        mesh[LEDGER].sync().unwrap();
-        upgrade(&mut mesh, LEDGER);
-        mesh.join(GATEWAY, LEDGER);
+        upgrade(&mut mesh);
+        mesh.chain(&[GATEWAY, LEDGER, AGENCY]);
         mesh.wait(30);
-        let first = mesh[GATEWAY].signed_write_offs().pop().unwrap();
-        assert_eq!(first.0.accounts(), 1);
+        let first = mesh[GATEWAY].signed_write_off();
+        assert_eq!(first.as_ref().unwrap().0.sends(), 1);
 
-        kestrel_store::mark_upgraded(&mut without_loser, 7).unwrap();
-        mesh.start_from(LEDGER, without_loser);
-        assert!(!mesh[LEDGER].signed_write_offs().contains(&first));
-        mesh.join(GATEWAY, LEDGER);
+        start_on_old_folder(&mut mesh, LEDGER, without_loser);
+        assert_eq!(mesh[LEDGER].signed_write_off(), None);
+        mesh.chain(&[GATEWAY, LEDGER, AGENCY]);
         mesh.wait(30);
-        assert!(mesh[LEDGER].signed_write_offs().contains(&first), "{kinds}");
-        assert_eq!(arrears(&mesh, PAYER), 0, "{kinds}");
+        assert_eq!((mesh[LEDGER].signed_write_off(), arrears(&mesh, PAYER)), (first, 0), "{kinds}");
     }
+}
+
+#[test]
+fn a_second_write_off_forgives_no_debt_from_after_the_upgrade() {
+    let mut mesh = Mesh::new(KINDS_WITH_AGENCY[0]);
+    upgrade(&mut mesh);
+    mesh.chain(&[AGENCY, LEDGER, GATEWAY, PAYER]);
+    mesh.chain(&[GATEWAY, STALL, SUPPLIER]);
+    mesh.within(200, |mesh| mesh[PAYER].may_sign() && mesh[STALL].may_sign());
+    mesh.cut_off(GATEWAY);
+    fork(&mut mesh, BALANCE);
+    hamlet_comes_to_town(&mut mesh);
+    for node in [LEDGER, AGENCY] {
+        mesh[node].sync().unwrap();
+        let mut disk = mesh.backup(node);
+        disk.remove("write-offs.log");
+        mesh.start_from(node, disk);
+    }
+    mesh.join(LEDGER, AGENCY);
+    mesh.within(30, |mesh| arrears(mesh, PAYER) == 0);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| arrears(mesh, PAYER) == PRICE && mesh[AGENCY].signed_write_off().unwrap().0.sends() == 0);
 }

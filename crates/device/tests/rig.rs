@@ -83,7 +83,7 @@ impl std::ops::IndexMut<usize> for Mesh {
 
 /// Devices and links.
 impl Mesh {
-    /// A device for each letter: `L` is the ledger, `G` a certified node, `F` another full node, and `l` a light wallet.
+    /// A device for each letter: `L` is the ledger, `G` a certified node, `A` the agency's, `F` another full node, and `l` a light wallet.
     /// All have met the ledger and may sign, and none has a link.
     pub fn new(kinds: &str) -> Self {
         let mut mesh = Self {
@@ -122,7 +122,7 @@ impl Mesh {
         let identity = match kind {
             'L' | 'S' => Identity { key: self.town.fixture.ledger.clone(), enrolment: None },
             _ => {
-                let key = self.town.keys[node].clone();
+                let key = self.town.keys[if kind == 'A' { 0 } else { node }].clone();
                 Identity { enrolment: Some(self.town.fixture.vouch(&key)), key }
             }
         };

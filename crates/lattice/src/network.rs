@@ -37,6 +37,7 @@ pub struct Network {
     agency_address: Address,
     name: Hash,
     handover: Option<Arc<Checkpoint>>,
+    predates_debts: bool,
 }
 
 impl PartialEq for Network {
@@ -51,7 +52,24 @@ impl Network {
     /// The network of this agency and this ledger.
     pub fn new(agency: PublicKey, ledger: PublicKey) -> Self {
         let name = Hash(blake3::derive_key("kestrel 2027 network", &[agency.address().0, ledger.address().0].concat()));
-        Self { agency, first_ledger: ledger, agency_address: agency.address(), name, handover: None }
+        Self {
+            agency,
+            first_ledger: ledger,
+            agency_address: agency.address(),
+            name,
+            handover: None,
+            predates_debts: false,
+        }
+    }
+
+    /// The same network, if a version that had no debts founded it. Its `network.json` then lacks `founded_with_debts`.
+    pub fn founded_before_debts(self) -> Self {
+        Self { predates_debts: true, ..self }
+    }
+
+    /// Whether an earlier version may have made some of its rejections good: see [`crate::debts::WriteOff`].
+    pub fn predates_debts(&self) -> bool {
+        self.predates_debts
     }
 
     /// The key that mints, enrols, and certifies registrars.

@@ -31,6 +31,8 @@ struct NetworkFile {
     ledger: PublicKey,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     forged_blocks: Option<u32>,
+    #[serde(default)]
+    founded_with_debts: bool,
 }
 
 /// A key file. Only its secret is ever locked, so a kiosk can enrol it without the passphrase.
@@ -100,7 +102,8 @@ impl KeyFile {
 pub fn read_network(path: &Path) -> Result<Network, BadFile> {
     at(path, || {
         let file: NetworkFile = serde_json::from_slice(&fs::read(path)?)?;
-        Ok(Network::new(file.agency, file.ledger))
+        let network = Network::new(file.agency, file.ledger);
+        Ok(if file.founded_with_debts { network } else { network.founded_before_debts() })
     })
 }
 
@@ -112,7 +115,9 @@ pub fn read_forged_blocks(path: &Path) -> Result<u32, BadFile> {
 
 /// Writes `network.json`. Only a test network has [forged blocks](read_forged_blocks).
 pub fn write_network(path: &Path, network: &Network, forged_blocks: Option<u32>) -> Result<(), BadFile> {
-    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0), forged_blocks };
+    let founded_with_debts = !network.predates_debts();
+    let file =
+        NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0), forged_blocks, founded_with_debts };
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 

@@ -186,7 +186,9 @@ fn is_news(flags: &Flags<impl BlockStore>, account: Acct, finding: &Finding, las
     if finding.flag.is_some() {
         // The standing must go on naming a send that is owed.
         let is_owed = |send: &BlockId| lattice.find(send).is_none_or(|at| flags.debts().owing(at).owed > 0);
-        return finding.unpaid.is_some() && finding.unpaid != last.unpaid && !last.unpaid.as_deref().is_some_and(is_owed);
+        return finding.unpaid.is_some()
+            && finding.unpaid != last.unpaid
+            && !last.unpaid.as_deref().is_some_and(is_owed);
     }
     let mut conflicts = lattice.forks(account).into_iter().map(|(parent, _)| Conflict::After(lattice.id(parent)));
     conflicts.any(|conflict| finding.clears(&conflict) && !last.clears(&conflict))

@@ -358,8 +358,7 @@ fn a_new_ledger_key_voids_what_a_thief_of_the_old_one_signed_and_repeats_the_tru
         let network = mesh.town.fixture.network.clone();
         let lies = [(PAYER, None), (BAKER, Some(Flag::Cheat))].map(|(account, flag)| {
             let head = mesh.town.heads[account];
-            let lie =
-                Finding { serial: u32::MAX, is_forked: true, ..Finding::new(head, u64::MAX, flag) };
+            let lie = Finding { serial: u32::MAX, is_forked: true, ..Finding::new(head, u64::MAX, flag) };
             AccountStanding::sign(&network, &mesh.town.fixture.ledger, lie)
         });
         mesh.meddle(move |_, _, message| vec![message, StandingMessage::of(&network, lies.to_vec()).into()]);

@@ -144,7 +144,7 @@ pub fn run(args: Args) -> Result<()> {
     // It exists by now. No backup or restore may write to it while the ledger runs.
     let _mirror = lock_mirror()?;
     // Only the database knows whether it belongs to the network's first ledger key or a later one.
-    config.network = database.network().clone();
+    config.network = config.network.with_handover(database.network().handover());
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
     // The file of the network's keys names only the first ledger key, so gateways know a later one by its voucher alone.
     ensure!(

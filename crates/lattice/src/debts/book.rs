@@ -18,10 +18,8 @@ const NEAREST_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Book {
-    /// Its lost sends, by sequence number and hash.
+    /// Its lost sends that are not written off, by sequence number and hash.
     pub lost: Vec<LostSend>,
-    /// Those that are written off, and so are not in that list.
-    pub written_off: BTreeSet<Ref>,
     /// Where each is in that list.
     lost_index: BTreeMap<Ref, usize>,
     /// What is owed for them, at each price that an ordinary one has.
@@ -103,14 +101,14 @@ impl<S: BlockStore> Debts<'_, S> {
     fn read_book(&self, account: Acct) -> Book {
         let lattice = self.lattice;
         let is_over_bound = lattice.losers_of(account) > self.most_losers;
-        let (losers, written_off) = if is_over_bound { Default::default() } else { self.lost_sends(account) };
+        let losers = if is_over_bound { Vec::new() } else { self.lost_sends(account) };
         let forks = losers.iter().filter_map(|(_, after)| if let After::Fork(seq) = after { Some(*seq) } else { None });
         let first_to_read = if is_over_bound { Some(0) } else { forks.chain(lattice.first_short_send(account)).min() };
-        let Some(first_to_read) = first_to_read else { return Book { written_off, ..Book::default() } };
+        let Some(first_to_read) = first_to_read else { return Book::default() };
 
         let first_unsettled = lattice.unsettled_receives(account).next().map(|at| lattice.fields(at).seq);
         let payable_below = first_unsettled.unwrap_or(lattice.anchored(account));
-        let mut book = Book { written_off, is_over_bound, payable_below, ..Book::default() };
+        let mut book = Book { is_over_bound, payable_below, ..Book::default() };
         let mut sends = Vec::from_iter(self.winners_from(account, first_to_read).filter_map(|at| self.send(at)));
         sends.extend(self.repayments_by_heirs(account));
         self.add_repayments(&mut book, account, &sends);
@@ -119,31 +117,23 @@ impl<S: BlockStore> Debts<'_, S> {
         book
     }
 
-    /// An account's lost sends by sequence number and hash, each with what comes before it on its branch. Then
-    /// those that are written off.
-    fn lost_sends(&self, account: Acct) -> (Vec<(Send, After)>, BTreeSet<Ref>) {
+    /// See [`Book::lost`]. Each has what comes before it on its branch.
+    fn lost_sends(&self, account: Acct) -> Vec<(Send, After)> {
         let lattice = self.lattice;
-        let (mut sends, mut written_off, mut ends) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+        let (mut sends, mut ends) = (Vec::new(), BTreeMap::new());
         for at in lattice.others(account).filter(|at| lattice.status(*at).verdict == Verdict::Lost && self.sees(*at)) {
             let fields = lattice.fields(at);
-            // `old_fork` is where the branch forks, for as long as the write-off covers each of its sends.
-            let (mut after, mut old_fork) = match fields.prev.or_else(|| lattice.prev(at, &lattice.record(at))) {
-                Some(prev) => ends.get(&prev).copied().unwrap_or((After::Fork(fields.seq), Some(fields.seq))),
-                None => (After::Fork(0), Some(0)),
+            let mut after = match fields.prev.or_else(|| lattice.prev(at, &lattice.record(at))) {
+                Some(prev) => ends.get(&prev).copied().unwrap_or(After::Fork(fields.seq)),
+                None => After::Fork(0),
             };
-            if let Some(send) = self.send(at) {
-                old_fork =
-                    old_fork.filter(|seq| lattice.write_off().covers(&lattice.address(account), *seq, send.minute));
-                if old_fork.is_some() && !lattice.write_off().spares(&lattice.id(at)) {
-                    written_off.insert(at);
-                } else {
-                    sends.push((send, after));
-                    after = After::Loser(sends.len() - 1);
-                }
+            if let Some(send) = self.send(at).filter(|send| !self.is_written_off(send)) {
+                sends.push((send, after));
+                after = After::Loser(sends.len() - 1);
             }
-            ends.insert(at, (after, old_fork));
+            ends.insert(at, after);
         }
-        (sends, written_off)
+        sends
     }
 
     /// `sends` are the account's winners, and then its heirs' repayments.

@@ -46,6 +46,12 @@ impl<S: BlockStore> Debts<'_, S> {
         found
     }
 
+    /// Changes when a closed account whose last heir this is gets another loser, or the agency pays for one.
+    pub fn inheritance_revision(&self, heir: Acct) -> u32 {
+        let changes = |closed| self.lattice.losers_of(closed) + self.lattice.agency_payments_for(closed).count() as u32;
+        self.predecessors(heir).into_iter().map(changes).fold(0, u32::wrapping_add)
+    }
+
     /// The winners that name a send of a closed account: its heirs', and the agency's, which may approve one whoever the heir is.
     pub(super) fn repayments_by_heirs(&self, account: Acct) -> Vec<Send> {
         let (lattice, mut winners) = (self.lattice, BTreeSet::new());

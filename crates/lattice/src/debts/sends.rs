@@ -16,7 +16,6 @@ pub(super) struct Send {
     pub seq: u32,
     pub to: Acct,
     pub amount: Amount,
-    pub minute: u32,
     pub purpose: Option<Purpose>,
 }
 
@@ -85,19 +84,11 @@ impl<S: BlockStore> Debts<'_, S> {
     pub(super) fn send(&self, at: Ref) -> Option<Send> {
         self.reads.set(self.reads.get() + 1);
         let fields = self.lattice.fields(at);
-        let LocalBody::Send { to, amount, minute } = fields.body else { return None };
+        let LocalBody::Send { to, amount, .. } = fields.body else { return None };
         if !self.sees(at) {
             return None;
         }
-        Some(Send {
-            at,
-            account: fields.account,
-            seq: fields.seq,
-            to,
-            amount,
-            minute,
-            purpose: self.lattice.purpose(at),
-        })
+        Some(Send { at, account: fields.account, seq: fields.seq, to, amount, purpose: self.lattice.purpose(at) })
     }
 
     pub(super) fn sees(&self, at: Ref) -> bool {
@@ -128,10 +119,8 @@ impl<S: BlockStore> Debts<'_, S> {
     }
 
     pub(super) fn is_written_off(&self, send: &Send) -> bool {
-        if self.has_lost(send) {
-            return self.book(send.account).written_off.contains(&send.at);
-        }
-        self.lattice.write_off().covers(&self.lattice.address(send.account), send.seq, send.minute)
+        let write_off = self.lattice.write_off();
+        write_off.sends() > 0 && write_off.covers(&self.lattice.id(send.at))
     }
 
     pub(super) fn forfeited(&self, send: &Send) -> u64 {

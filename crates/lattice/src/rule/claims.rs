@@ -183,6 +183,13 @@ impl<S: BlockStore> Lattice<S> {
         chain.find(|at| self.block(*at).source_id() == Some(id))
     }
 
+    /// The ids that an account has claimed without their being held, each with that account. The id is dead, or else the
+    /// claim is anchored.
+    pub(crate) fn settled_claims_of_unheld(&self) -> impl Iterator<Item = (BlockId, Acct)> {
+        let anchored = self.claims.of_missing.iter().filter(|(_, claim)| self.is_anchored(**claim));
+        self.claims.of_dead.iter().chain(anchored.map(|(named, _)| named)).copied()
+    }
+
     /// What a block names, if it is a receive.
     pub(super) fn source_of(&self, at: Ref, fields: &Fields) -> Option<Source> {
         let LocalBody::Receive { source, offered } = fields.body else { return None };

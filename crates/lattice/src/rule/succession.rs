@@ -66,9 +66,9 @@ impl<S: BlockStore> Lattice<S> {
         &self.write_off
     }
 
-    /// Adds to those. The store does not keep them, so its owner says this again after each start.
-    pub fn extend_write_off(&mut self, write_off: &WriteOff) {
-        self.write_off.extend(write_off);
+    /// Replaces those. The store does not keep them, so its owner says this again after each start.
+    pub fn set_write_off(&mut self, write_off: WriteOff) {
+        self.write_off = write_off;
         self.statuses.revisions += 1;
     }
 

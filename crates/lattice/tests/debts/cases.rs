@@ -61,7 +61,7 @@ fn a_write_off_covers_earlier_rejections_and_no_later_fork_at_an_earlier_place()
     town.fork(CHEAT, &loser, true);
     let settled = town.pay(STALL, CHEAT, 2);
     town.anchor();
-    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
     assert_eq!([loser, short].map(|send| owing(&town, &send)), [Owing::default(); 2]);
     let arrears = |town: &Town| [CHEAT, VICTIM, STALL].map(|it| Debts::new(&town.lattice).arrears(town.account(it)));
     assert_eq!(arrears(&town), [0; 3]);
@@ -79,13 +79,33 @@ fn a_write_off_spares_an_unclaimed_loser_and_covers_a_claimed_one_after_it() {
     let claimed = town.pay(CHEAT, STALL, 5);
     town.fork(CHEAT, &unclaimed, true);
     town.anchor();
-    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
     town.sign(VICTIM, Body::Receive { source: unclaimed });
     town.anchor();
     assert_eq!([unclaimed, claimed].map(|send| owing(&town, &send).due), [30, 0]);
 
-    town.lattice.extend_write_off(&WriteOff::of(&town.lattice));
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
     assert_eq!(owing(&town, &unclaimed).due, 0, "a signer that saw the claim may have made it good");
+}
+
+#[test]
+fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
+    let mut town = Town::new(&[40, 0, 0]);
+    let payment = Body::send(town.heads[VICTIM].account, 30.try_into().unwrap(), 0);
+    let fork = town.heads[CHEAT];
+    let loser = town.fixture.network.id(&kestrel_lattice::Block::after(&fork, payment.clone()));
+    town.send(CHEAT, STALL, 1);
+    town.anchor();
+    town.sign(VICTIM, Body::Receive { source: loser });
+    town.lattice.update();
+    assert_eq!([WriteOff::of, WriteOff::of_anchored].map(|list| list(&town.lattice).covers(&loser)), [true, false]);
+    town.anchor();
+    town.lattice.set_write_off(WriteOff::of_anchored(&town.lattice));
+
+    town.heads[CHEAT] = fork;
+    assert_eq!(town.sign(CHEAT, payment), loser);
+    town.anchor();
+    assert_eq!(Debts::new(&town.lattice).arrears(town.account(CHEAT)), 0);
 }
 
 #[test]

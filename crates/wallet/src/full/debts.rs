@@ -23,15 +23,14 @@ pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>,
 pub(super) fn revision(lattice: &Lattice<impl BlockStore>, owner: Acct) -> u64 {
     let mut state = DefaultHasher::new();
     let losers = lattice.losers_of(owner).min(MOST_LOSERS + 1);
-    (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_off().accounts()).hash(&mut state);
+    (lattice.winners(owner).last(), losers, lattice.verdict_resets(), lattice.write_off().sends()).hash(&mut state);
     let is_agency = lattice.address(owner) == lattice.network().agency_address();
     let is_heir = !is_agency && lattice.closed_to(owner).next().is_some();
     if is_heir || lattice.shortfall_before(owner, u32::MAX) > 0 {
         (lattice.last_checkpoint().0, lattice.losers()).hash(&mut state);
     }
-    // The agency may approve a debt that she has inherited, and her page must not offer that until the next checkpoint.
-    if is_heir && let Some(agency) = lattice.account(&lattice.network().agency_address()) {
-        lattice.height(agency).hash(&mut state);
+    if is_heir {
+        Debts::new(lattice).inheritance_revision(owner).hash(&mut state);
     }
     if !lattice.unanchored(owner).is_empty() {
         lattice.revisions().hash(&mut state);

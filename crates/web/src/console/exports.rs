@@ -73,7 +73,7 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
         }
         may_export(device).map(|()| {
-            (Evidence::start(device.lattice()).with_write_offs(device.signed_write_offs()), device.pause_compaction())
+            (Evidence::start(device.lattice()).with_write_off(device.signed_write_off()), device.pause_compaction())
         })
     });
     let (evidence, pause) = start.await??;

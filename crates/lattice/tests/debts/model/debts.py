@@ -255,7 +255,9 @@ class View:
             yield account
 
     def heirs_blocks(self, account):
-        return [block for heir in self.heirs(account) for block in self.chain[heir]]
+        """The winners of the heirs, and of the agency, which may approve a closed account's debt whoever the heir is."""
+        payers = dict.fromkeys([*self.heirs(account), AGENCY]) if account in self.heir else ()
+        return [block for payer in payers for block in self.chain[payer]]
 
     def inherited(self, account):
         """The due short debts of the accounts that she is heir to, up to the money that came with them."""

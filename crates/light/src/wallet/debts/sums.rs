@@ -1,6 +1,6 @@
 //! What a light wallet concludes about debts, as of one moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_lattice::debts::lost::{self, After, Loser, Promise, Role};
 use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Liability, LiabilityKind, Owing, is_forfeit_payout};
@@ -22,8 +22,6 @@ pub struct DebtSums<'a> {
     delivered: BTreeMap<BlockId, u64>,
     /// The owner's lost ordinary sends.
     lost: BTreeMap<BlockId, Liability>,
-    /// Her other lost sends that are no debts, since they are from before the network had any.
-    written_off: BTreeSet<BlockId>,
 }
 
 /// A send in the owner's history.
@@ -31,15 +29,14 @@ struct Listed {
     id: BlockId,
     price: Price,
     cents: u64,
-    minute: u32,
     judgement: Judgement,
     repays: Option<BlockId>,
 }
 
 impl<'a> DebtSums<'a> {
     pub(in crate::wallet) fn new(known: &'a KnownDebts, payments: &'a Payments) -> Self {
-        let (signed, delivered, lost, written_off) = Default::default();
-        let mut sums = Self { known, payments, signed, delivered, lost, written_off };
+        let (signed, delivered, lost) = Default::default();
+        let mut sums = Self { known, payments, signed, delivered, lost };
         for id in known.repayments.keys() {
             sums.add_repayment(id);
         }
@@ -91,7 +88,7 @@ impl<'a> DebtSums<'a> {
     }
 
     fn owing_for(&self, send: &Listed) -> Owing {
-        if self.written_off.contains(&send.id) {
+        if self.known.write_off.covers(&send.id) {
             return Owing::default();
         }
         let missing = send.cents - send.judgement.moved;
@@ -116,7 +113,6 @@ impl<'a> DebtSums<'a> {
             id: *id,
             price,
             cents: terms.amount.cents(),
-            minute: terms.minute,
             judgement: entry.judgement,
             repays: repays.map(|it| it.send),
         })
@@ -152,7 +148,8 @@ impl<'a> DebtSums<'a> {
         let Some(send) = self.listed(&stated.send) else { return 0 };
         let Judgement { verdict, moved, is_final } = send.judgement;
         let is_hers = send.id.account == self.known.owner && send.price == (stated.to, stated.face);
-        if is_hers && is_final && verdict == Verdict::Unfunded { send.cents - moved } else { 0 }
+        let is_debt = is_hers && !self.known.write_off.covers(&send.id);
+        if is_debt && is_final && verdict == Verdict::Unfunded { send.cents - moved } else { 0 }
     }
 
     fn unrepaid_shortfalls(&self) -> u64 {
@@ -162,24 +159,21 @@ impl<'a> DebtSums<'a> {
         self.winners_from(0).map(unrepaid).fold(0, u64::saturating_add)
     }
 
-    /// The owner's lost sends in order, each with what comes before it on its branch. It sets aside those that are written off.
-    fn lost_sends(&mut self) -> Vec<(Listed, After)> {
+    /// The owner's lost sends in order, each with what comes before it on its branch. Those that are written off are left out.
+    fn lost_sends(&self) -> Vec<(Listed, After)> {
         let (mut sends, mut ends) = (Vec::new(), BTreeMap::new());
         for (id, earlier) in &self.known.losers {
             let Some(send) = self.listed(id).filter(Listed::has_lost) else { continue };
-            // `old_fork` is where the branch forks, for as long as the write-off covers each of its sends.
-            let (after, old_fork): (After, Option<u32>) = match ends.get(earlier) {
+            let after = match ends.get(earlier) {
                 Some(end) => *end,
                 // Where that branch forks is not known, so any winner may be a retry.
-                None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => (After::Fork(0), Some(0)),
-                None => (After::Fork(earlier.seq + 1), Some(earlier.seq + 1)),
+                None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => After::Fork(0),
+                None => After::Fork(earlier.seq + 1),
             };
-            let old_fork = old_fork.filter(|seq| self.known.write_off.covers(&id.account, *seq, send.minute));
-            if old_fork.is_some() && !self.known.write_off.spares(id) {
-                ends.insert(*id, (after, old_fork));
-                self.written_off.insert(*id);
+            if self.known.write_off.covers(id) {
+                ends.insert(*id, after);
             } else {
-                ends.insert(*id, (After::Loser(sends.len()), old_fork));
+                ends.insert(*id, After::Loser(sends.len()));
                 sends.push((send, after));
             }
         }
