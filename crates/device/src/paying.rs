@@ -397,7 +397,8 @@ impl<D: Disk> Device<D> {
             return;
         }
         let may_have_more = (0..CLAIMS_A_FLUSH).all(|_| self.claim_next());
-        if may_have_more || self.repay_due() {
+        let is_deferred = self.owner().is_some_and(Owner::defers_repaying);
+        if may_have_more || !is_deferred && self.repay_due() {
             self.cx.clock.wake_after(Timer::FollowUp);
         }
         if let Some(wallet) = self.role.wallet_mut() {

@@ -53,6 +53,11 @@ impl Claims {
         self.due.contains(send)
     }
 
+    /// Whether there are sends that she has yet to trace or to claim.
+    pub fn has_backlog(&self) -> bool {
+        !self.due.is_empty() || !self.untraced.is_empty()
+    }
+
     /// Whether she has traced this send, and found it too risky to claim.
     pub fn is_withheld(&self, send: &BlockId) -> bool {
         self.withheld.contains(send)

@@ -15,11 +15,16 @@ use crate::{Liabilities, LogEntry, Refusal, View};
 /// after one head, and do not fork again over it.
 const REPAYMENT_MINUTE: u32 = 0;
 
+/// A review reads all her debts. So while a heap of payments is being claimed, one with over so many debts waits for as many claims.
+const CLAIMS_A_REVIEW: u32 = 64;
+
 #[derive(Default)]
 pub(super) struct OwnDebts {
     liabilities: Liabilities,
     /// The [`View::debts_revision`] at which those were worked out.
     as_of: Option<u64>,
+    /// Her last block then.
+    reviewed_seq: u32,
     /// See [`LogEntry::Declined`].
     pub declined: BTreeSet<BlockId>,
 }
@@ -30,7 +35,15 @@ impl Owner {
         let revision = Some(view.debts_revision());
         if self.debts.as_of != revision {
             (self.debts.liabilities, self.debts.as_of) = (view.liabilities(), revision);
+            self.debts.reviewed_seq = self.last_logged.map_or(0, |last| last.seq);
         }
+    }
+
+    /// Whether to put off repaying unasked, because she has many debts and has only begun another batch of claims.
+    pub fn defers_repaying(&self) -> bool {
+        let since_review = self.last_logged.map_or(0, |last| last.seq.saturating_sub(self.debts.reviewed_seq));
+        let has_many_debts = self.debts.liabilities.list.len() > CLAIMS_A_REVIEW as usize;
+        has_many_debts && self.claims.has_backlog() && since_review < CLAIMS_A_REVIEW
     }
 
     /// What she owes or is to be asked about, as of the last review, in the order in which it is paid.
