@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
+use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{
     Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Inadmissible, Lattice, LocalBody,
     MemoryStore, Network, Posting, Proof, Ref, Verdict,
@@ -13,7 +14,7 @@ use kestrel_lattice::{
 use rayon::prelude::*;
 
 use crate::evidence::{self, Piece};
-use crate::shortfalls::Shortfalls;
+use crate::shortfalls::{Shortfalls, check_earlier_forfeits};
 use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
@@ -84,7 +85,7 @@ pub enum Finding {
     #[error("the ledger had no right to add block {0}: {1}")]
     Closing(BlockId, &'static str),
     /// A write-off would hide debts.
-    #[error("neither the agency nor the ledger signed the evidence's write-off")]
+    #[error("the agency did not sign the evidence's write-off")]
     WriteOff,
     /// An export has one decision at most for each loss.
     #[error("decision {0} is about the same loss as an earlier one")]
@@ -95,6 +96,9 @@ pub enum Finding {
     /// So does this line of an earlier version's `losses.csv`.
     #[error("the losses, line {0}: the blocks show no such loss")]
     UnfoundedLoss(usize),
+    /// Or this line of its `forfeits.csv`, or the file ends there and leaves a forfeit out.
+    #[error("the forfeits, line {0}: the blocks show another forfeit")]
+    UnfoundedForfeit(usize),
 }
 
 /// Evidence that has been proved, and all that follows from it.
@@ -207,8 +211,25 @@ impl Audit {
         let lattice = &self.lattice;
         let is_new = |at| lattice.purpose(at).is_some() || lattice.is_past_close(at);
         losses.lines().next() == Some(EARLIER_LOSSES_HEADER)
+            && lattice.network().predates_debts()
+            && *lattice.write_off() == WriteOff::default()
             && !lattice.refs(0..lattice.len()).any(is_new)
             && self.unfounded_earlier_loss(losses).is_none()
+    }
+
+    /// The payees of rejected sends for whom such a file lists nothing, though they passed nothing on, with what each lacks.
+    /// The earlier version left out a send that its own branch never covered, so that need not be a fraud.
+    pub fn unlisted_earlier_losses(&self, losses: &str) -> BTreeMap<Address, u64> {
+        let mut unlisted = Shortfalls::of(&self.lattice).of_last_holders();
+        for payee in losses.lines().filter_map(|row| row.split(',').next()?.parse().ok()) {
+            unlisted.remove(&payee);
+        }
+        unlisted
+    }
+
+    /// Requires an earlier version's file of forfeits to have those that the blocks give, with bearers who lack that much.
+    pub fn check_earlier_forfeits(&self, file: &str) -> Result<(), Finding> {
+        check_earlier_forfeits(&self.lattice, file).map_err(Finding::UnfoundedForfeit)
     }
 
     /// The first line that claims too much, if this is an earlier version's file of losses.

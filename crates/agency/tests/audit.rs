@@ -16,6 +16,36 @@ fn evidence(town: &Town) -> Vec<u8> {
     std::iter::from_fn(|| evidence.step(&town.lattice, 500)).flatten().collect()
 }
 
+fn audit_of_old_network(town: &Town) -> Audit {
+    Audit::of(&town.fixture.network.clone().founded_before_debts(), &evidence(town)[..]).unwrap()
+}
+
+#[test]
+fn an_earlier_versions_forfeits_pass_only_as_the_blocks_show_them() {
+    let mut town = town();
+    let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+    town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
+    let forced = town.pay(4, 5, 40);
+    town.anchor();
+    town.sign(3, late.body);
+    town.anchor();
+    let audit = audit_of_old_network(&town);
+    let [bystander, payee] = [3, 5].map(|account| town.heads[account].account.to_string());
+    let row = format!("{forced},{payee},40,{payee},40\n");
+    let file = format!("send,payee,forfeited,bearer,lost\n{row}");
+    assert_eq!(audit.check_earlier_forfeits(&file), Ok(()));
+    for (doctored, line) in [
+        (file.replacen(",40,", ",41,", 1), 2),
+        (file.replace(",40\n", ",41\n"), 2),
+        (file.replacen(&payee, &bystander, 1), 2),
+        (file.replace(&format!("40,{payee}"), &format!("40,{bystander}")), 2),
+        (format!("{file}{row}"), 3),
+        (file.replace(&row, ""), 2),
+    ] {
+        assert_eq!(audit.check_earlier_forfeits(&doctored), Err(Finding::UnfoundedForfeit(line)), "{doctored}");
+    }
+}
+
 #[test]
 fn an_audit_accepts_only_the_agencys_own_decisions() {
     let mut town = town();
@@ -254,11 +284,13 @@ fn an_audit_takes_no_proof_from_the_thief_of_a_replaced_ledger_key() {
 #[test]
 fn a_new_export_cannot_pass_for_an_earlier_versions() {
     let mut town = town();
-    let is_earlier = |town: &Town| {
-        let audit = Audit::of(&town.fixture.network, &evidence(town)[..]).unwrap();
-        audit.is_from_before_debts("address,cents,double_spender,cap,lost\n")
-    };
+    let header = "address,cents,double_spender,cap,lost\n";
+    let is_earlier = |town: &Town| audit_of_old_network(town).is_from_before_debts(header);
     assert!(is_earlier(&town));
+    assert!(!Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap().is_from_before_debts(header));
+    let mut upgraded = audit_of_old_network(&town);
+    upgraded.lattice.set_write_off(WriteOff::of(&town.lattice));
+    assert!(!upgraded.is_from_before_debts(header));
     town.close(CHEAT, 0);
     assert!(!is_earlier(&town));
 }
@@ -268,11 +300,13 @@ fn an_earlier_versions_losses_pass_only_within_what_the_blocks_show() {
     let mut town = town();
     town.pay(CHEAT, 4, 100);
     town.anchor();
-    let audit = Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap();
+    let audit = audit_of_old_network(&town);
     let [cheat, bystander, victim] = [CHEAT, 3, 4].map(|account| town.heads[account].account.to_string());
     let row = format!("{victim},100,{cheat},100,100\n");
     let file = format!("address,cents,double_spender,cap,lost\n{row}");
     assert!(audit.is_from_before_debts(&file));
+    let unlisted = |file: &str| audit.unlisted_earlier_losses(file).get(&town.heads[4].account).copied();
+    assert_eq!([unlisted(&file), unlisted(&file.replace(&row, ""))], [None, Some(100)]);
     for (doctored, line) in [
         (file.replacen(",100,", ",101,", 1), 2),
         (file.replace(",100", ",101"), 2),
