@@ -79,7 +79,7 @@ impl World {
         self.flush(host)
     }
 
-    fn submit(&mut self, host: usize, order: Order) -> Checked {
+    pub fn submit(&mut self, host: usize, order: Order) -> Checked {
         let order = Order { minute: self.hosts[host].minute(self.now), ..order };
         let answer = self.hosts[host].process().device.pay(&order);
         trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);

@@ -180,6 +180,7 @@ kinds! {
     ForkOfLostBlock: "allowed: forks of a block that no other honest disk held",
     ForkFromCrashedFlush: "allowed: forks by a block that a crash kept from leaving, and that a disk brought back",
     Repaid: "repayments of a lost send",
+    RetriedOrderLost: "lost sends that a retry had paid",
     ToppedUp: "repayments of a short send",
     Closed: "accounts closed",
     BeatenByClose: "closes that beat a block of the account's key",
@@ -209,7 +210,6 @@ kinds! {
 /// These take a few thousand seeds. All but the first two count the use of an exception in the checks, and not a fault or an attack.
 const RARE: [Event; 20] = [
     Event::RepaidByHeir,
-    Event::ToppedUp,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,
     Event::ForcedOnRivalsTime,

@@ -120,7 +120,10 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
              Who bore each loss last was not checked, and they cannot be paid."
         ))?;
         for (payee, cents) in audit.unlisted_earlier_losses(&losses) {
-            print(&format!("Warning: rejected payments to {payee} lack {}, and {LOSSES} has no row for it.", money(cents)))?;
+            print(&format!(
+                "Warning: rejected payments to {payee} lack {}, and {LOSSES} has no row for it.",
+                money(cents)
+            ))?;
         }
     }
     if uncounted > 0 {

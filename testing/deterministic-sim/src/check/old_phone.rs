@@ -1,43 +1,135 @@
 //! After a run has settled, an honest owner's old phone turns up with blocks that it signed meanwhile.
 //!
-//! The waits before signing make honest forks rare in the fault phase, so without this hardly any owner would need clearing.
+//! The waits before signing make honest forks rare in the fault phase, so without this hardly any owner would need clearing,
+//! or would top up a short send.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, BlockId, Body, Proof, Run};
+use kestrel_lattice::{Block, BlockId, Body, Hash, Proof, Run, Verdict};
 use kestrel_proof::Evidence;
-use kestrel_wallet::Keep;
+use kestrel_wallet::{Keep, Order};
 
+use super::debts::repaid_by;
 use crate::world::World;
+use crate::{Checked, Event};
+
+/// What an old phone has signed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Branch {
+    /// Small purchases and claims.
+    Any,
+    /// An order that its owner has since retried on her new phone.
+    Retried,
+}
+
+/// A send that lacks some cents, with no excuse. Its payer must top it up once she has money.
+#[derive(Clone, Copy)]
+pub(super) struct Overspending {
+    payer: usize,
+    send: BlockId,
+    lacks: u64,
+}
 
 impl World {
     /// The old phone leaves her chain at some block, and shows its branch to a full node. Says whether it had any to show.
-    pub(super) fn bring_old_phone(&mut self) -> bool {
+    pub(super) fn bring_old_phone(&mut self, branch: Branch) -> bool {
         let host = self.random.below(self.plan.wallets);
-        let (owner, key) = (self.hosts[host].address, self.hosts[host].identity.key.clone());
+        let owner = self.hosts[host].address;
         let anchored = Vec::from_iter(self.oracle.anchors.keys().copied().filter(|id| id.account == owner));
+        if branch == Branch::Retried {
+            return self.bring_retried_order(host, anchored);
+        }
         let Some(&backup) = self.random.pick(&anchored[..anchored.len().saturating_sub(1)]) else { return false };
 
         let (mut head, mut bodies) = (backup, Vec::new());
         for _ in 0..self.random.skewed(1..=8) {
             let Some(body) = self.next_on_old_phone(&head) else { break };
-            head = self.oracle.register(&self.fixture.network, &Block::after(&head, body.clone()));
+            head = self.sign_on_old_phone(host, &head, body.clone());
             if let Body::Send { .. } = body {
                 self.oracle.requests.entry(head).or_default().insert(head.hash);
             }
-            self.oracle.unknowable_forks.insert(head);
-            self.hosts[host].forgotten.insert(head.hash);
             bodies.push(body);
         }
         if bodies.is_empty() {
             return false;
         }
+        self.show_branch(host, &backup, bodies, head);
+        true
+    }
+
+    fn bring_retried_order(&mut self, host: usize, mut anchored: Vec<BlockId>) -> bool {
+        anchored.retain(|id| self.oracle.is_ordered(id));
+        let Some(&retry) = self.random.pick(&anchored) else { return false };
+        let block = &self.oracle.blocks[&retry];
+        let (&Body::Send { to, amount, minute, .. }, Some(backup)) = (&block.body, block.prev_id()) else {
+            return false;
+        };
+        let body = Body::send(to, amount, minute ^ 1);
+        let original = self.sign_on_old_phone(host, &backup, body.clone());
+        let keys = self.oracle.requests[&retry].clone();
+        self.oracle.requests.insert(original, keys);
+        self.coverage.note(Event::RetriedOrderLost);
+        self.show_branch(host, &backup, vec![body], original);
+        true
+    }
+
+    /// The old phone spends a little more than its owner has. None if she might have an excuse for that.
+    pub(super) fn overspend_on_old_phone(&mut self) -> Option<Overspending> {
+        let (payer, payee) = (self.random.below(self.plan.wallets), self.random.below(self.plan.wallets));
+        let (owner, lacks) = (self.hosts[payer].address, self.random.within(1..=5));
+        let blocks = Vec::from_iter(self.observed_at_ledger().by_id().filter(|held| held.id.account == owner));
+        let head = blocks.last()?.id;
+        let is_heir = self.oracle.closed_to(owner).next().is_some();
+        if payer == payee || is_heir || blocks.iter().any(|held| held.outcome.verdict != Verdict::Applied) {
+            return None;
+        }
+        let balance: i64 = blocks.iter().map(|held| held.change()).sum();
+        let body = send(self.hosts[payee].address, balance as u64 + lacks);
+        let send = self.sign_on_old_phone(payer, &head, body.clone());
+        self.oracle.requests.entry(send).or_default().insert(send.hash);
+        self.show_branch(payer, &head, vec![body], send);
+        Some(Overspending { payer, send, lacks })
+    }
+
+    /// The payee of the short send, who has got all that its payer had, gives her enough to top it up three times.
+    pub(super) fn pay_overspender(&mut self, Overspending { payer, send, lacks }: Overspending) {
+        let Body::Send { to, .. } = self.oracle.blocks[&send].body else { unreachable!("it is a send") };
+        let payee = self.hosts.iter().position(|host| host.address == to).expect("a wallet was paid");
+        let amount = (3 * lacks).try_into().expect("it is small and positive");
+        let order = Order { request: Hash(self.random.bytes()), to: self.hosts[payer].address, amount, minute: 0 };
+        self.hosts[payee].orders.push(order);
+        self.on(payee, Duration::ZERO, move |world| {
+            world.submit(payee, order)?;
+            world.flush(payee)
+        });
+    }
+
+    /// Fails while the payer of the short send has money, and has not topped it up.
+    pub(super) fn is_topped_up(&self, Overspending { payer, send, lacks }: Overspending) -> Checked {
+        let blocks = Vec::from_iter(self.observed_at_ledger().by_id().filter(|held| held.id.account == send.account));
+        let top_ups = blocks.iter().filter(|held| repaid_by(&held.block) == Some(send));
+        let repaid: u64 = top_ups.map(|held| held.outcome.moved).sum();
+        let balance: i64 = blocks.iter().map(|held| held.change()).sum();
+        let name = &self.hosts[payer].name;
+        ensure!(repaid == lacks || balance == 0, "{name} has {balance} cents, and has not topped up {send:?}");
+        Ok(())
+    }
+
+    fn sign_on_old_phone(&mut self, host: usize, head: &BlockId, body: Body) -> BlockId {
+        let id = self.oracle.register(&self.fixture.network, &Block::after(head, body));
+        self.oracle.unknowable_forks.insert(id);
+        self.hosts[host].forgotten.insert(id.hash);
+        id
+    }
+
+    fn show_branch(&mut self, host: usize, backup: &BlockId, bodies: Vec<Body>, head: BlockId) {
         trace!(self, "{}'S OLD PHONE TURNS UP with {head:?}: {bodies:?}", self.hosts[host].name);
         self.oracle.stored.insert(head.hash);
+        let key = self.hosts[host].identity.key.clone();
         let proof = Some(Proof::Signed(key.sign_block(&head)));
-        let run = Run { account: owner, seq: backup.seq + 1, prev: backup.hash, bodies, proof };
+        let run = Run { account: head.account, seq: backup.seq + 1, prev: backup.hash, bodies, proof };
         let keep = kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::of_run(run) });
         let witnesses = Vec::from_iter(self.plan.full_nodes().filter(|other| *other != host));
         let witness = *self.random.pick(&witnesses).expect("the ledger is a full node");
@@ -45,7 +137,6 @@ impl World {
             world.drop_in(witness, key.public(), &[keep.into()]);
             Ok(())
         });
-        true
     }
 
     /// A new block that a wallet could sign after this one: a small purchase, or the claim of a payment that its branch

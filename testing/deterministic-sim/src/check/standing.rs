@@ -27,14 +27,20 @@ impl Oracle {
 
     /// Whether some branch of an account has ordered more at one price than all its winners pay at that price.
     fn has_unpaid_purchase(&self, observed: &Observed, account: Address) -> bool {
+        self.is_any_purchase_unpaid(observed.of_account(account).map(|held| (held.id, held.outcome.verdict)))
+    }
+
+    /// The same, given one account's blocks.
+    fn is_any_purchase_unpaid(&self, blocks: impl Iterator<Item = (BlockId, Verdict)>) -> bool {
         let (mut paid, mut losers) = (BTreeMap::<Price, u128>::new(), Vec::new());
-        for held in observed.of_account(account) {
-            let Body::Send { to, amount, .. } = held.block.body else { continue };
-            if held.outcome.verdict == Verdict::Lost {
-                losers.push(held.id);
+        for (id, verdict) in blocks {
+            let body = &self.blocks[&id].body;
+            let Body::Send { to, amount, .. } = *body else { continue };
+            if verdict == Verdict::Lost {
+                losers.push(id);
                 continue;
             }
-            let face = if let Some(Purpose::Repays { face, .. }) = held.block.body.purpose() { face } else { amount };
+            let face = if let Some(Purpose::Repays { face, .. }) = body.purpose() { face } else { amount };
             *paid.entry((to, face.cents())).or_default() += u128::from(amount.cents());
         }
         losers.iter().any(|loser| {
@@ -48,18 +54,36 @@ impl Oracle {
         })
     }
 
-    /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour.
+    /// The accounts whose waiting sends a ledger with this lattice forces after a cheat's hour. It asks the product who is in
+    /// arrears, and panics unless the answer lies between two plain bounds.
     pub(super) fn accounts_with_cheats_hour(&self, lattice: &Lattice<impl BlockStore>) -> BTreeSet<Address> {
-        let mut blocks = BTreeMap::<Address, BTreeSet<BlockId>>::new();
-        for id in lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at)).map(|at| lattice.id(at)) {
-            blocks.entry(id.account).or_default().insert(id);
+        let mut blocks = BTreeMap::<Address, BTreeMap<BlockId, Verdict>>::new();
+        for at in lattice.refs(0..lattice.len()).filter(|at| !lattice.is_void(*at)) {
+            let id = lattice.id(at);
+            blocks.entry(id.account).or_default().insert(id, lattice.status(at).verdict);
         }
-        let views = [Debts::new(lattice), Debts::settled(lattice)];
-        blocks.retain(|address, held| {
-            let account = lattice.account(address).expect("it has blocks");
-            views.iter().any(|debts| debts.is_in_arrears(account)) || self.has_second_receive(held)
-        });
-        blocks.into_keys().collect()
+        let has_rejection = |(id, verdict): (&BlockId, &Verdict)| match verdict {
+            Verdict::Lost | Verdict::Unfunded => true,
+            Verdict::Waiting => self.is_repayment(id),
+            _ => false,
+        };
+        let may_owe = |account: Address| blocks.get(&account).is_some_and(|held| held.iter().any(has_rejection));
+        let (views, mut accounts) = ([Debts::new(lattice), Debts::settled(lattice)], BTreeSet::new());
+        for (&address, held) in &blocks {
+            let account = lattice.account(&address).expect("it has blocks");
+            let is_in_arrears = views.iter().any(|debts| debts.is_in_arrears(account));
+            if is_in_arrears {
+                let has_cause = may_owe(address) || self.closed_to(address).any(may_owe);
+                assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
+            } else if address != lattice.network().agency_address() {
+                let is_unpaid = self.is_any_purchase_unpaid(held.iter().map(|(id, verdict)| (*id, *verdict)));
+                assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears");
+            }
+            if is_in_arrears || self.has_second_receive(&held.keys().copied().collect()) {
+                accounts.insert(address);
+            }
+        }
+        accounts
     }
 }
 
