@@ -27,24 +27,30 @@ def terms(send: rule.Block, repayments: Mapping[str, Repayment]) -> Terms:
     return send.account, send.to, repayments[send.id].face if send.id in repayments else send.amount
 
 
+def overpaid(blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment]) -> Iterator[str]:
+    """Each send that is repaid more than it lacks."""
+    repaid: Counter[str] = Counter()
+    for send in blocks.values():
+        if send.id in repayments and send.verdict != "lost":
+            repaid[repayments[send.id].send] += send.amount
+    for id, cents in repaid.items():
+        if id in blocks and cents > blocks[id].amount - blocks[id].moved:
+            yield f"{cents} cents repay {blocks[id]}"
+
+
 def paid_twice(
     blocks: Mapping[str, rule.Block], repayments: Mapping[str, Repayment], orders: Mapping[Terms, int]
 ) -> Iterator[str]:
-    """Each send that is repaid more than it lacks, and each kind of order that has moved more than was ordered."""
-    repaid: Counter[str] = Counter()
+    """Those, and each kind of order that has moved more than was ordered."""
+    yield from overpaid(blocks, repayments)
     moved: Counter[Terms] = Counter()
     repaid_terms = set()
     for send in blocks.values():
         if send.kind != "send" or send.verdict == "lost":
             continue
         moved[terms(send, repayments)] += send.moved
-        if send.id in repayments:
-            repaid[repayments[send.id].send] += send.amount
-            if repayments[send.id].send.startswith(send.account):
-                repaid_terms.add(terms(send, repayments))
-    for id, cents in repaid.items():
-        if id in blocks and cents > blocks[id].amount - blocks[id].moved:
-            yield f"{cents} cents repay {blocks[id]}"
+        if send.id in repayments and repayments[send.id].send.startswith(send.account):
+            repaid_terms.add(terms(send, repayments))
     for kind in sorted(repaid_terms):
         if moved[kind] > orders.get(kind, 0) * kind[2]:
             yield f"{orders.get(kind, 0)} orders of {kind} moved {moved[kind]} cents"

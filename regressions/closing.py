@@ -73,6 +73,61 @@ def owner_of_a_stolen_full_phone_spends_her_balance_from_a_new_key(binary, trigg
     return stolen_phone(binary, trigger, "fold", "fnew", "fstall")
 
 
+def compensated_through_a_victim(binary, trigger, victim_name, stall_name):
+    """The cheat pays 30.00 that he has spent in town. His victim spends it, with all her own money, at a stall."""
+    links = f"A-G x-G x'-{victim_name} {victim_name}-{stall_name} {victim_name}-G {stall_name}-G"
+    with running(binary, links, has_notaries=True) as mesh:
+        cheat, twin, victim, stall, agency, ledger = mesh[f"x x' {victim_name} {stall_name} A L"]
+
+        def fail(*faults):
+            for node, disk in faults if trigger else ():
+                node.restart(disk)
+
+        def at_agency(*words):
+            need(lambda: mesh.run(*words, "--data", agency.data).returncode == 0, words[0])
+
+        for node in (victim, agency):
+            node.back_up()
+            node.ready()
+        mesh.cut(f"{victim_name}-G {stall_name}-G")
+        mesh.pass_hours(1)
+        twin.pay(victim, 3000)
+        has(victim, GRANT + 3000)
+        short = victim.pay(stall, GRANT + 3000)
+        has(stall, 2 * GRANT + 3000)
+        twin.kill()
+        cheat.see_final(cheat.pay(mesh.nodes["G"], GRANT))
+        cheat.kill()
+        mesh.heal()
+        assert stall.see_final(short)["verdict"] == "unfunded"
+
+        at_agency("mint", GRANT, "--name", "appeal")
+        fail((agency, "old"))
+        at_agency("close", cheat.address, "--heir", "agency")
+        fail((ledger, None), (agency, "empty"))
+        need(lambda: mesh.run("close", cheat.address, "--heir", "agency", "--data", agency.data).stdout[:6] == "Closed", "closing")
+        at_agency("mint", GRANT, "--name", "appeal")
+        for faults in ([(agency, "old"), (victim, None)], [(agency, None), (victim, "old")], [(ledger, None)]):
+            at_agency("compensate", "--budget", GRANT, "--pay")
+            fail(*faults)
+        has(stall, 2 * GRANT + 3000)
+        fail((victim, "empty"), (stall, "empty"), (agency, "empty"))
+        at_agency("compensate", "--budget", GRANT, "--pay")
+        return end_with({victim: 0, stall: 2 * GRANT + 3000, agency: GRANT - 3000})
+
+
+@case
+def light_victim_passes_compensation_on_once(binary, trigger):
+    """With the trigger, somebody crashes or is restored after each step."""
+    return compensated_through_a_victim(binary, trigger, "victim", "stall")
+
+
+@case
+def full_victim_passes_compensation_on_once(binary, trigger):
+    """The same with full phones."""
+    return compensated_through_a_victim(binary, trigger, "fvictim", "fstall")
+
+
 @case
 def only_the_ledgers_operator_raises_the_quota_of_closings(binary, trigger):
     """The quota is one account a day. With the trigger, the operator raises it while the agency's node is off."""

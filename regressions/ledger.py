@@ -135,13 +135,16 @@ class World(contextlib.ExitStack):
     def compensate(self, *flags, must=True):
         return self.run("compensate", "--budget", 1_000_000, "--data", "agency", "--pay", *flags, must=must)
 
-    def let_repay(self, ledger, key, data, patience=PATIENCE):
+    def let_repay(self, ledger, key, data, patience=PATIENCE, light_beside=None):
         """Once compensation has stopped at this account, its wallet comes in reach until it has passed the money on."""
         is_listed = lambda: any(debtor["account"] == self.address[key] for debtor in ledger.call("debtors")["debtors"])
         holds_within(PATIENCE, is_listed)
-        wallet = self.gateway(key, data)
+        if light_beside:
+            wallet = self.start(data, key, "node", ["--light", "--peer", f"{rig.HOST}:{light_beside.port}"])
+        else:
+            wallet = self.gateway(key, data)
         holds_within(patience, lambda: not is_listed())
-        self.settled(ledger, wallet)
+        self.settled(ledger, light_beside or wallet)
         wallet.stop()
 
     def loss_of(self, victim):
@@ -292,8 +295,17 @@ def one_loss_is_paid_under_two_cheats(world, trigger):
 
 @case
 def compensation_stops_in_a_cascade_of_ten_thousand(world, trigger):
+    return compensate_cascade(world, 5000 if trigger else 5, are_shops_light=False)
+
+
+@case
+def compensation_stops_in_a_cascade_through_light_wallets(world, trigger):
+    """Each shop's folder is a full node's, which it opens as a light wallet."""
+    return compensate_cascade(world, int(os.environ.get("CASCADE", 5000)) if trigger else 5, are_shops_light=True)
+
+
+def compensate_cascade(world, count, are_shops_light):
     """Cheat 1 gives shop 3 a bad 100.00. It goes to shop 4, and from there to stall 5, in many small payments."""
-    count = 5000 if trigger else 5
     cascade = [("b", payer, payer + 1, 10_000 // count) for payer in (3, 4) for _ in range(count)]
     world.forge([("all", 0, 1, 10_000), ("a", 1, 2, 10_000), ("b", 1, 3, 10_000), *cascade], range(6))
     ledger, agency = world.ledger(), world.agency()
@@ -306,7 +318,7 @@ def compensation_stops_in_a_cascade_of_ten_thousand(world, trigger):
     world.settled(ledger, agency)
     world.compensate()
     for shop in (3, 4):
-        world.let_repay(ledger, shop, f"shop{shop}", patience=240)
+        world.let_repay(ledger, shop, f"shop{shop}", patience=240, light_beside=agency if are_shops_light else None)
     owed = sum(int(row["owed"]) for row in world.export("june"))
     world.run("audit", "june", "--network", "net/network.json")
     paid = sum(world.paid_by_agency(ledger, agency, 5, payers=(0, 4)))
