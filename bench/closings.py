@@ -1,4 +1,4 @@
-"""The last act of history.py: accounts are closed and victims compensated while the agency, the ledger and an heir fail.
+"""The last act of history.py: closings and compensation, while the agency, the ledger and an heir fail.
 
 It runs after the main record has ended, and is judged apart from it, on the ledger's dump. See docs/closing.md.
 """
@@ -141,7 +141,9 @@ def uncompensated(
     """His lost purchases at a price that nothing has paid, unless together they are above the cap."""
     sends = [block for block in blocks.values() if block.kind == "send"]
     losers = [send for send in sends if (send.account, send.verdict) == (cheat, "lost") and send.id not in repaying]
-    for_him = [it for it in sends if it.account == cheat or it.id in repaying and repaying[it.id].send.startswith(cheat)]
+    for_him = [
+        it for it in sends if it.account == cheat or it.id in repaying and repaying[it.id].send.startswith(cheat)
+    ]
     paid = {repayments.terms(send, repaying)[1:] for send in for_him if send.verdict != "lost"}
     if sum(send.amount - send.moved for send in sends if send.account == cheat) > cap:
         return []

@@ -60,5 +60,13 @@ The deterministic simulation seldom forks an honest owner over a send: 1,000 see
 Seed 447 catches the planted `never-repaid`. 1,500 seeds did not catch `repaid-twice`, and `repaid-though-retried` has not had a full sweep. It needs a plan that makes such forks common.
 
 ## The guard
-It is off unless a folder is named. It costs one more sync in each flush that signs. If the last block never left the phone, a restored wallet waits for it until
-a person overrules, and the fork that the guard prevents no longer costs money. So it suits a host that has somebody at hand, and not an unattended kiosk.
+It is off unless a folder is named. It costs one more sync in each flush that signs. It would have prevented at most the 4 lost sends of 599 that old disks caused above, and all four were repaid.
+No default place was safe. These were weighed by reading:
+
+| Default | Why not |
+|---|---|
+| The user's state folder | Restoring a home folder or a phone takes it back too, so it seldom helps. When it does survive and the last block is gone, an unattended kiosk signs nothing for good. A second data folder for one key would share it. |
+| Beside the key file | The same wait, and key files are often read-only, or are copied to the new phone together with the guard. |
+| Either, with a wait that ends by itself | The block is out of reach for days, so the fork only comes later. |
+
+So it suits a host whose installer knows what a restore leaves alone, and that has somebody at hand.

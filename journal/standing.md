@@ -45,10 +45,19 @@ reaches the ledger very rare there. So an old phone now turns up with a dead bra
 The lattice's set of cheats looked as if it could simply stop counting forks. But it never forgot that an account had named a dead id, "since a forked account's owner is a cheat anyway". An honest owner
 who claimed one dead send on both branches would have become a cheat when the winner changed. That entry now goes when its receive stops winning.
 
+## A restored ledger
+A backup has no losers. A ledger that got back an account's harmless fork, and not yet its unpaid one, cleared the account with a later checkpoint, and that beat the true standing everywhere.
+
+| Option | Verdict |
+|---|---|
+| Clear nobody until level with a gateway | Rejected. The first gateway may be the one that was cut off. |
+| Count the losers in the standing | Rejected. A restored ledger may anchor the other branch, the count then falls for good, and the owner is never cleared. |
+| Name the last unpaid loser in a standing for arrears, and clear only while holding it | Chosen. Holding a block never stops being true. It adds about 66 bytes to those standings alone. |
+| Order standings by a serial number for each account, and not by checkpoint | Chosen too, for the ledger that has lost its standings as well. What it signs in ignorance has too low a number, and loses. |
+
 ## What remains
 - An owner whose fork comes to light in a cut-off place is Risky there until somebody has been to the ledger and back.
 - For an account with a lost send, even a repaid one, a full node reads all its blocks since the fork whenever it needs its flag. What that costs for a busy stall was not measured.
-- A ledger that is restored, and has lost some but not all of an account's losers, may clear it until a gateway brings them back.
 - Rejections from before the upgrade are no debts, so an account that double spent before it is cleared.
 
 ## Tests whose assertions changed

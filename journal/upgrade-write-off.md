@@ -1,9 +1,9 @@
 # Holes in the write-off at the upgrade
 
 A tester upgraded meshes of 4dd88e3a in awkward orders (`regressions/upgrade.py`), and found losses that were paid twice or never.
-Three causes are removed. Two remain, and their cures below are designs: none has been built or measured.
+Three patches cured three cases and left three open. One rule has since [replaced them all](#one-write-off-signed-by-the-agency).
 
-## Fixed
+## The patches
 **The agency's write-off ended a wallet's wait.** An agency that upgraded on a folder without the loser signed a write-off that did not
 cover it, and the payer repaid 30.00 that the agency had made good. A wallet now waits for the ledger's. A ledger that has no old folder
 signs a copy of the agency's, or else the wait would never end. The cost is that nobody repays until the ledger is upgraded.
@@ -21,10 +21,26 @@ at the upgrade was never paid. Narrower bounds cannot cure that, since her send 
 therefore lists the unclaimed losers, which stay debts. In a merge, a send stays on that list only if every write-off that names its account has it.
 If the agency saw a claim that the ledger did not, and paid it, a wallet that has only the ledger's write-off pays it again.
 
-## Open
-| What happens | Cause | Cure |
-|---|---|---|
-| A phone starts on an empty folder before any write-off is in reach, its owner overrules the wait, and it repays an old loss. | Only an old folder or a seal shows that the network is older than debts. The upgraded kiosk beside it knows, and has no message to say so. | Wait by default: every ledger signs a write-off, an empty one on a new network, and no wallet repays without it. |
-| The ledger is moved by `kestrel restore` of an old backup, the agency starts empty, and old losses are repaid. | The upgrade is marked in the data folder, and a backup holds only the database. Nobody signs a write-off. | Note the upgrade in the database when an older format is opened or restored, and keep the signed write-off there. Bound it by the last old checkpoint and the minute of the upgrade, so that it needs no list of losers. |
+## What the patches left
+| What happened | Cause |
+|---|---|
+| A phone started on an empty folder before any write-off was in reach, and repaid an old loss. | Only an old folder or a peer's seal showed that the network is older than debts. |
+| The ledger was restored from an old backup, the agency started empty, and old losses were repaid. | The upgrade was marked in the data folder. A backup holds only the database, which has no losers. |
+| The agency had paid for a claim that the ledger lacked, and a wallet with only the ledger's write-off paid it again. | Wallets acted on half of the knowledge. |
 
-Until then, upgrade the ledger first and on its own folder.
+## One write-off, signed by the agency
+Each question now has one answer.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Is the network older than debts? | `network.json` says so, by lacking `founded_with_debts`. Every device has that file before it has anything else. | Every ledger signs a write-off, an empty one on a new network, and all wait for it. A new phone in a cut-off village might then never repay. |
+| What is written off? | A list of sends, 8 bytes each. It is made from the claims, and an anchored claim names its loser, so a backup is enough. | A place and a minute for each account, with a list of exceptions. That needs the losers. The last old checkpoint and a minute need no list, but a cheat chooses his minute, and a light wallet cannot tell what a checkpoint had anchored. |
+| Who signs? | The agency's node, once it has the ledger's list. Its key is never replaced. | The ledger alone misses what only the agency saw. Two signers that wallets both wait for leave a stolen ledger key able to forgive debts, and a new key unable to tell which list to repeat. |
+| When is the list made? | By the agency when it opens its old folder, and by the ledger just before its first new checkpoint. | When the agency has caught up. A stall that was cut off races that moment, and her loss is then written off unpaid. |
+| What if lost disks make a second? | The one from the earlier checkpoint wins. | Merging them, as before, forgives every debt since the upgrade. |
+
+That deleted the seals, the two signers, the ledger's copy of the agency's list, the bound of four for each signer, and the tracking of forks and minutes in both kinds of wallet.
+A network that began with debts now refuses any write-off, so a stolen ledger key can forgive nothing anywhere.
+
+All five cases of `regressions/upgrade.py` pass. **The cost** is that nobody repays in an upgraded network until the ledger and the agency's node have met once.
+One message holds about 520,000 sends. A loss is still paid twice if its claim was not anchored at the upgrade *and* the agency's old folder is gone: nobody then knows that it was paid.

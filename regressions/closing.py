@@ -105,7 +105,10 @@ def compensated_through_a_victim(binary, trigger, victim_name, stall_name):
         fail((agency, "old"))
         at_agency("close", cheat.address, "--heir", "agency")
         fail((ledger, None), (agency, "empty"))
-        need(lambda: mesh.run("close", cheat.address, "--heir", "agency", "--data", agency.data).stdout[:6] == "Closed", "closing")
+        need(
+            lambda: mesh.run("close", cheat.address, "--heir", "agency", "--data", agency.data).stdout[:6] == "Closed",
+            "closing",
+        )
         at_agency("mint", GRANT, "--name", "appeal")
         for faults in ([(agency, "old"), (victim, None)], [(agency, None), (victim, "old")], [(ledger, None)]):
             at_agency("compensate", "--budget", GRANT, "--pay")

@@ -300,8 +300,7 @@ def compensation_stops_in_a_cascade_of_ten_thousand(world, trigger):
 
 @case
 def compensation_stops_in_a_cascade_through_light_wallets(world, trigger):
-    """Each shop's folder is a full node's, which it opens as a light wallet."""
-    return compensate_cascade(world, int(os.environ.get("CASCADE", 5000)) if trigger else 5, are_shops_light=True)
+    return compensate_cascade(world, 5000 if trigger else 5, are_shops_light=True)
 
 
 def compensate_cascade(world, count, are_shops_light):

@@ -440,7 +440,7 @@ fn a_loss_that_only_the_agency_has_seen_is_written_off() {
         mesh.cut_off(AGENCY);
         mesh.join(AGENCY, STALL);
         mesh.wait(60);
-        assert!(mesh.is_final(AGENCY, &lost) && mesh.verdict(LEDGER, &lost).is_none(), "{kinds}");
+        assert_eq!([AGENCY, LEDGER].map(|node| mesh.verdict(node, &lost)), [Some(Verdict::Lost), None], "{kinds}");
         upgrade(&mut mesh);
         if starts_empty {
             let old_folder = mesh.backup(AGENCY);

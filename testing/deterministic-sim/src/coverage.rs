@@ -208,7 +208,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. All but the first two count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 20] = [
+const RARE: [Event; 19] = [
     Event::RepaidByHeir,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,

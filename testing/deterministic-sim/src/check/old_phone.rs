@@ -60,7 +60,7 @@ impl World {
     }
 
     fn bring_retried_order(&mut self, host: usize, mut anchored: Vec<BlockId>) -> bool {
-        anchored.retain(|id| self.oracle.is_ordered(id));
+        anchored.retain(|id| self.oracle.requests.contains_key(id));
         let Some(&retry) = self.random.pick(&anchored) else { return false };
         let block = &self.oracle.blocks[&retry];
         let (&Body::Send { to, amount, minute, .. }, Some(backup)) = (&block.body, block.prev_id()) else {

@@ -255,7 +255,7 @@ class View:
             yield account
 
     def heirs_blocks(self, account):
-        """The winners of the heirs, and of the agency, which may approve a closed account's debt whoever the heir is."""
+        """The winners of the heirs, and of the agency, which may approve a debt whoever the heir is."""
         payers = dict.fromkeys([*self.heirs(account), AGENCY]) if account in self.heir else ()
         return [block for payer in payers for block in self.chain[payer]]
 
