@@ -1,12 +1,12 @@
 //! A change of role or of store never makes the advice on a payment less wary.
 
-use kestrel_lattice::{BlockId, Verdict};
+use kestrel_lattice::{BlockId, Body, Verdict};
 use kestrel_wallet::Check;
 use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 
 use super::catching_up::{finish_download, hold_up_download};
-use crate::rig::{LEDGER, MINUTE, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const OWNER: usize = 2;
@@ -129,6 +129,22 @@ fn a_failed_check_stays_failed() {
     let (mut mesh, send) = stall_with_a_failed_check();
     change_role(&mut mesh);
     assert_stays_risky(&mut mesh, UNAWARE, &send);
+}
+
+/// The gateway lacks the payment's source, and has said nothing against it.
+#[test]
+fn a_delayed_check_is_not_called_failed_after_a_change_of_role() {
+    let mut mesh = Mesh::new("LGlFG");
+    let source = BlockId { seq: 9, ..mesh.town.heads[UNAWARE] };
+    mesh.town.sign(CHEAT, Body::Receive { source });
+    let send = mesh.town.send(CHEAT, OWNER, BALANCE + 50);
+    mesh.publish_to(GATEWAY);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    mesh.within(30, |mesh| mesh[OWNER].payment(&send).is_some() && mesh.check(OWNER, &send) == Check::Delayed);
+    change_role(&mut mesh);
+    mesh.join(GATEWAY, OWNER);
+    mesh.within(200, |mesh| advice(mesh, &send).is_some());
+    assert_eq!(mesh.check(OWNER, &send), Check::Unanswered);
 }
 
 #[test]
