@@ -257,6 +257,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(till, ".note.good", "was recovered for you");
     await shot(till, "recovered");
     await until(async () => (await stall.call(`payments/${id}`)).final);
+    await sees(till, "main .note", /They owe you .?5\.00.*tell the agency/);
     await tap(till, "Done");
     await sees(till, ".gauge", /includes .?5\.00.? that you lost/);
     await sees(till, ".part.final", "50.01");
