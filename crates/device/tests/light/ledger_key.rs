@@ -532,6 +532,45 @@ fn a_witness_delivers_the_blocks_that_rested_on_a_void_leaf_and_only_then_releas
     }
 }
 
+/// The relay was the witness, and has lost its disk as the payer has. The payee hears of the new key with no route.
+#[test]
+fn a_payee_delivers_the_claimed_sends_that_rested_on_a_void_leaf() {
+    for (compacts, restarts) in [(false, false), (false, true), (true, true)] {
+        let mut mesh = Mesh::new("LGlll");
+        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+        let earlier = mesh.pay(PAYER, GATEWAY, 1);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &earlier));
+        mesh.cut_off(PAYER);
+        mesh.chain(&[PAYER, RELAY, PAYEE]);
+        mesh.wait(10);
+        let sends = [mesh.pay(PAYER, PAYEE, 2), mesh.pay(PAYER, PAYEE, 3)];
+        mesh.within(60, |mesh| sends.iter().all(|send| mesh.is_claimed(PAYEE, send)));
+        assert_eq!(mesh.witnessed(PAYEE), 0);
+        mesh.lose_disk(PAYER);
+        mesh.lose_disk(RELAY);
+
+        replace_ledger(&mut mesh);
+        mesh.chain(&[LEDGER, GATEWAY, RELAY]);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &earlier));
+        mesh.cut_off(RELAY);
+        if compacts {
+            mesh.configure(PAYEE, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+        }
+        mesh.join(RELAY, PAYEE);
+        let key = mesh.town.fixture.ledger.public();
+        mesh.within(5, |mesh| *mesh[PAYEE].network().ledger() == key);
+        mesh.wait(2);
+        mesh.cut_off(PAYEE);
+        if restarts {
+            assert!(mesh[PAYEE].keep_all());
+            mesh.cut_power(PAYEE);
+        }
+        assert!(!mesh[PAYEE].light_wallet().unwrap().held().holds(&sends[1]));
+        mesh.join(GATEWAY, PAYEE);
+        mesh.within(60, |mesh| sends.iter().all(|send| mesh.is_final(PAYEE, send)) && mesh.witnessed(PAYEE) == 0);
+    }
+}
+
 #[test]
 fn a_witness_shows_the_payer_her_block_that_rested_on_a_void_leaf() {
     let mut mesh = Mesh::new("LGlll");

@@ -281,11 +281,20 @@ impl Holdings {
     }
 
     /// Sets aside the witnessed blocks that rested on the leaves which a new ledger key has just voided, and drops all that did.
-    pub fn set_aside_unrooted(&mut self) {
-        let witnessed = Vec::from_iter(self.witnessed.charges.keys().map(|id| (*id, signed_runs(&self.held, id))));
+    ///
+    /// It becomes a witness of those `claimed` sends that did, since it may have their only copy. They had room as proofs.
+    pub fn set_aside_unrooted(&mut self, claimed: impl DoubleEndedIterator<Item = BlockId>) {
+        let mut kept = BTreeMap::from_iter(self.witnessed().map(|id| (*id, signed_runs(&self.held, id))));
+        for send in claimed.rev().filter(|send| self.held.proved_descendant(send).is_some()) {
+            let mut later = kept.range(send..).map(|(id, _)| id).take_while(|id| id.account == send.account);
+            if !later.any(|id| self.held.leads_to(&send, id)) {
+                kept.insert(send, signed_runs(&self.held, &send));
+            }
+        }
         self.held.drop_unrooted();
-        for (id, runs) in witnessed {
+        for (id, runs) in kept {
             if !self.held.holds(&id) || Builder::new(&self.held, usize::MAX).add_chain(&id).is_err() {
+                self.witnessed.add(id, 0);
                 self.unrooted.entry(id).or_insert(runs);
             }
         }
