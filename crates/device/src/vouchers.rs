@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Body, Enrolment, Run};
+use kestrel_lattice::{Address, Body, Certificate, Enrolment, Run, Signature};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
 use kestrel_sync::{Peer, Timer};
@@ -31,6 +31,15 @@ impl<D: Disk> Device<D> {
             self.forward_look_up(None, *account);
         }
         voucher
+    }
+
+    /// Takes a payee's voucher, as her request for payment shows it. If it is true, a light wallet need not look her up.
+    pub fn note_voucher(&mut self, payee: Address, registrar: Option<&Certificate>, voucher: &Signature) {
+        if self.network().enrols_address(&payee, registrar, voucher)
+            && let Some(wallet) = self.role.wallet_mut()
+        {
+            wallet.note_enrolled(payee);
+        }
     }
 
     /// Whether this is such a request or answer, on a link that carries no gossip.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, PublicKey, Purpose, SecretKey,
-    Successor,
+    Signature, Successor,
 };
 
 /// Why a block may not be held, whoever signed it.
@@ -202,7 +202,13 @@ impl Network {
 
     /// Whether the agency, or a registrar that it certified, vouched for this key.
     pub fn enrols(&self, enrolment: &Enrolment) -> bool {
-        let voucher = match &enrolment.registrar {
+        let Enrolment { key, registrar, voucher } = enrolment;
+        key.is_sound() && self.enrols_address(&key.address(), registrar.as_ref(), voucher)
+    }
+
+    /// The same for a reader who has only the key's address.
+    pub fn enrols_address(&self, address: &Address, registrar: Option<&Certificate>, voucher: &Signature) -> bool {
+        let signer = match registrar {
             None => &self.agency,
             Some(Certificate { key, signature }) => {
                 if !key.is_sound() || !self.agency.signed(Domain::Certificate, &self.about(key), signature) {
@@ -211,7 +217,7 @@ impl Network {
                 key
             }
         };
-        enrolment.key.is_sound() && voucher.signed(Domain::Voucher, &self.about(&enrolment.key), &enrolment.voucher)
+        signer.signed(Domain::Voucher, &self.subject(&address.0), voucher)
     }
 
     /// Vouches for `key`, as the agency or else as the holder of `registrar`.

@@ -91,7 +91,7 @@ async fn a_sale_is_made_and_saved_by_codes_between_any_two_roles() -> Result<()>
 
         stall.open_request(b"rice", amount).await?;
         let order = Order::new(b"rice", stall.address(), 1250.try_into()?);
-        let send = sign(buyer, Order { request: stall.request(Some(b"rice"), amount).name, ..order }).await?;
+        let send = sign(buyer, Order { request: stall.request(Some(b"rice"), amount).await?.name, ..order }).await?;
         let frames = buyer.payment_code(send).await?;
         let Scanned::Payment { id, was_known: false, reply } = scan(stall, &frames).await? else { bail!("not new") };
         assert_eq!(id, send);
@@ -188,7 +188,9 @@ async fn each_wrong_code_has_its_own_error_and_leaves_no_payment() -> Result<()>
     let send = sign(buyer, Order::new(b"rice", stall.address(), 1250.try_into()?)).await?;
     let frames = buyer.payment_code(send).await?;
 
-    for text in ["", "https://example.org", "ur:bytes/hdcx", "UR:KESTRELé", &stall.request(None, None).to_string()] {
+    for text in
+        ["", "https://example.org", "ur:bytes/hdcx", "UR:KESTRELé", &stall.request(None, None).await?.to_string()]
+    {
         assert_eq!(refusal(stall, &[text.into()]).await, BadCode::NotACode, "{text}");
     }
     let (start, end) = frames[0].split_at(frames[0].len() - 40);

@@ -430,3 +430,19 @@ fn a_restarted_wallet_tells_its_balance_soon_after_its_gateway_has_the_ledger_s_
     mesh.join(GATEWAY, OWNER);
     mesh.within(20, |mesh| mesh[OWNER].may_sign() && mesh[OWNER].has_compared());
 }
+
+#[test]
+fn a_payer_who_has_read_her_payee_s_voucher_waits_for_no_look_up() {
+    let (payer, payee, stranger) = (2, 3, 4);
+    let mut mesh = Mesh::new("LGlll");
+    mesh.chain(&[LEDGER, 1, payer]);
+    mesh.wait(10);
+    let enrolment = mesh[payee].identity().enrolment.clone().unwrap();
+    for to in [payee, stranger] {
+        let address = mesh.address(to);
+        mesh[payer].note_voucher(address, enrolment.registrar.as_ref(), &enrolment.voucher);
+    }
+    let orders = [mesh.order(payee, 5), mesh.order(stranger, 5)];
+    assert!(mesh[payer].pay(&orders[0]).is_ok() && !mesh[payer].is_paid_unchecked(&orders[0]));
+    assert_eq!(mesh[payer].pay(&orders[1]), Err(kestrel_wallet::Refusal::CheckingPayee));
+}

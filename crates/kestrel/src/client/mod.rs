@@ -194,6 +194,10 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
     if !order.yes && std::io::stdin().is_terminal() {
         confirm(api, &to, amount)?;
     }
+    if order.to.has_voucher() {
+        // That only spares the order a look-up, and the order says better what is wrong.
+        _ = api.send(api.request(Method::POST, "request/read").json(&json!({ "text": order.to.to_string() })));
+    }
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let header = HeaderValue::from_bytes(key.as_bytes()).ok().filter(|_| !key.trim().is_empty());
     let header = header.context("the idempotency key must be one line of text, and not blank; nothing was paid")?;

@@ -24,9 +24,10 @@ async fn main() -> Result<()> {
     println!("The buyer has a grant of 50.00, and walks to the market.");
 
     buyer.peers().add(radio(STALL))?;
-    let code = stall.phone().request(None, Some(1250.try_into()?)).to_string();
+    let code = stall.phone().request(None, Some(1250.try_into()?)).await?.to_string();
     println!("The stall shows {code}");
     let request: Request = code.parse()?;
+    buyer.phone().read_request(&request).await?;
     let send = pay(buyer.phone(), "rice", request.to, request.amount.context("it names no amount")?.cents()).await?;
     await_balance(stall.phone(), 1250).await?;
     let sale = stall.phone().history_entry(send).await?.context("the stall does not list the sale")?;

@@ -3,15 +3,16 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kestrel_lattice::{Address, Amount, BadText};
+use kestrel_lattice::{Address, Amount, BadText, Certificate, Signature};
 use kestrel_wallet::note::RequestName;
+use serde::{Deserialize, Serialize};
 
-use crate::Phone;
+use crate::{Error, PayeeCheck, Phone};
 
 const SCHEME: &str = "kestrel:";
 
-/// `kestrel:ADDRESS?amount=CENTS&request=NAME`. Either parameter may be missing, and a bare address is a request too.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// `kestrel:ADDRESS?amount=CENTS&request=NAME&voucher=HEX`. Any parameter may be missing, and a bare address is a request too.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
     /// The payee.
     pub to: Address,
@@ -19,17 +20,46 @@ pub struct Request {
     pub amount: Option<Amount>,
     /// What the payment's note must name, for the till to count it by itself.
     pub name: Option<RequestName>,
+    voucher: Option<Box<Voucher>>,
+}
+
+/// The payee's enrolment without her key, which the address stands for. It spares the payer a look-up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Voucher {
+    registrar: Option<Certificate>,
+    signature: Signature,
+}
+
+impl Request {
+    /// Whether it has something for [`Phone::read_request`] to check.
+    pub fn has_voucher(&self) -> bool {
+        self.voucher.is_some()
+    }
+}
+
+impl Voucher {
+    /// A QR code holds capitals in fewer modules.
+    fn to_text(&self) -> String {
+        hex::encode_upper(postcard::to_stdvec(self).expect("plain data always serialises"))
+    }
+
+    fn from_text(text: &str) -> Option<Self> {
+        postcard::from_bytes(&hex::decode(text).ok()?).ok()
+    }
 }
 
 impl fmt::Display for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}", self.to)?;
-        let mut separator = '?';
-        if let Some(amount) = self.amount {
-            write!(f, "?amount={}", amount.cents())?;
-            separator = '&';
+        let parameters = [
+            self.amount.map(|amount| format!("amount={}", amount.cents())),
+            self.name.map(|name| format!("request={name}")),
+            self.voucher.as_ref().map(|voucher| format!("voucher={}", voucher.to_text())),
+        ];
+        for (index, parameter) in parameters.into_iter().flatten().enumerate() {
+            write!(f, "{}{parameter}", if index == 0 { '?' } else { '&' })?;
         }
-        self.name.map_or(Ok(()), |name| write!(f, "{separator}request={name}"))
+        Ok(())
     }
 }
 
@@ -40,9 +70,9 @@ impl FromStr for Request {
         let text = text.trim().to_lowercase();
         let text = text.strip_prefix(SCHEME).unwrap_or(&text);
         let Some((to, parameters)) = text.split_once('?') else {
-            return Ok(Self { to: text.parse()?, amount: None, name: None });
+            return Ok(Self { to: text.parse()?, amount: None, name: None, voucher: None });
         };
-        let mut request = Self { to: to.parse()?, amount: None, name: None };
+        let mut request = Self { to: to.parse()?, amount: None, name: None, voucher: None };
         for parameter in parameters.split('&') {
             match parameter.split_once('=') {
                 Some(("amount", cents)) if request.amount.is_none() => {
@@ -50,6 +80,9 @@ impl FromStr for Request {
                 }
                 Some(("request", name)) if request.name.is_none() => {
                     request.name = Some(name.parse().map_err(|_| BadText::Address)?);
+                }
+                Some(("voucher", text)) if request.voucher.is_none() => {
+                    request.voucher = Some(Box::new(Voucher::from_text(text).ok_or(BadText::Address)?));
                 }
                 _ => return Err(BadText::Address),
             }
@@ -61,8 +94,20 @@ impl FromStr for Request {
 impl Phone {
     /// A request for payment to the owner. `key` is that of [`Phone::open_request`], and a code that is printed for many
     /// sales has none. Without an amount, the payer says how much.
-    pub fn request(&self, key: Option<&[u8]>, amount: Option<Amount>) -> Request {
-        Request { to: self.owner, amount, name: key.map(RequestName::of_key) }
+    pub async fn request(&self, key: Option<&[u8]>, amount: Option<Amount>) -> Result<Request, Error> {
+        let enrolment = self.handle.with(|device| device.identity().enrolment.clone()).await?;
+        let voucher = enrolment.map(|it| Box::new(Voucher { registrar: it.registrar, signature: it.voucher }));
+        Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), voucher })
+    }
+
+    /// [`Phone::check_payee`] for a request that the owner has scanned. If that proves its payee's enrolment, neither this call
+    /// nor the order waits for a look-up.
+    pub async fn read_request(&self, request: &Request) -> Result<PayeeCheck, Error> {
+        let payee = request.to;
+        if let Some(it) = request.voucher.clone() {
+            self.handle.with(move |device| device.note_voucher(payee, it.registrar.as_ref(), &it.signature)).await?;
+        }
+        self.check_payee(payee).await
     }
 }
 
@@ -75,14 +120,25 @@ mod tests {
         let to = Address([3; 32]);
         for amount in [None, Amount::try_from(1250).ok()] {
             for name in [None, Some(RequestName::of_key(b"rice"))] {
-                let request = Request { to, amount, name };
-                assert_eq!(format!(" {request}\n").to_uppercase().parse(), Ok(request));
+                for voucher in [None, Some(None), Some(Some(Certificate::default()))] {
+                    let voucher =
+                        voucher.map(|registrar| Voucher { registrar, signature: Signature::default() }.into());
+                    let request = Request { to, amount, name, voucher };
+                    assert_eq!(format!(" {request}\n").to_uppercase().parse(), Ok(request));
+                }
             }
         }
-        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None, name: None }));
-        for rest in
-            ["?amount=0", "?amount=12.50", "?amount=", "?amount=1&amount=900", "?request=12", "?amount=1&x=2", "x"]
-        {
+        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None, name: None, voucher: None }));
+        for rest in [
+            "?amount=0",
+            "?amount=12.50",
+            "?amount=",
+            "?amount=1&amount=900",
+            "?request=12",
+            "?amount=1&x=2",
+            "?voucher=00",
+            "x",
+        ] {
             assert!(format!("{SCHEME}{to}{rest}").parse::<Request>().is_err(), "{rest}");
         }
     }

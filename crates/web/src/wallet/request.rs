@@ -25,7 +25,7 @@ pub(super) struct Asking {
 
 /// A request for payment to the owner
 #[utoipa::path(get, path = "/v1/request", operation_id = "request", params(Asking), responses(
-    (status = 200, description = "The text is `kestrel:ADDRESS?amount=CENTS&request=NAME`", body = Code),
+    (status = 200, description = "The text is `kestrel:ADDRESS?amount=CENTS&request=NAME&voucher=HEX`", body = Code),
     (status = 422, description = "That is no amount"),
 ))]
 pub(super) async fn make(
@@ -33,8 +33,9 @@ pub(super) async fn make(
     Query(asking): Query<Asking>,
 ) -> Result<Json<Code>, Problem> {
     let key = asking.key.as_deref().map(str::as_bytes);
-    let text = wallet.phone.request(key, asking.amount.map(Amount::try_from).transpose()?).to_string();
-    Code::new(text, EcLevel::M).map(Json)
+    let request = wallet.phone.request(key, asking.amount.map(Amount::try_from).transpose()?).await?;
+    // A code with no name may be printed, and get dirty.
+    Code::new(request.to_string(), if key.is_some() { EcLevel::L } else { EcLevel::M }).map(Json)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -54,15 +55,17 @@ pub(super) struct Asked {
 
 /// Read a request or an address, and check its payee
 ///
-/// A light wallet asks a certified node about a payee that it does not know, and waits up to 2 s for the answer.
+/// Unless the request has a voucher, a light wallet asks about a payee that it does not know, and waits up to 2 s for the answer.
 #[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
     (status = 200, description = "The payee can be paid", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
     (status = 503, description = "The payee is not known, and this node, or the one that it has asked, is behind"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
-    let Request { to, amount, name } = body.text.parse()?;
-    let PayeeCheck { is_enrolled: payee_checked, is_asking: checking_payee } = wallet.phone.check_payee(to).await?;
+    let request: Request = body.text.parse()?;
+    let Request { to, amount, name, .. } = request;
+    let PayeeCheck { is_enrolled: payee_checked, is_asking: checking_payee } =
+        wallet.phone.read_request(&request).await?;
     Ok(Json(Asked {
         to: to.to_string(),
         amount: amount.map(Amount::cents),
