@@ -91,6 +91,7 @@ fn screen(
     let runs = match message {
         Message::Light(kestrel_light::Message::Query { query, .. }) => &query.evidence.runs,
         Message::Light(kestrel_light::Message::FloodedQuery(flooded)) => &flooded.query.evidence.runs,
+        Message::Expedited(evidence) => &evidence.runs,
         Message::Gossip(gossip::Message::Runs(answers)) => {
             for (name, answer) in answers {
                 let block = match answer {
