@@ -12,8 +12,11 @@ static ASSETS: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/assets");
 
 /// Serves the page of `assets/NAME` at `/`, and every file under `/assets/`.
 pub fn page(name: &'static str) -> Site {
-    let open = index("/", name).route("/assets/{*path}", get(|Path(path): Path<String>| async move { file(&path) }));
-    Site { open, ..Site::default() }
+    Site { open: index("/", name).merge(files()), ..Site::default() }
+}
+
+pub(crate) fn files() -> Router {
+    Router::new().route("/assets/{*path}", get(|Path(path): Path<String>| async move { file(&path) }))
 }
 
 /// Serves `assets/NAME/body.html` at `path`, in the frame that all pages share.

@@ -14,6 +14,7 @@
 
 mod assets;
 pub mod console;
+pub mod download;
 pub mod join;
 pub mod pin;
 pub mod qr;

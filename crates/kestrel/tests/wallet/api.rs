@@ -148,6 +148,8 @@ fn the_description_is_true() {
     assert_eq!(api.check(api.request(&format!("put /v1/peers/{peer}")), 200)["peers"], json!([peer]));
     assert_eq!(api.check(api.request(&format!("delete /v1/peers/{peer}")), 200)["peers"], json!([]));
     api.check(api.request("put /v1/peers/nowhere"), 422);
+    assert_eq!(api.post(&format!("nearby?name=a&address={peer}&network=b"), Value::Null, 200), api.get("nearby", 200));
+    api.post("nearby?name=a&address=nowhere&network=b", Value::Null, 400);
     assert_eq!(api.get("payees", 200)[0]["with"], stall);
     assert_eq!(api.get(&format!("payees/{stall}"), 200)["complete"], true);
     let next = api.get("history?limit=1", 200)["next"].as_str().unwrap().to_owned();

@@ -1,6 +1,7 @@
 //! The wallet's commands and its API, against real processes. The page is tested in `browser/`.
 
 mod api;
+mod app;
 mod commands;
 mod light;
 

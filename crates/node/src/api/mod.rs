@@ -55,8 +55,8 @@ impl Site {
         let (calls, description) = self.calls.split_for_parts();
         let description = Arc::new(description);
         let description = get(move || std::future::ready(Json(describe::complete(&description))));
-        let routes = calls
-            .route_layer(middleware::from_fn_with_state(token.clone(), guard::authorise))
+        let authorise = middleware::from_fn_with_state(token.clone(), guard::authorise);
+        let routes = if calls.has_routes() { calls.route_layer(authorise) } else { calls }
             .merge(self.open)
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))

@@ -78,6 +78,7 @@ pub struct Node {
     runtime: Runtime,
     running: Running,
     port: api::Port,
+    site: api::Site,
     signals: [Signal; 2],
 }
 
@@ -132,8 +133,7 @@ impl Node {
             None => api::Port::open(config.api, &config.data, &identity.key)?,
         };
         let udp = Socket::bind(config.listen)?;
-        let nearby =
-            if config.discover { Some(Nearby::start(&config.network, &identity.key, udp.address())?) } else { None };
+        let (nearby, site) = Nearby::start(&config.network, &identity.key, udp.address(), config.discover)?;
         // This comes late, so that a start that fails keeps the marker. A full node removes it too, since it will sign.
         if let Some(key_file) = &config.key_file
             && unused_key::take(key_file)?
@@ -142,10 +142,8 @@ impl Node {
         }
         let running = recovered.start(Transports { udp: Some(udp), radio: None })?;
         config.dial.iter().for_each(|address| _ = running.links().dial(address.clone()));
-        if let Some(nearby) = nearby {
-            runtime.spawn(nearby.run(running.links().clone()));
-        }
-        Ok(Self { runtime, running, port, signals })
+        runtime.spawn(nearby.run(running.links().clone()));
+        Ok(Self { runtime, running, port, site, signals })
     }
 
     /// The device's calls.
@@ -160,11 +158,11 @@ impl Node {
 
     /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk. `more` is served beside its own API.
     pub fn run(self, more: api::Site) -> Result<(), Error> {
-        let Self { runtime, running, port, signals: [mut terminate, mut interrupt] } = self;
+        let Self { runtime, running, port, site, signals: [mut terminate, mut interrupt] } = self;
         let stopped = runtime.block_on(async {
             let phone = running.phone();
             tokio::select! {
-                served = port.serve(api::of_node(phone, running.peers()).merge(more)) => served?,
+                served = port.serve(api::of_node(phone, running.peers()).merge(site).merge(more)) => served?,
                 () = phone.handle().stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}

@@ -1,0 +1,140 @@
+package org.kestrel.app;
+
+import android.Manifest;
+import android.app.Activity;
+import android.content.ActivityNotFoundException;
+import android.content.Intent;
+import android.content.pm.PackageManager;
+import android.net.Uri;
+import android.os.Bundle;
+import android.os.Handler;
+import android.view.Gravity;
+import android.view.WindowManager;
+import android.webkit.PermissionRequest;
+import android.webkit.ValueCallback;
+import android.webkit.WebChromeClient;
+import android.webkit.WebResourceError;
+import android.webkit.WebResourceRequest;
+import android.webkit.WebView;
+import android.webkit.WebViewClient;
+import android.widget.TextView;
+import org.kestrel.core.Api;
+import org.kestrel.core.Program;
+
+/** Shows the program's own page, which has every screen from enrolment on. */
+public final class PageActivity extends Activity implements Runnable {
+    private static final long LOOK_EVERY_MS = 300;
+
+    private final Handler handler = new Handler();
+    private WebView web;
+    private TextView message;
+    /** The run whose page is shown. */
+    private Api shown;
+    private PermissionRequest cameraRequest;
+    private ValueCallback<Uri[]> photoRequest;
+
+    @Override protected void onCreate(Bundle state) {
+        super.onCreate(state);
+        // Another phone may be scanning this screen.
+        getWindow().addFlags(WindowManager.LayoutParams.FLAG_KEEP_SCREEN_ON);
+        web = new WebView(this);
+        web.getSettings().setJavaScriptEnabled(true);
+        web.getSettings().setDomStorageEnabled(true);
+        web.getSettings().setAllowFileAccess(false);
+        web.getSettings().setMediaPlaybackRequiresUserGesture(false);
+        web.setWebViewClient(new Navigation());
+        web.setWebChromeClient(new Pictures());
+        message = new TextView(this);
+        message.setGravity(Gravity.CENTER);
+        setContentView(message);
+    }
+
+    @Override protected void onResume() {
+        super.onResume();
+        startService(new Intent(this, MeshService.class));
+        web.onResume();
+        web.resumeTimers();
+        run();
+    }
+
+    /** A page that went on polling would keep the links from resting. */
+    @Override protected void onPause() {
+        handler.removeCallbacks(this);
+        web.pauseTimers();
+        web.onPause();
+        super.onPause();
+    }
+
+    @Override protected void onDestroy() {
+        web.destroy();
+        super.onDestroy();
+    }
+
+    /** Shows the page of the program's present run, or why there is none. */
+    @Override public void run() {
+        Program program = MeshService.program(this);
+        Api api = program.api();
+        if (api == null) {
+            String failure = program.failure();
+            message.setText(failure == null ? getString(R.string.starting) : getString(R.string.failed) + "\n\n" + failure);
+            if (web.getParent() != null) setContentView(message);
+        } else if (shown == null || !shown.page().equals(api.page())) {
+            web.loadUrl(api.page());
+            setContentView(web);
+        }
+        shown = api;
+        handler.postDelayed(this, LOOK_EVERY_MS);
+    }
+
+    @Override public void onBackPressed() {
+        if (shown != null && web.canGoBack()) web.goBack();
+        else moveTaskToBack(true);
+    }
+
+    @Override public void onRequestPermissionsResult(int code, String[] permissions, int[] results) {
+        if (cameraRequest == null) return;
+        if (results.length > 0 && results[0] == PackageManager.PERMISSION_GRANTED) {
+            cameraRequest.grant(new String[] {PermissionRequest.RESOURCE_VIDEO_CAPTURE});
+        } else {
+            cameraRequest.deny();
+        }
+        cameraRequest = null;
+    }
+
+    @Override protected void onActivityResult(int code, int result, Intent data) {
+        if (photoRequest != null) photoRequest.onReceiveValue(WebChromeClient.FileChooserParams.parseResult(result, data));
+        photoRequest = null;
+    }
+
+    private final class Navigation extends WebViewClient {
+        @Override public boolean shouldOverrideUrlLoading(WebView view, String url) {
+            return shown == null || !shown.serves(url);
+        }
+
+        /** The token is written a moment before the port accepts connections. */
+        @Override public void onReceivedError(WebView view, WebResourceRequest request, WebResourceError error) {
+            if (request.isForMainFrame()) shown = null;
+        }
+    }
+
+    private final class Pictures extends WebChromeClient {
+        @Override public void onPermissionRequest(PermissionRequest request) {
+            if (shown == null || !shown.serves(request.getOrigin().toString())) {
+                request.deny();
+                return;
+            }
+            cameraRequest = request;
+            requestPermissions(new String[] {Manifest.permission.CAMERA}, 0);
+        }
+
+        @Override public boolean onShowFileChooser(WebView view, ValueCallback<Uri[]> callback, FileChooserParams wish) {
+            try {
+                startActivityForResult(wish.createIntent(), 0);
+            } catch (ActivityNotFoundException noGallery) {
+                return false;
+            }
+            photoRequest = callback;
+            return true;
+        }
+    }
+}
