@@ -22,9 +22,9 @@ With --valley the other catchments pay too: at their peak in `peak` and `cut`, n
 tenth of it. Each full node then needs about 0.5 GB of --scratch and memory. `ledger_blocks_s` shows the load.
 
 Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
-Polling makes a time up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its busier way,
-and a phone's radio is all that it sends and receives. If `machine` shows little idle time or late packets, the run
-measured the machine. Needs Linux, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
+Polling makes a time to start up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its
+busier way, and a phone's radio is all that it sends and receives. If `machine` shows little idle time or late packets,
+the run measured the machine. Needs Linux, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
 The last line is JSON. Exits 1 on a wrong answer, and 2 if there were only misses.
 """
 
@@ -53,7 +53,6 @@ from catchment_mesh import (
     RADIO,
     STALLS,
     TO_STALLS,
-    Glance,
     Json,
     Link,
     Mesh,
@@ -137,36 +136,36 @@ class Run:
             codes.add(answer.get("code", str(status)))
             await pause(payment.began)
 
-    async def follow(self, payment: Payment, side: str, least: float, seen: Glance | None = None) -> None:
-        """An unknown id makes a light wallet use its radio. So a payee is asked only once she has news."""
-        phone, status = getattr(payment, side), 0
+    async def follow(self, payment: Payment, side: str) -> None:
+        """Waits for a verdict, and then for a final one. Unlike a look-up, waiting uses no radio."""
+        phone, until = getattr(payment, side), "verdict" if side == "payee" else "final"
         while True:
-            if seen and status != 200 and all(verdict == "applied" for verdict, _ in payment.verdicts):
-                before, seen = seen, await phone.glance()
-                if seen == before and status != 503:
-                    await pause(max(payment.began, self.healed), least)
-                    continue
-            status, answer = await phone.call(f"payments/{payment.id}")
-            payment.said[f"{side} {phone.key} ({phone.kind})"] = [
-                status,
-                answer.get("verdict", answer.get("code")),
-                answer.get("final"),
-            ]
-            if status == 200 and side == "payee" and answer["verdict"] != "waiting":
-                payment.at.setdefault("told", now())
-            if status == 200 and answer["final"]:
-                payment.at[side] = now()
-                payment.verdicts.append((answer["verdict"], answer["moved"]))
-                return
-            await pause(max(payment.began, self.healed), least)
+            status, answer = await phone.call(f"payments/{payment.id}/wait?until={until}&seconds=25")
+            said = [status, until, answer.get("verdict", answer.get("code"))]
+            payment.said[f"{side} {phone.key} ({phone.kind})"] = said
+            if status == 200:
+                until = "final"
+                if side == "payee":
+                    payment.at.setdefault("told", now())
+                if answer["final"]:
+                    payment.at[side] = now()
+                    payment.verdicts.append((answer["verdict"], answer["moved"]))
+                    return
+            elif status != 204:
+                await asyncio.sleep(0.5)
 
-    async def pay(self, payment: Payment, turn: asyncio.Semaphore | None = None) -> None:
-        async with turn or asyncio.Lock():
-            seen = await payment.payee.glance()
+    async def pay(self, payment: Payment) -> None:
+        await self.save(payment)
+        if "saved" in payment.at:
+            await asyncio.gather(self.follow(payment, "payer"), self.follow(payment, "payee"))
+
+    async def grant(self, payment: Payment, turn: asyncio.Semaphore) -> None:
+        """The agency is asked last, so that it is not kept waiting for every grant at once."""
+        async with turn:
             await self.save(payment)
         if "saved" in payment.at:
-            least = 2 if turn else 0.1
-            await asyncio.gather(self.follow(payment, "payer", least), self.follow(payment, "payee", least, seen))
+            await self.follow(payment, "payee")
+            await self.follow(payment, "payer")
 
     async def trade(self, rate: float, seconds: float) -> dict[Payment, asyncio.Task]:
         """Open loop: each order is placed on time, and timed from then."""
@@ -253,7 +252,7 @@ class Run:
     async def aid(self) -> Json:
         meter, turn = Meter(self.mesh), asyncio.Semaphore(64)
         grants = [Payment(self.mesh.agency, phone, GRANT) for phone in self.mesh.phones]
-        await self.finish([self.spawn(self.pay(grant, turn)) for grant in grants])
+        await self.finish([self.spawn(self.grant(grant, turn)) for grant in grants])
         return self.times(grants) | meter.read()
 
     async def cut(self) -> Json:
@@ -310,6 +309,10 @@ class Run:
         for p in (p for p in self.payments if p.verdicts):
             expected[p.payer.key] -= p.verdicts[0][1]
             expected[p.payee.key] += p.verdicts[0][1]
+        for p in (p for p in self.payments if ("lost", 0) in p.verdicts):
+            repaid = min(p.amount, expected[p.payer.key])  # A cheat's wallet repays from what a grant has left her.
+            expected[p.payer.key] -= repaid
+            expected[p.payee.key] += repaid
 
         async def balance(phone: Node, began: float) -> bool:
             while True:
@@ -362,7 +365,8 @@ class Run:
                 f"{p.id} was shown as final and {told}, but is {truth}" for told in p.verdicts if told != truth
             ]
         orders = Counter((p.payer.address, p.payee.address, str(p.amount)) for p in self.payments)
-        sends = Counter((row["account"], row["to"], row["amount"]) for row in blocks.values() if row["kind"] == "send")
+        ordered = (row for row in blocks.values() if row["kind"] == "send" and not row["repays"])
+        sends = Counter((row["account"], row["to"], row["amount"]) for row in ordered)
         self.wrong += [f"the order {order} was signed too often" for order in orders if sends[order] > orders[order]]
 
     async def ledger_blocks(self) -> int:

@@ -38,7 +38,6 @@ NO_VILLAGE = -1
 STALLS, TO_STALLS, IN_VILLAGE = 5, 0.7, 0.85
 FUNDS, GRANT = 1_000_000, 5_000
 Json = dict[str, Any]
-Glance = tuple[Any, Any, Any]
 now = time.monotonic
 
 
@@ -117,20 +116,19 @@ class Node:
                 )
                 writer.write(f"{head}Authorization: Bearer {token}\r\n\r\n{text}".encode())
                 reply = (await reader.readuntil(b"\r\n\r\n")).lower()
-                answer = json.loads(await reader.readexactly(int(reply.partition(b"content-length:")[2].split()[0])))
+                status, answer = int(reply.split()[1]), {}
+                if status != 204:
+                    answer = json.loads(
+                        await reader.readexactly(int(reply.partition(b"content-length:")[2].split()[0]))
+                    )
                 self.connections.append((reader, writer, token))
                 writer = None
-                return int(reply.split()[1]), answer
+                return status, answer
         except (OSError, EOFError, ValueError, IndexError):
             return 0, {}
         finally:
             if writer:
                 writer.close()
-
-    async def glance(self) -> Glance:
-        """Something that changes when a payment reaches it."""
-        status, account = (await self.call("status"))[1], (await self.call(f"accounts/{self.address}"))[1]
-        return status.get("blocks"), status.get("provisional"), account.get("balance")
 
     def usage(self) -> dict[str, float]:
         """What the running process has used."""
