@@ -1,13 +1,14 @@
 //! What the database keeps for one checkpoint: enough to post it, and to make it count on an empty device.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kestrel_lattice::{
-    Block, BlockStore, Body, Checkpoint, Domain, Hash, LateCredit, Lattice, Network, Posting, Proof, SecretKey,
-    Signature,
+    Block, BlockId, BlockStore, Body, Checkpoint, Domain, Hash, LateCredit, Lattice, Network, Posting, Proof,
+    SecretKey, Signature,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::signatures::Signatures;
 use crate::{DatabaseError, Tip};
 
 /// A checkpoint, and every block that it needs beyond those of earlier entries.
@@ -30,7 +31,7 @@ pub(crate) struct Content {
     /// The blocks that it anchors, in the order applied.
     pub anchored: Vec<Anchored>,
     /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
-    /// that prove them. Parents come first. Then the last anchored block of each account once more, with its signature.
+    /// that prove them. Parents come first. Then some anchored blocks once more, with their [`Signatures`].
     pub evidence: Vec<(Block, Option<Proof>)>,
     /// The evidence in entries before this number has no loser that could still win once this checkpoint counts.
     pub evidence_from: u64,
@@ -131,24 +132,33 @@ impl Entry {
         self.content.evidence.iter().map(|(block, _)| block)
     }
 
+    /// Each block that its evidence proves, with the proof.
+    pub(crate) fn proofs(&self, network: &Network) -> Vec<(BlockId, Arc<Proof>)> {
+        let mut proofs = Vec::new();
+        for (block, proof) in &self.content.evidence {
+            let Some(proof) = proof.clone().map(Arc::new) else { continue };
+            match &*proof {
+                Proof::Signed(_) => proofs.push((network.id(block), proof)),
+                Proof::Aggregated(aggregate) => proofs.extend(aggregate.heads.iter().map(|id| (*id, proof.clone()))),
+            }
+        }
+        proofs
+    }
+
     /// Gives its blocks to a lattice in which all earlier checkpoints count. Evidence is left out if it follows a dead
     /// block that only an earlier entry has.
-    pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>) {
+    pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>, signatures: &mut Signatures) {
         let is_counted = self.checkpoint().number <= lattice.last_checkpoint().0;
         let anchored = self.content.anchored.iter().filter(|_| !is_counted).map(|anchored| &anchored.block);
         // A block that is held never gains a proof, so an anchored one must go in with the proof from the evidence.
-        let mut proofs = BTreeMap::new();
-        for (block, proof) in &self.content.evidence {
-            if let Some(proof) = proof {
-                proofs.insert(lattice.network().id(block), proof);
-            }
-        }
+        signatures.add(lattice, self);
         for block in anchored.chain(self.evidence()) {
             if block.prev_id().is_none_or(|prev| lattice.find(&prev).is_some()) {
                 let id = lattice.network().id(block);
-                lattice.insert_with_proof(&id, block, proofs.get(&id).copied());
+                lattice.insert_with_proof(&id, block, signatures.get(&id));
             }
         }
+        signatures.pass(lattice, self);
     }
 
     /// Identifies it. Two entries for one checkpoint may differ in their evidence.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Posting, Proof, Ref, Signed, Verdict};
+use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdict};
 
 use crate::entry::{Anchored, Content};
+use crate::signatures::Signatures;
 
 /// The unanchored blocks that are in the database with their past, and how each stood when it was written.
 pub type Kept = BTreeMap<Ref, Standing>;
@@ -30,6 +31,7 @@ pub fn gather<S: BlockStore>(
     postings: &[(Ref, Posting)],
     before: impl Fn(Acct) -> u32,
     kept: &Kept,
+    signatures: &Signatures,
 ) -> (Content, Kept) {
     let records = postings.iter().map(|(at, _)| lattice.record(*at));
     let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
@@ -66,19 +68,10 @@ pub fn gather<S: BlockStore>(
     let mut parents_first: Vec<Ref> = evidence.into_iter().collect();
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
     let mut evidence = Vec::from_iter(parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))));
-    evidence.extend(last_signatures(lattice, postings));
+    evidence.extend(signatures.missing(lattice, postings));
     let anchored = |(at, posting): &(Ref, Posting)| Anchored::new(lattice.block(*at), posting);
     let content = Content { checkpoint, anchored: postings.iter().map(anchored).collect(), evidence, evidence_from: 1 };
     (content, past)
-}
-
-/// The last block that is anchored of each account, with its signature. An owner who has forgotten that block signs after it only
-/// once she has seen the signature. An aggregate is left out, since each of the blocks that it names would need a copy. So is
-/// the BLS signature, which only serves to make aggregates.
-fn last_signatures<S: BlockStore>(lattice: &Lattice<S>, postings: &[(Ref, Posting)]) -> Vec<(Block, Option<Proof>)> {
-    let last: BTreeMap<_, Ref> = postings.iter().map(|(at, posting)| (posting.id.account, *at)).collect();
-    let signed = last.into_values().filter_map(|at| Some((at, lattice.signed(at)?)));
-    signed.map(|(at, signed)| (lattice.block(at), Some(Proof::Signed(Signed { bls: None, ..signed })))).collect()
 }
 
 /// An entry that is written afterwards may find that a later checkpoint has anchored the rival, which has given up its

@@ -8,6 +8,7 @@ use kestrel_lattice::{
 };
 
 use crate::gather::{Kept, gather};
+use crate::signatures::Signatures;
 use crate::{Database, DatabaseError};
 
 /// A bundle holds several times as many.
@@ -164,13 +165,17 @@ pub fn record_checkpoints(
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
     let (mut history, mut kept) = (PostingHistory::default(), Kept::new());
+    let mut signatures = Signatures::default();
     database.append_all(&mut std::iter::from_fn(|| {
         let next = history.next(merged)?;
         let postings = history.postings(merged, &next);
-        let (content, keeps) = gather(merged, next.clone(), &postings, |account| history.height(account), &kept);
+        let (content, keeps) =
+            gather(merged, next.clone(), &postings, |account| history.height(account), &kept, &signatures);
         kept.extend(keeps);
         history.pass(merged, &next);
-        Some(Ok(content.sign(merged.network(), key)))
+        let entry = content.sign(merged.network(), key);
+        signatures.note_written(merged, &entry);
+        Some(Ok(entry))
     }))
 }
 

@@ -23,6 +23,7 @@ mod notary;
 mod request;
 mod settings;
 mod settlement;
+mod signatures;
 mod witnesses;
 
 pub use database::{
@@ -42,3 +43,4 @@ pub use notary::{
 pub use request::{Request, Response, catch_up, check_log};
 pub use settings::Settings;
 pub use settlement::Settlement;
+pub use signatures::find_signatures;

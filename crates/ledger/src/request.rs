@@ -5,6 +5,7 @@ use std::ops::Range;
 use kestrel_lattice::{BlockStore, Lattice};
 
 use crate::notary::BATCH_BLOCKS;
+use crate::signatures::Signatures;
 use crate::{Database, DatabaseError, Entry, Member, NoteChanges, Notes, Tip};
 
 /// Work for the database's thread. It may hold a checkpoint that is not committed, so nothing can be read out of it.
@@ -154,7 +155,7 @@ pub fn catch_up<S: BlockStore>(
     let before = lattice.last_checkpoint().0;
     if database.network().ledger() == lattice.network().ledger() {
         let tip = database.tip()?;
-        insert_entries(lattice, &read(database, tip, before, before, most)?);
+        insert_entries(lattice, &read(database, tip, before, before, most)?, &mut Signatures::default());
     }
     Ok(lattice.last_checkpoint().0 > before)
 }
@@ -179,12 +180,16 @@ pub fn check_log<S: BlockStore>(database: &mut dyn Database, lattice: &Lattice<S
 }
 
 /// Gives a lattice entries that are safe in the database, stopping at any that it contradicts. Returns those given.
-pub(crate) fn insert_entries<'a, S: BlockStore>(lattice: &mut Lattice<S>, entries: &'a [Entry]) -> &'a [Entry] {
+pub(crate) fn insert_entries<'a, S: BlockStore>(
+    lattice: &mut Lattice<S>,
+    entries: &'a [Entry],
+    signatures: &mut Signatures,
+) -> &'a [Entry] {
     for (index, entry) in entries.iter().enumerate() {
         if entry.tip(lattice.network()).is_contradicted_by(lattice) {
             return &entries[..index];
         }
-        entry.insert_blocks(lattice);
+        entry.insert_blocks(lattice, signatures);
         lattice.insert_checkpoint(entry.checkpoint());
         lattice.update();
     }

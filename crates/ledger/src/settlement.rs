@@ -15,6 +15,7 @@ use crate::evidence::Evidence;
 use crate::gather::{Kept, gather, is_proved};
 use crate::notary::LedgerView;
 use crate::request::{Done, Outcome, StoredNotes, Task, insert_entries};
+use crate::signatures::Signatures;
 use crate::witnesses::Witnesses;
 use crate::{DatabaseError, Proposer, Request, Response, Roster, Settings, Tip};
 
@@ -54,6 +55,7 @@ pub struct Settlement {
     closings: Closings,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: Kept,
+    signatures: Signatures,
     evidence: Evidence,
     history: PostingHistory,
 }
@@ -97,6 +99,7 @@ impl Settlement {
             deadline: Deadline::new(&settings),
             closings: Closings::new(&settings),
             kept: Kept::new(),
+            signatures: Signatures::default(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
         }
@@ -312,12 +315,13 @@ impl Settlement {
                 // If a rival turned up during the commit, ours stays in the database and nobody ever sees two.
                 if !tip.is_contradicted_by(lattice) {
                     if away.has_estate_blocks {
-                        entry.insert_blocks(lattice);
+                        entry.insert_blocks(lattice, &mut self.signatures);
                     }
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
                 }
                 self.evidence.add(lattice, &entry);
+                self.signatures.note_written(lattice, &entry);
                 self.kept.extend(away.keeps);
                 away.has_backlog
             }
@@ -331,10 +335,11 @@ impl Settlement {
             Ok(Done::Read(tip, entries)) => {
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
+                    self.signatures = Signatures::default();
                 }
                 self.tip = Some(tip);
                 self.evidence.end_at(tip.number);
-                let inserted = insert_entries(lattice, &entries);
+                let inserted = insert_entries(lattice, &entries, &mut self.signatures);
                 for entry in inserted {
                     self.evidence.add(lattice, entry);
                 }
@@ -467,7 +472,14 @@ impl Settlement {
             return None;
         }
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
-        let gathered = gather(lattice, checkpoint, &proposal.postings, |account| lattice.anchored(account), &self.kept);
+        let gathered = gather(
+            lattice,
+            checkpoint,
+            &proposal.postings,
+            |account| lattice.anchored(account),
+            &self.kept,
+            &self.signatures,
+        );
         self.finish_entry(lattice, gathered, proposal.is_partial, is_admitting)
     }
 
@@ -489,7 +501,14 @@ impl Settlement {
             self.history.pass(lattice, &next);
         };
         let postings = self.history.postings(lattice, &checkpoint);
-        let gathered = gather(lattice, checkpoint, &postings, |account| self.history.height(account), &self.kept);
+        let gathered = gather(
+            lattice,
+            checkpoint,
+            &postings,
+            |account| self.history.height(account),
+            &self.kept,
+            &self.signatures,
+        );
         self.finish_entry(lattice, gathered, true, is_admitting)
     }
 

@@ -137,6 +137,43 @@ fn a_ledger_that_is_rebuilt_from_its_database_or_a_backup_has_each_last_signatur
     }
 }
 
+/// A bundle proves its heads by aggregates, and they are anchored in many entries.
+#[test]
+fn it_has_those_that_are_aggregates_too_and_the_database_has_each_once() {
+    let (fixture, dir) = (Fixture::new(1), tempfile::tempdir().unwrap());
+    kestrel_ledger::create(dir.path(), &fixture.network).unwrap();
+    let (mut process, mut database) = (Process::new(&fixture), Sqlite::in_folder(dir.path()).unwrap());
+    let mut heads = Vec::new();
+    for account in 1..=40 {
+        let open = fixture.open(account);
+        let opened = fixture.network.id(&open);
+        process.lattice.insert(&opened, &open, None);
+        let block = Block::after(&opened, fixture::send(fixture.address(1), 1));
+        let id = fixture.network.id(&block);
+        heads.push((id, block, fixture.key(account).sign_block(&id).bls.unwrap()));
+    }
+    heads.sort_by_key(|(id, ..)| id.account);
+    let sum = BlsSignature::sum(heads.iter().map(|(.., share)| *share)).unwrap();
+    let proof = Proof::Aggregated(Aggregate { heads: heads.iter().map(|(id, ..)| *id).collect(), sum });
+    for (id, block, _) in &heads {
+        process.lattice.insert_with_proof(id, block, Some(&proof));
+    }
+    process.lattice.update();
+    process.finish(&mut database);
+    assert!(database.tip().unwrap().number > 8 && process.lattice.provisional() == 0);
+
+    let mut rebuilt = Process::new(&fixture);
+    rebuilt.finish(&mut database);
+    let found = find_signatures(&mut database, heads.iter().map(|(id, ..)| *id).collect()).unwrap();
+    for (id, ..) in &heads {
+        assert_eq!(rebuilt.lattice.proof(rebuilt.lattice.find(id).unwrap()).as_ref(), Some(&proof));
+        assert_eq!(*found[id], proof);
+    }
+    let connection = rusqlite::Connection::open(dir.path().join("ledger.sqlite")).unwrap();
+    let select = "SELECT count(*) FROM checkpoints WHERE instr(entry, ?)";
+    assert_eq!(connection.query_row(select, [sum.0], |row| row.get::<_, u32>(0)).unwrap(), 1);
+}
+
 #[test]
 fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its_database() {
     for seed in 0..4 {

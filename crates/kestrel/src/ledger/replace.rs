@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_lattice::{Address, BlockId, Lattice, Network, Ref, SecretKey};
+use kestrel_lattice::{Address, BlockId, Lattice, Network, Proof, Ref, SecretKey};
 use kestrel_ledger::{
     Change, Database, DatabaseError, HandoverPlan, Notary, NotaryHistory, Note, NoteChanges, Postgres, Settings,
     SqliteStore,
@@ -69,7 +70,7 @@ pub fn run(args: &Args) -> Result<()> {
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(None, *lock)?;
-    let Sides { lattices: sides, gateways, forced, _locks } =
+    let Sides { lattices: sides, gateways, forced, signatures, _locks } =
         busy("reading the sides", || Sides::read(args, &network))?;
     if !trust_replaced_key {
         ensure!(
@@ -83,7 +84,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut new_folder = Folder::create(&data)?;
     let mut merged = Lattice::new(network.clone(), Log::open(&mut new_folder, &network)?);
     let signed_heads = signed_heads(&sides);
-    let copy = |side| copy_blocks(side, &signed_heads, &mut merged, *trust_replaced_key);
+    let copy = |side| copy_blocks(side, &signed_heads, &signatures, &mut merged, *trust_replaced_key);
     busy("merging their blocks", || sides.iter().try_for_each(copy))?;
     let plan = HandoverPlan::new(&sides, &merged, *trust_replaced_key);
     if let Some(number) = plan.incomplete.last().filter(|_| !even_if_incomplete) {
@@ -138,6 +139,8 @@ struct Sides {
     gateways: BTreeSet<Address>,
     /// The agency's orders to force a send or close an account that those databases still have.
     forced: NoteChanges,
+    /// What those databases have of the signatures of last blocks that a side lacks.
+    signatures: BTreeMap<BlockId, Arc<Proof>>,
     _locks: Vec<Folder>,
 }
 
@@ -212,17 +215,20 @@ impl Sides {
         let has_tip = |side: &Stored| {
             side.last_checkpoint().0 >= tip.number && (tip.number == 0 || side.holds_checkpoint(tip.number, &tip.hash))
         };
-        if self.lattices.iter().any(has_tip) {
-            return Ok(());
+        if !self.lattices.iter().any(has_tip) {
+            // This log is never committed, so its file is not needed once it is open.
+            let scratch = args.dir.join("scratch");
+            let log = Log::open(&mut Folder::create(&scratch)?, network)?;
+            fs::remove_dir_all(scratch)?;
+            let mut lattice = Lattice::new(database.network().clone(), log);
+            catch_up(database, &mut lattice, network)?;
+            self.lattices.push(lattice);
         }
-        // This log is never committed, so its file is not needed once it is open.
-        let scratch = args.dir.join("scratch");
-        let log = Log::open(&mut Folder::create(&scratch)?, network)?;
-        fs::remove_dir_all(scratch)?;
-        let mut lattice = Lattice::new(database.network().clone(), log);
-        catch_up(database, &mut lattice, network)?;
-        ensure!(has_tip(&lattice), "the database's checkpoint {} does not count", tip.number);
-        self.lattices.push(lattice);
+        let side = self.lattices.iter().find(|side| has_tip(side));
+        let side = side.with_context(|| format!("the database's checkpoint {} does not count", tip.number))?;
+        let is_unsigned = |at: &Ref| side.stored_proof(*at).is_none() && side.fields(*at).seq > 0;
+        let unsigned = last_blocks(side).filter(is_unsigned).map(|at| side.id(at)).collect();
+        self.signatures.extend(kestrel_ledger::find_signatures(database, unsigned)?);
         Ok(())
     }
 }
@@ -247,12 +253,15 @@ fn rests_on_replaced_key(side: &Stored, all: &[Stored]) -> bool {
         || side.refs(0..side.len()).any(|at| side.may_become_void(at))
 }
 
+fn last_blocks(side: &Stored) -> impl Iterator<Item = Ref> {
+    side.refs(0..side.len()).filter(|at| side.winners(side.fields(*at).account).last() == Some(*at))
+}
+
 /// For each account's last block on any side, a copy that has its proof.
 fn signed_heads(sides: &[Stored]) -> BTreeMap<BlockId, (&Stored, Ref)> {
     let mut heads = BTreeMap::new();
     for side in sides {
-        let is_last = |at: &Ref| side.winners(side.fields(*at).account).last() == Some(*at);
-        for id in side.refs(0..side.len()).filter(is_last).map(|at| side.id(at)) {
+        for id in last_blocks(side).map(|at| side.id(at)) {
             let mut copies = sides.iter().filter_map(|other| Some((other, other.find(&id)?)));
             heads.extend(copies.find(|(other, at)| other.stored_proof(*at).is_some()).map(|copy| (id, copy)));
         }
@@ -265,6 +274,7 @@ fn signed_heads(sides: &[Stored]) -> BTreeMap<BlockId, (&Stored, Ref)> {
 fn copy_blocks(
     from: &Stored,
     signed_heads: &BTreeMap<BlockId, (&Stored, Ref)>,
+    signatures: &BTreeMap<BlockId, Arc<Proof>>,
     to: &mut Stored,
     with_void: bool,
 ) -> Result<()> {
@@ -275,7 +285,7 @@ fn copy_blocks(
             None if from.is_anchored(at) => None,
             None => from.proof(at),
         };
-        to.insert_with_proof(&id, &from.block(at), proof.as_ref());
+        to.insert_with_proof(&id, &from.block(at), proof.as_ref().or(signatures.get(&id).map(Arc::as_ref)));
         if at.0 % COMMIT_EVERY == 0 {
             to.store_mut().commit()?;
         }

@@ -89,8 +89,17 @@ impl<F: File> BlockStore for Log<F> {
     }
 
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {
+        // Its heads may come one by one.
+        let (sum, end) = (aggregate.sum.0, self.active.end(List::Aggregates));
+        if let Some(&index) = self.active.aggregates_by_sum.get(&sum)
+            && index < end
+            && self.aggregate(index) == *aggregate
+        {
+            return index;
+        }
         self.active.push_value(List::Aggregates, Tag::Aggregate, aggregate);
-        self.active.end(List::Aggregates) - 1
+        self.active.aggregates_by_sum.insert(sum, end);
+        end
     }
 
     fn addresses(&self) -> u32 {

@@ -4,6 +4,7 @@
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
 //! Only a large bundle goes in over several groups. Those before its last are *partial*.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use serde::Serialize;
@@ -34,6 +35,8 @@ pub struct Segment<F> {
     /// For each [`List`], where its entries start, in units.
     lists: [Vec<u32>; 4],
     pub caught_up: bool,
+    /// The numbers of the aggregates that this run has added.
+    pub aggregates_by_sum: BTreeMap<[u8; 48], u32>,
 }
 
 impl List {
@@ -77,7 +80,18 @@ impl<F: File> Segment<F> {
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         let (written, tail, synced, caught_up) = (committed.0, Vec::new(), 0, was_caught_up);
         let header = header.unwrap_or_default();
-        Ok(Self { file, header, written, tail, committed, whole, synced, lists, caught_up })
+        Ok(Self {
+            file,
+            header,
+            written,
+            tail,
+            committed,
+            whole,
+            synced,
+            lists,
+            caught_up,
+            aggregates_by_sum: BTreeMap::new(),
+        })
     }
 
     /// Begins in an empty file. Nothing is written yet.
