@@ -5,16 +5,19 @@
 //!
 //! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
 
+mod signatures;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::Evidence;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::signatures::SignatureRequests;
 use crate::rivals::SentRivals;
 use crate::role::AnyRole;
 use crate::{Device, Halt};
@@ -56,6 +59,10 @@ pub enum GatewayMessage {
     Halt(Option<Halt>),
     /// From a gateway: this chain has beaten a block that I am about to pass on.
     Rival(Evidence),
+    /// From the ledger: an owner needs the signature of this block.
+    WantSignature(BlockId),
+    /// Here it is. A gateway that lacks it says nothing.
+    Signature(Evidence),
 }
 
 /// What a gateway has told a listening ledger.
@@ -78,6 +85,8 @@ pub(crate) struct GatewayLink {
     pub recorded: u64,
     record_asked_at: Option<Duration>,
     pub rivals: SentRivals,
+    /// How many more signatures the gateway may send.
+    pub signatures_asked: usize,
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
@@ -118,6 +127,8 @@ impl<D: Disk> Device<D> {
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
             }
+            GatewayMessage::WantSignature(id) if is_from_ledger => self.send_signature(peer, id),
+            GatewayMessage::Signature(evidence) => self.take_signature(peer, evidence),
             GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(&mut self.cx, peer, chain),
             _ => {}
         }
@@ -126,6 +137,7 @@ impl<D: Disk> Device<D> {
     pub(crate) fn poll_gateways(&mut self) {
         if self.settlement().is_some() {
             self.poll_as_ledger();
+            self.ask_gateways_for_signatures();
         } else {
             self.poll_as_gateway();
         }

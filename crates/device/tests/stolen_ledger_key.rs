@@ -14,6 +14,7 @@ use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::cap::MOST_UNHELD_CLAIMS;
 use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Config, MissingSet, Peer, session};
+use kestrel_wallet::Readiness;
 
 const GATEWAY: usize = 1;
 const PHONE: usize = 2;
@@ -775,7 +776,9 @@ fn restore_without_a_signature(mesh: &mut Mesh) {
     settle_without_a_signature(mesh, &[LEDGER, GATEWAY]);
     mesh.lose_disk(PHONE);
     mesh.chain(&[PHONE, LEDGER, GATEWAY]);
-    mesh.within(30, |mesh| mesh[PHONE].may_sign());
+    mesh.throughout(20, |mesh| !mesh[PHONE].may_sign());
+    assert!(mesh[PHONE].overrule_wait().unwrap());
+    mesh.within(10, |mesh| mesh[PHONE].may_sign());
     mesh.wait(5);
 }
 
@@ -944,9 +947,9 @@ fn a_crowd_of_old_disks_at_one_gateway_gets_its_signatures_in_seconds() {
     mesh.within(12, |mesh| phones.clone().all(|phone| mesh[phone].may_sign()));
 }
 
-/// An aggregate comes with the enrolments of up to 128 signers. A wiped phone signs without it.
+/// An aggregate comes with the enrolments of up to 128 signers.
 #[test]
-fn only_a_phone_that_waits_for_its_signature_is_sent_an_aggregate() {
+fn a_phone_whose_last_signature_is_an_aggregate_is_sent_that_once() {
     for (kinds, is_wiped) in [("LGF", false), ("LGF", true), ("LGl", false), ("LGl", true)] {
         println!("{kinds}, it is wiped: {is_wiped}");
         let mut mesh = Mesh::new(kinds);
@@ -956,11 +959,12 @@ fn only_a_phone_that_waits_for_its_signature_is_sent_an_aggregate() {
         let proof = Proof::Aggregated(Aggregate { heads: vec![paid], sum });
         mesh[LEDGER].admit(|lattice| lattice.insert_with_proof(&paid, &block, Some(&proof)));
         mesh.publish_to(LEDGER);
+        let was_sent = std::cell::Cell::new(false);
         mesh.meddle(move |from, _, message| {
             if let Message::Light(Light::Report(_, report)) = &message {
                 let has_aggregate =
                     report.evidence.runs.iter().any(|run| matches!(run.proof, Some(Proof::Aggregated(_))));
-                assert!(!(is_wiped && from == LEDGER && has_aggregate), "the uplink carries an aggregate");
+                assert!(!(from == LEDGER && has_aggregate && was_sent.replace(true)), "the uplink carries it again");
             }
             vec![message]
         });
@@ -996,17 +1000,20 @@ fn an_old_disk_gets_its_last_signature_from_a_node_that_is_off_its_route() {
     }
 }
 
-/// The ledger has been rebuilt from an entry that lacks her signature, as it does if her block came in a bundle. Her gateway
-/// got the block when it was settled.
+/// The ledger has had her block back as a settled one. Only the gateway of the valley that she has left has its signature.
 #[test]
-#[should_panic(expected = "she needs an overrule")]
-fn an_old_disk_needs_no_person_after_the_ledger_is_rebuilt() {
-    let mut mesh = Mesh::new("LGl");
-    settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
-    mesh.cut_power(PHONE);
-    mesh.chain(&[LEDGER, GATEWAY, PHONE]);
-    mesh.wait(300);
-    assert!(mesh[PHONE].may_sign(), "she needs an overrule");
+fn a_phone_needs_no_person_after_the_ledger_is_rebuilt() {
+    const FAR_GATEWAY: usize = 3;
+    for (kinds, is_wiped) in [("LGFG", false), ("LGFG", true), ("LGlG", false), ("LGlG", true)] {
+        println!("{kinds}, it is wiped: {is_wiped}");
+        let mut mesh = Mesh::new(kinds);
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+        mesh.publish_to(FAR_GATEWAY);
+        mesh.start_from(PHONE, if is_wiped { MemoryDisk::default() } else { mesh.backup(PHONE) });
+        mesh.chain(&[FAR_GATEWAY, LEDGER, GATEWAY, PHONE]);
+        mesh.within(30, |mesh| mesh[PHONE].may_sign());
+        assert_eq!(mesh.pay(PHONE, GATEWAY, 1).seq, paid.seq + 1);
+    }
 }
 
 /// Nothing tells this from a forgery, so she must say that she made the payment.
@@ -1026,15 +1033,15 @@ fn an_old_disk_whose_last_signature_nobody_has_waits_for_its_owner() {
     }
 }
 
-/// A wallet log that has been lost names no block, and an honest ledger may have no signature to show her either.
 #[test]
-#[should_panic(expected = "her own signature has made the forged payment hers")]
 fn a_victim_whose_disk_is_lost_does_not_take_the_thief_s_word_for_her_last_block() {
-    let (mut mesh, forged) = forge_on_the_old_ledger("LGF", PHONE, THIEF);
-    mesh.lose_disk(PHONE);
-    mesh.chain(&[GATEWAY, LEDGER, PHONE]);
-    mesh.wait(30);
-    assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
+    for kinds in ["LGF", "LGl"] {
+        let (mut mesh, forged) = forge_on_the_old_ledger(kinds, PHONE, THIEF);
+        mesh.lose_disk(PHONE);
+        mesh.chain(&[GATEWAY, LEDGER, PHONE]);
+        mesh.wait(30);
+        assert_forgery_is_undone(&mut mesh, &forged, BALANCE);
+    }
 }
 
 /// The handover comes alone, as a walker would bring it, and the checkpoints that stand only later.
@@ -1062,7 +1069,9 @@ fn the_owner_of_a_restored_full_phone_can_overrule_the_wait_for_the_repeats() {
     tell(&mut mesh, LEDGER, forgery.as_forks());
     mesh.lose_disk(PHONE);
     mesh.chain(&[GATEWAY, LEDGER, PHONE]);
-    mesh.within(30, |mesh| mesh[PHONE].may_sign() && mesh.is_final(PHONE, &forgery.id));
+    mesh.within(30, |mesh| {
+        mesh[PHONE].readiness() == Some(Readiness::MissingBlocks) && mesh.is_final(PHONE, &forgery.id)
+    });
     // She lacks this checkpoint, so the new key's first cannot count.
     mesh.town.send(VICTIM, THIEF, 1);
     mesh.town.anchor();

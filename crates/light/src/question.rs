@@ -1,7 +1,7 @@
 //! What a wallet can ask a full node.
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, StoredProof};
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, Proof};
 use serde::{Deserialize, Serialize};
 
 use crate::Want;
@@ -127,9 +127,9 @@ impl Question {
     /// only to an asker who waits for it.
     pub fn wants_signature(&self, lattice: &Lattice<impl BlockStore>, head: &BlockId) -> bool {
         let Request::Head { held, .. } = self.request else { return false };
-        match lattice.find(head).and_then(|at| lattice.stored_proof(at)) {
-            Some(StoredProof::Signed(_)) => held.is_none_or(|held| held.seq == 0),
-            Some(StoredProof::Aggregated(_)) => held.is_none(),
+        match lattice.find(head).and_then(|at| lattice.proof(at)) {
+            Some(Proof::Signed(_)) => held.is_none_or(|held| held.seq == 0),
+            Some(Proof::Aggregated(_)) => held.is_none(),
             None => false,
         }
     }

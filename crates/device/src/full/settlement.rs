@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::Address;
-use kestrel_store::Disk;
+use kestrel_lattice::{Address, Lattice};
+use kestrel_store::{Disk, Log};
 use kestrel_sync::{Clock, Timer};
 
 use super::Full;
+use crate::gateways::SignatureRequests;
 use crate::{Device, GatewayList};
 
 /// Whether the ledger is signing, and if not, why.
@@ -121,6 +122,7 @@ impl From<SettlementState> for SettlementReport {
 
 pub(super) struct Ledger {
     pub report: SettlementReport,
+    signature_requests: SignatureRequests,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
     /// The last [`SettlementReport::shared_reads`], and when that was first seen.
@@ -129,7 +131,12 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { report: SettlementState::Restoring.into(), has_read_database: false, last_read: None }
+        Self {
+            report: SettlementState::Restoring.into(),
+            signature_requests: SignatureRequests::default(),
+            has_read_database: false,
+            last_read: None,
+        }
     }
 
     pub fn note_reads(&mut self, clock: &Clock) {
@@ -188,6 +195,10 @@ impl<D: Disk> Device<D> {
 impl<D: Disk> Full<D> {
     pub(crate) fn settlement(&self) -> Option<&SettlementReport> {
         Some(&self.ledger.as_ref()?.report)
+    }
+
+    pub(crate) fn signature_requests(&mut self) -> Option<(&mut SignatureRequests, &Lattice<Log<D::File>>)> {
+        Some((&mut self.ledger.as_mut()?.signature_requests, &self.lattice))
     }
 
     /// Whether it is a ledger that has been shown a checkpoint, or the state root of one, which it has yet to get back.

@@ -314,7 +314,11 @@ fn a_wiped_light_wallet_gets_its_chain_back_from_a_ledger_that_is_still_listenin
 
     mesh.lose_disk(OWNER);
     mesh.join(LEDGER, OWNER);
-    mesh.within(60, |mesh| mesh[OWNER].may_sign());
+    mesh.within(60, |mesh| {
+        mesh[OWNER].readiness() == Some(kestrel_wallet::Readiness::MissingBlocks) && mesh.is_final(OWNER, &settled)
+    });
+    // No device has her signature, so only she can tell that block from a forgery.
+    assert!(mesh[OWNER].overrule_wait().unwrap());
     assert_eq!(mesh.pay(OWNER, 2, 8).seq, settled.seq + 1);
 }
 

@@ -113,6 +113,8 @@ pub struct Lattice<S> {
     settled_minted: u64,
     visits: u64,
     repeats: u64,
+    /// See [`Lattice::add_late_proof`].
+    late_proofs: BTreeMap<Ref, Proof>,
     snapshotting: Option<Snapshotting>,
 }
 
@@ -189,6 +191,7 @@ impl<S: BlockStore> Lattice<S> {
             settled_minted: 0,
             visits: 0,
             repeats: 0,
+            late_proofs: BTreeMap::new(),
             snapshotting: None,
         }
     }
@@ -271,6 +274,15 @@ impl<S: BlockStore> Lattice<S> {
             let proof = proof.map(|proof| self.store_proof(proof));
             self.insert(id, block, proof.as_ref())
         })
+    }
+
+    /// Gives a held block a proof that the caller has checked. It is kept only in memory, among the last few thousand.
+    pub fn add_late_proof(&mut self, at: Ref, proof: Proof) {
+        const MOST: usize = 4096;
+        if self.late_proofs.len() == MOST {
+            self.late_proofs.clear();
+        }
+        self.late_proofs.insert(at, proof);
     }
 
     fn store_proof(&mut self, proof: &Proof) -> StoredProof {

@@ -345,10 +345,16 @@ impl<S: BlockStore> Lattice<S> {
 
     /// A block's own proof, in a form that stands alone.
     pub fn proof(&self, at: Ref) -> Option<Proof> {
-        Some(match self.stored_proof(at)? {
-            StoredProof::Signed(signed) => Proof::Signed(signed),
-            StoredProof::Aggregated(index) => Proof::Aggregated(self.store.aggregate(index)),
-        })
+        match self.stored_proof(at) {
+            Some(StoredProof::Signed(signed)) => Some(Proof::Signed(signed)),
+            Some(StoredProof::Aggregated(index)) => Some(Proof::Aggregated(self.store.aggregate(index))),
+            None => self.late_proofs.get(&at).cloned(),
+        }
+    }
+
+    /// Whether it has a [`Lattice::proof`].
+    pub fn has_proof(&self, at: Ref) -> bool {
+        self.stored_proof(at).is_some() || self.late_proofs.contains_key(&at)
     }
 
     /// A block's own signatures, if those are its proof.

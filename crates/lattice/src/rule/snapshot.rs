@@ -71,6 +71,7 @@ impl<S: BlockStore> Lattice<S> {
             settled_minted,
             visits: _,
             repeats: _,
+            late_proofs: _,
             merge: _,
             snapshotting,
         } = self;

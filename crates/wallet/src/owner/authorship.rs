@@ -1,8 +1,8 @@
 //! Whether the owner signed the block that she is to sign after.
 //!
 //! A settled block travels without its signature, so a thief of the ledger's key can give her store one that she never
-//! signed. Her signature on the next block would make it hers. So once her wallet log names any block as hers, she goes on
-//! only from one that it names, or whose signature she has seen. Nothing that the ledger's key signs can stand in for that.
+//! signed. Her signature on the next block would make it hers. So she goes on only from a block that her wallet log
+//! names, or whose signature she has seen. Nothing that the ledger's key signs can stand in for that.
 //!
 //! The rule needs no record of the doubt itself, so a power cut cannot end it.
 
@@ -36,14 +36,8 @@ impl Authorship {
         self.seen.insert(id);
     }
 
-    /// Whether her wallet log names no block. It has then been lost, and nobody may have a signature left to give back, so
-    /// she must take the ledger's word.
-    pub fn is_empty(&self) -> bool {
-        self.logged.is_empty()
-    }
-
     pub fn doubts(&self, view: &dyn View, head: &BlockId) -> bool {
-        !self.is_empty() && !self.is_hers(view, head)
+        !self.is_hers(view, head)
     }
 
     fn is_hers(&self, view: &dyn View, id: &BlockId) -> bool {
@@ -57,10 +51,12 @@ impl Owner {
         self.stored_head(view).filter(|head| self.authorship.doubts(view, head))
     }
 
-    /// Looks for the signature of a head that has none. Her store would not check that, since it holds the block.
+    /// Looks for the signature of her last block. Her store would not check that if it holds the block, and may not keep it.
     pub fn look_for_signature(&mut self, view: &dyn View, evidence: &Evidence) -> Result<(), Forged> {
-        if !evidence.runs.is_empty()
-            && let Some(head) = view.head()
+        // She may have yet to read her way up to it.
+        let signed = evidence.runs.iter().filter(|run| run.account == self.address && run.proof.is_some());
+        let signed = Vec::from_iter(signed.filter_map(|run| run.last_id(view.network()).ok()));
+        if let Some(head) = view.head().filter(|head| signed.contains(head)).or(signed.into_iter().max())
             && !self.authorship.is_hers(view, &head)
             && evidence.has_signature(view.network(), &self.key.public(), &head)?
         {

@@ -25,10 +25,6 @@ impl Owner {
         if Some(head) != self.last_logged && view.is_signed(&head) {
             self.authorship.note_signature(head);
         }
-        // A power cut may have come between this head and the record of the wait. Her wallet log then names an earlier one.
-        if self.reviewed_head.is_none() && self.authorship.is_empty() {
-            self.reviewed_head = self.later_block().filter(|logged| logged.seq < head.seq && view.holds(logged));
-        }
         if self.is_unproved(view, head) {
             self.comparison.await_ledger();
         }

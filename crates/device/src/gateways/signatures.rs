@@ -1,0 +1,80 @@
+//! The ledger gets back from its gateways a signature that it lacks, when its owner asks for that.
+//!
+//! A settled block travels without its signature. So a ledger that has had a checkpoint back from a gateway cannot show an
+//! owner on a new phone that her last block is hers. The gateway that first brought that block can, wherever she is now.
+
+use kestrel_lattice::{Address, BlockId};
+use kestrel_proof::{Builder, Evidence, FullProver};
+use kestrel_store::Disk;
+use kestrel_sync::{Meter, Peer, Timer};
+
+use crate::{Device, GatewayMessage};
+
+/// The gateways are asked for so many at once, and then for one a second.
+const BURST: u32 = 64;
+
+/// Limits what owners, or anybody who claims to be one, can make the ledger send on every uplink.
+pub(crate) struct SignatureRequests {
+    /// The owners who have asked since the last poll.
+    pub askers: Vec<Address>,
+    each: Meter,
+    all: Meter<()>,
+}
+
+impl Default for SignatureRequests {
+    fn default() -> Self {
+        let (each, all) =
+            (Meter::new(1, Timer::LostQuery.period()), Meter::new(BURST, Timer::HeadQueryRefill.period()));
+        Self { askers: Vec::new(), each, all }
+    }
+}
+
+impl<D: Disk> Device<D> {
+    pub(crate) fn ask_gateways_for_signatures(&mut self) {
+        let now = self.cx.clock.now();
+        let Some((requests, lattice)) = self.full_mut().and_then(|full| full.signature_requests()) else { return };
+        let mut wanted = Vec::new();
+        for asker in std::mem::take(&mut requests.askers) {
+            let Some(head) = lattice.account(&asker).and_then(|account| lattice.last_provable_winner(account)) else {
+                continue;
+            };
+            if !lattice.has_proof(head) && requests.each.take(now, asker) && requests.all.take(now, ()) {
+                wanted.push(lattice.id(head));
+            }
+        }
+        let mut due = Vec::new();
+        for (&peer, neighbour) in self.cx.neighbours.iter_mut().filter(|(peer, it)| !peer.is_circuit() && !it.is_light)
+        {
+            neighbour.gateway.signatures_asked += wanted.len();
+            due.extend(wanted.iter().map(|id| (peer, GatewayMessage::WantSignature(*id))));
+        }
+        self.cx.send_all(due);
+    }
+
+    pub(crate) fn send_signature(&mut self, peer: Peer, id: BlockId) {
+        let Some(lattice) = self.lattice_if_full() else { return };
+        let prover = FullProver::new(lattice, None);
+        let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+        builder.add_signature(&id, usize::MAX);
+        let evidence = builder.finish_message().for_full_node();
+        if !evidence.runs.is_empty() {
+            self.cx.send(peer, GatewayMessage::Signature(evidence));
+        }
+    }
+
+    pub(crate) fn take_signature(&mut self, peer: Peer, evidence: Evidence) {
+        let asked = &mut self.cx.neighbour(peer).gateway.signatures_asked;
+        let Some(left) = asked.checked_sub(1) else { return };
+        *asked = left;
+        let lattice = self.lattice();
+        let Some(run) = evidence.runs.iter().find(|run| run.proof.is_some()) else { return };
+        let Some(id) = run.last_id(lattice.network()).ok() else { return };
+        let Some(at) = lattice.find(&id).filter(|at| !lattice.has_proof(*at)) else { return };
+        if let Some(key) = lattice.key(lattice.fields(at).account)
+            && evidence.has_signature(lattice.network(), &key, &id) == Ok(true)
+            && let Some(proof) = run.proof.clone()
+        {
+            self.admit(|lattice| lattice.add_late_proof(at, proof));
+        }
+    }
+}
