@@ -118,7 +118,7 @@ impl Driver {
             settlement.hear(device.linked_gateways());
             settlement.hear_closing_orders(device.take_closing_orders(), kestrel_node::api::minute());
             settlement.set_storage_full(device.is_storage_full());
-            settlement.set_owners_waiting(device.has_deferred_head_queries());
+            settlement.set_questions(device.questions_about_heads());
             let request = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.report());
             wake_notaries.notify_one();

@@ -45,9 +45,9 @@ pub struct Settlement {
     /// See [`SettlementReport::is_caught_up`].
     is_caught_up: bool,
     is_shared: bool,
-    /// See [`SettlementReport::shared_reads`].
-    level_reads: u64,
-    are_owners_waiting: bool,
+    /// How many questions the device has been asked. See [`SettlementReport::confirmed_questions`].
+    questions: u64,
+    confirmed_questions: u64,
     is_storage_full: bool,
     /// The last commit failed. A database that answers reads may still refuse every write.
     has_commit_failed: bool,
@@ -68,8 +68,8 @@ struct Away {
     is_commit: bool,
     /// Whether its blocks are the ledger's own, which the lattice does not hold yet.
     has_estate_blocks: bool,
-    /// Whether it is a read that a deposed server cannot answer.
-    is_confirmed: bool,
+    /// If a deposed server cannot answer it, how many questions had come when it left.
+    confirms: u64,
 }
 
 impl Settlement {
@@ -90,8 +90,8 @@ impl Settlement {
             linked: Vec::new(),
             is_caught_up: false,
             is_shared: false,
-            level_reads: 0,
-            are_owners_waiting: false,
+            questions: 0,
+            confirmed_questions: 0,
             is_storage_full: false,
             has_commit_failed: false,
             witnesses: Witnesses::new(now),
@@ -153,7 +153,7 @@ impl Settlement {
             gateways: gateway_list(&self.notes.notes),
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_read_notes,
-            shared_reads: if others_may_sign { Some(self.level_reads) } else { None },
+            confirmed_questions: if others_may_sign { Some(self.confirmed_questions) } else { None },
             is_over_quota: self.closings.is_over_quota(),
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
@@ -203,9 +203,12 @@ impl Settlement {
         self.is_storage_full = is_full;
     }
 
-    /// Says whether head queries are waiting. Reads of a shared database are then confirmed, which costs a write each.
-    pub fn set_owners_waiting(&mut self, are_waiting: bool) {
-        self.are_owners_waiting = are_waiting;
+    /// Says how many questions about owners' chains the device has been asked. Call it before [`Settlement::prepare`].
+    pub fn set_questions(&mut self, questions: u64) {
+        self.questions = questions;
+        if let Some(notaries) = self.notaries() {
+            notaries.set_questions(questions);
+        }
     }
 
     /// Stops listening, at the operator's word, and gives up the gateways that it still waited for. Returns those.
@@ -244,6 +247,7 @@ impl Settlement {
         now: Duration,
         is_admitting: bool,
     ) -> Option<Request> {
+        self.confirm_by_notaries(lattice);
         if self.away.is_some() {
             return None;
         }
@@ -258,7 +262,7 @@ impl Settlement {
             self.state = State::Replaced;
             return None;
         }
-        self.review_notaries(lattice);
+        self.review_notaries();
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
         // A read that was under way when the wait ended may have brought the note of a restore.
         let must_listen = self.is_restored() || self.witnesses.awaits_notaries(&self.notes, tip.number);
@@ -354,11 +358,9 @@ impl Settlement {
             }
         };
         self.inform_notaries();
-        if (away.is_commit || away.is_confirmed)
-            && self.witnesses.notaries.is_none()
-            && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0)
-        {
-            self.level_reads += 1;
+        self.confirm_by_notaries(lattice);
+        if self.witnesses.notaries.is_none() && self.tip.is_some_and(|tip| tip.number <= lattice.last_checkpoint().0) {
+            self.confirmed_questions = self.confirmed_questions.max(away.confirms);
         }
         if hurry {
             self.due = Duration::ZERO;
@@ -435,8 +437,10 @@ impl Settlement {
     fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = self.highest_shown(lattice);
-        let is_confirmed = self.is_shared && self.are_owners_waiting && self.witnesses.notaries.is_none();
-        self.away = Some(Away { is_confirmed, ..Away::default() });
+        // That costs a write.
+        let is_confirmed =
+            self.is_shared && self.questions > self.confirmed_questions && self.witnesses.notaries.is_none();
+        self.away = Some(Away { confirms: if is_confirmed { self.questions } else { 0 }, ..Away::default() });
         self.request(Task::Read {
             is_confirmed,
             counted: self.counted_at_read,
@@ -531,7 +535,7 @@ impl Settlement {
     }
 
     fn commit(&mut self, (entry, away): (Entry, Away)) -> Request {
-        self.away = Some(away);
+        self.away = Some(Away { confirms: self.questions, ..away });
         self.request(Task::Commit(Box::new(entry)))
     }
 }
@@ -575,12 +579,14 @@ impl Settlement {
         Some(self.request(Task::Append(chosen)))
     }
 
-    fn review_notaries<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
+    fn confirm_by_notaries<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
+        let Some(notaries) = &mut self.witnesses.notaries else { return };
+        self.confirmed_questions = self.confirmed_questions.max(notaries.take_confirmed(lattice.last_checkpoint().0));
+    }
+
+    fn review_notaries(&mut self) {
         let Some(notaries) = &mut self.witnesses.notaries else { return };
         notaries.recover();
-        if notaries.has_confirmed(lattice.last_checkpoint().0) {
-            self.level_reads += 1;
-        }
         if let Some(serial) = notaries.established_roster() {
             self.notes.raise(Note::Notaries, serial);
         }

@@ -137,15 +137,17 @@ fn a_process_counts_its_reads_of_a_shared_database_only_while_they_succeed() {
         let (mut database, mut process) = (place.connect(), Process::new(&economy.fixture));
         economy.show(&mut process.lattice);
         process.finish(&mut *database);
-        let unconfirmed = process.settlement.report().shared_reads;
+        let confirmed = |process: &Process| process.settlement.report().confirmed_questions;
+        let is_shared = !matches!(place, Place::Sqlite(_));
+        let read_before = process.prepare().unwrap();
+        process.settlement.set_questions(1);
+        process.settlement.release(&mut process.lattice, read_before.run(&mut *database)).unwrap();
+        assert_eq!(confirmed(&process), is_shared.then_some(0), "a deposed primary answers plain reads");
         process.finish(&mut *database);
-        assert_eq!(process.settlement.report().shared_reads, unconfirmed, "a deposed primary answers plain reads");
-        process.settlement.set_owners_waiting(true);
-        process.finish(&mut *database);
-        let reads = process.settlement.report().shared_reads;
-        assert_eq!(reads > unconfirmed, !matches!(place, Place::Sqlite(_)));
+        assert_eq!(confirmed(&process), is_shared.then_some(1));
         place.execute("ALTER TABLE checkpoints RENAME TO gone").unwrap();
+        process.settlement.set_questions(2);
         (0..5).for_each(|_| assert!(process.step(&mut *database).is_err()));
-        assert_eq!(process.settlement.report().shared_reads, reads);
+        assert_eq!(confirmed(&process), is_shared.then_some(1));
     }
 }

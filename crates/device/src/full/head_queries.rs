@@ -1,14 +1,15 @@
 //! The head queries that a full node has taken on, and cannot answer yet.
 //!
 //! Any node keeps them waiting while it may lack blocks. A gateway, which answers in the ledger's name, also waits for the
-//! ledger's own word on each asker. That comes in the response to a challenge which left after the query had come.
+//! ledger's own word on each asker. That comes in the response to a challenge which left after the query had come. The ledger in
+//! turn waits for notaries, or a shared database, that it has asked after the query or the challenge had come.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Arrival, Question};
-use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_sync::Peer;
 
 use super::age::{Heads, MOST_ACCOUNTS};
 
@@ -20,14 +21,16 @@ pub(super) struct WaitingHeadQueries {
     queue: VecDeque<HeadQuery>,
     /// Whether the ledger's last response named no heads. The next challenge then asks about one account only.
     is_ledger_unready: bool,
-    /// At the ledger: when it last gave a gateway such a response, unless that gateway has had time to ask again.
-    refused_at: Option<Duration>,
+    /// How many questions have come, and at a ledger that must confirm each, how many it has confirmed.
+    questions: u64,
+    confirmed: Option<u64>,
 }
 
 pub(super) struct HeadQuery {
     pub arrival: Arrival,
     pub question: Question,
     pub digest: Hash,
+    number: u64,
     stage: Stage,
 }
 
@@ -55,24 +58,35 @@ impl WaitingHeadQueries {
         if self.queue.len() == MOST_WAITING {
             self.queue.pop_front();
         }
-        self.queue.push_back(HeadQuery { arrival, question, digest, stage: Stage::New });
+        let number = self.count_question();
+        self.queue.push_back(HeadQuery { arrival, question, digest, number, stage: Stage::New });
     }
 
     pub fn forget(&mut self, is_over: impl Fn(&Arrival) -> bool) {
         self.queue.retain(|query| !is_over(&query.arrival));
     }
 
-    /// Whether any owner waits for this node's answer, here or at a gateway.
-    pub fn has_owners_waiting(&self) -> bool {
-        !self.queue.is_empty() || self.refused_at.is_some()
+    pub fn questions(&self) -> u64 {
+        self.questions
     }
 
-    pub fn note_refusal(&mut self, clock: &Clock) {
-        self.refused_at = Some(clock.now());
+    /// Returns the new question's number.
+    pub fn count_question(&mut self) -> u64 {
+        self.questions += 1;
+        self.questions
     }
 
-    pub fn expire_refusal(&mut self, clock: &Clock) {
-        self.refused_at.take_if(|at| clock.expired(Timer::DatabaseRead, *at));
+    /// Takes [`crate::SettlementReport::confirmed_questions`].
+    pub fn confirm(&mut self, confirmed: Option<u64>) {
+        self.confirmed = confirmed;
+    }
+
+    pub fn needs_confirmation(&self) -> bool {
+        self.confirmed.is_some()
+    }
+
+    pub fn is_confirmed(&self, question: u64) -> bool {
+        self.confirmed.is_none_or(|confirmed| question <= confirmed)
     }
 
     pub fn wants_challenge(&self, uplink: Peer) -> bool {
@@ -108,16 +122,17 @@ impl WaitingHeadQueries {
         }
     }
 
-    /// All of them, for a node that answers in its own name.
-    pub fn take_all(&mut self) -> VecDeque<HeadQuery> {
-        std::mem::take(&mut self.queue)
+    /// Those that a node may answer in its own name.
+    pub fn take_confirmed(&mut self) -> VecDeque<HeadQuery> {
+        let confirmed = self.queue.partition_point(|query| self.is_confirmed(query.number));
+        self.queue.drain(..confirmed).collect()
     }
 
     /// Those that a gateway may answer. `has_reached` says whether its copy of a chain is at least as long as that block's.
     pub fn take_vouched(&mut self, has_reached: impl Fn(&BlockId) -> bool) -> VecDeque<HeadQuery> {
         let is_ready = |query: &HeadQuery| matches!(query.stage, Stage::Vouched(head) if head.iter().all(&has_reached));
         let ready;
-        (ready, self.queue) = self.take_all().into_iter().partition(is_ready);
+        (ready, self.queue) = std::mem::take(&mut self.queue).into_iter().partition(is_ready);
         ready
     }
 }

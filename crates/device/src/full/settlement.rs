@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, Lattice};
 use kestrel_store::{Disk, Log};
-use kestrel_sync::{Clock, Timer};
 
 use super::Full;
+use super::age::Unstamped;
 use crate::gateways::SignatureRequests;
 use crate::{Device, GatewayList};
 
@@ -80,8 +80,9 @@ pub struct SettlementReport {
     pub is_caught_up: bool,
     /// Whether its database is marked as having gone back in time, or it has yet to read whether it is.
     pub may_be_restored: bool,
-    /// If another process may sign with the same database or notaries: how often this one has confirmed that it lacks nothing.
-    pub shared_reads: Option<u64>,
+    /// If another process may sign with the same database or notaries: how many of [`Device::questions_about_heads`] had come
+    /// before this one last made sure that it lacks nothing. No clock can stand in for that, since a memory image's stands still.
+    pub confirmed_questions: Option<u64>,
     /// Whether its daily quota is holding up orders to close accounts.
     pub is_over_quota: bool,
     /// How many sends it cannot anchor, because their money has not come.
@@ -112,7 +113,7 @@ impl From<SettlementState> for SettlementReport {
             notaries: Vec::new(),
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
-            shared_reads: None,
+            confirmed_questions: None,
             is_over_quota: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,
@@ -125,8 +126,7 @@ pub(super) struct Ledger {
     signature_requests: SignatureRequests,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
-    /// The last [`SettlementReport::shared_reads`], and when that was first seen.
-    last_read: Option<(u64, Duration)>,
+    pub unstamped: Option<Unstamped>,
 }
 
 impl Ledger {
@@ -135,27 +135,12 @@ impl Ledger {
             report: SettlementState::Restoring.into(),
             signature_requests: SignatureRequests::default(),
             has_read_database: false,
-            last_read: None,
-        }
-    }
-
-    pub fn note_reads(&mut self, clock: &Clock) {
-        if let Some(reads) = self.report.shared_reads
-            && reads != self.last_read.map_or(0, |(reads, _)| reads)
-        {
-            self.last_read = Some((reads, clock.now()));
+            unstamped: None,
         }
     }
 
     pub fn is_cut_off_from_shared_database(&self) -> bool {
-        self.report.shared_reads.is_some() && self.report.state == SettlementState::Unavailable
-    }
-
-    /// Whether blocks may have been anchored that it lacks: before its database was restored, or by another process since
-    /// it last read that.
-    pub fn may_lack_anchors(&self, clock: &Clock) -> bool {
-        let is_stale = self.last_read.is_none_or(|(_, at)| clock.now() >= at + Timer::DatabaseRead.period());
-        self.report.may_be_restored || self.report.shared_reads.is_some() && is_stale
+        self.report.confirmed_questions.is_some() && self.report.state == SettlementState::Unavailable
     }
 }
 
@@ -172,9 +157,9 @@ impl<D: Disk> Device<D> {
             || self.full().is_some_and(Full::has_lost_checkpoints)
     }
 
-    /// Whether owners are waiting to be told where their chains end. See [`SettlementReport::shared_reads`].
-    pub fn has_deferred_head_queries(&self) -> bool {
-        self.full().is_some_and(Full::has_deferred_head_queries)
+    /// On a ledger, how often it has been asked where owners' chains end. See [`SettlementReport::confirmed_questions`].
+    pub fn questions_about_heads(&self) -> u64 {
+        self.full().map_or(0, |full| full.serving.head_queries.questions())
     }
 
     /// Changes its report. A ledger that waits for a gateway still answers for what it holds, or that gateway's absence
@@ -184,7 +169,8 @@ impl<D: Disk> Device<D> {
         let full = self.full_mut().expect("only the ledger settles");
         let ledger = full.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();
-        let SettlementReport { state, is_caught_up, .. } = ledger.report;
+        let SettlementReport { state, is_caught_up, confirmed_questions, .. } = ledger.report;
+        full.serving.head_queries.confirm(confirmed_questions);
         ledger.has_read_database |= is_caught_up || matches!(state, SettlementState::Equivocation(_));
         if is_caught_up {
             full.lattice.store_mut().set_caught_up(true);

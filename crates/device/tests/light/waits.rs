@@ -531,19 +531,37 @@ fn nor_does_a_busy_gateway_of_that_ledger() {
 
 #[test]
 fn nor_does_a_ledger_process_that_cannot_read_the_database_that_it_shares() {
-    let after_reads = |reads| SettlementReport { shared_reads: Some(reads), ..SettlementState::Signing.into() };
+    let confirming =
+        |questions| SettlementReport { confirmed_questions: Some(questions), ..SettlementState::Signing.into() };
     for_both_roles(|mut mesh| {
-        let paid = lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, after_reads(1));
+        let paid = lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, confirming(0));
         mesh.join(KIOSK, OWNER);
         mesh.throughout(200, is_awaiting_ledger);
 
         mesh.join(LEDGER, GATEWAY);
         mesh.within(10, |mesh| mesh.is_final(LEDGER, &paid));
-        for reads in 2..140 {
-            mesh[LEDGER].set_settlement(after_reads(reads));
+        for _ in 2..140 {
+            let questions = mesh[LEDGER].questions_about_heads();
+            mesh[LEDGER].set_settlement(confirming(questions));
             mesh.wait(1);
         }
         pays_after(&mut mesh, 0, &paid);
+    });
+}
+
+/// Its clock has stood still, so all that it had confirmed until then looks recent.
+#[test]
+fn nor_does_a_ledger_that_is_resumed_from_a_memory_image() {
+    for_both_roles(|mut mesh| {
+        let confirming =
+            |questions| SettlementReport { confirmed_questions: Some(questions), ..SettlementState::Signing.into() };
+        lose_disk_beside_ledger_that_lacks_her_payment(&mut mesh, confirming(0));
+        mesh.wait(30);
+        let questions = mesh[LEDGER].questions_about_heads();
+        mesh[LEDGER].set_settlement(confirming(questions));
+        mesh.join(KIOSK, OWNER);
+        mesh.throughout(200, is_awaiting_ledger);
+        assert!(mesh[LEDGER].questions_about_heads() > questions);
     });
 }
 
@@ -554,7 +572,7 @@ fn a_process_that_has_lost_its_shared_database_offers_a_longer_route_than_anothe
     for (state, links) in
         [(SettlementState::Signing, 1), (SettlementState::Unavailable, 2), (SettlementState::Signing, 1)]
     {
-        mesh[LEDGER].set_settlement(SettlementReport { shared_reads: Some(1), ..state.into() });
+        mesh[LEDGER].set_settlement(SettlementReport { confirmed_questions: Some(0), ..state.into() });
         mesh.within(5, |mesh| mesh.route(GATEWAY) == Some((Destination::Ledger, links)));
     }
 }

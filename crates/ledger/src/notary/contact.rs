@@ -41,7 +41,9 @@ pub(super) struct Contact {
 pub(super) struct Sent {
     pub need: Need,
     /// Identifies the progress that the request carried.
-    progress: Option<Signature>,
+    pub progress: Option<Signature>,
+    /// How many questions the ledger had been asked by then.
+    pub questions: u64,
     pub at: Duration,
 }
 
@@ -50,8 +52,8 @@ pub(super) struct Heard {
     pub state: NotaryState,
     pub last_gap: Range<u64>,
     pub missing: u64,
-    /// When the request left. The answer is no older than that.
-    pub asked_at: Duration,
+    /// See [`Sent::questions`]. The answer is later than each of those.
+    pub questions: u64,
 }
 
 impl Contact {
@@ -73,22 +75,24 @@ impl Contact {
         if is_overdue { None } else { self.state() }
     }
 
-    /// Whether to send a request now: one that says something new, or the last one again after `repeat_after`.
-    pub fn is_due(&self, need: Need, progress: Option<Signature>, now: Duration, repeat_after: Duration) -> bool {
+    /// Whether to send this request: one that says something new, or the last one again after `repeat_after`.
+    pub fn is_due(&self, next: Sent, repeat_after: Duration) -> bool {
         if !self.is_linked || self.is_awaiting_answer {
             return false;
         }
         let Some(last) = self.last_request else { return true };
-        let is_new_step = match need {
+        let is_new_step = match next.need {
             Need::Report => false,
             Need::Backfill => true,
-            _ => need != last.need,
+            _ => next.need != last.need,
         };
-        is_new_step || progress != last.progress || now >= last.at + repeat_after
+        is_new_step
+            || (next.progress, next.questions) != (last.progress, last.questions)
+            || next.at >= last.at + repeat_after
     }
 
-    pub fn note_sent(&mut self, need: Need, progress: Option<Signature>, now: Duration) {
-        self.last_request = Some(Sent { need, progress, at: now });
+    pub fn note_sent(&mut self, request: Sent) {
+        self.last_request = Some(request);
         self.is_awaiting_answer = true;
     }
 

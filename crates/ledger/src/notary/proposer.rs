@@ -1,6 +1,6 @@
 //! The ledger's side of the notaries' protocol. No IO: answers and the time go in, requests and chosen entries come out.
 //!
-//! It keeps nothing across a restart, and nothing that it keeps in memory matters to safety.
+//! It keeps nothing across a restart, and neither its memory nor its clock matters to safety.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_lattice::{Domain, Network, SecretKey};
 use kestrel_node::NotaryReport;
 
-use super::contact::{AWAY_AFTER, Contact, Heard, Need};
+use super::contact::{AWAY_AFTER, Contact, Heard, Need, Sent};
 use super::message::{Accept, Ballot, Configuration, NotaryState, Outgoing, Prepare, Progress, Signed, Step};
 use super::{Member, NotaryAnswer, NotaryRequest, Roster};
 use crate::entry::Proposal;
@@ -33,6 +33,9 @@ pub struct Proposer {
     attempt: Attempt,
     /// Entries that follow the database's tip, and that a quorum has stored.
     chosen: Vec<Entry>,
+    /// How many questions the ledger has been asked, and whether a notary has answered for more of them.
+    questions: u64,
+    has_confirmation: bool,
     /// Whether it has heard of a later tip than the database's since it was last asked.
     has_news: bool,
     contradicted: Option<u64>,
@@ -98,7 +101,7 @@ impl Proposer {
 
     /// Whether [`crate::Settlement::prepare`] has something to do before it is due.
     pub fn has_work_for_database(&self) -> bool {
-        self.has_news || !self.chosen.is_empty() || self.wanted_backfill().is_some()
+        self.has_news || self.has_confirmation || !self.chosen.is_empty() || self.wanted_backfill().is_some()
     }
 
     /// The requests that are due.
@@ -123,7 +126,10 @@ impl Proposer {
         tracing::debug!(notary = member.host, need = ?request.need, took = ?(self.now - request.at), "answered");
         let progress = state.progress.clone();
         let contact = self.contacts.get_mut(member).expect("it has an open request");
-        contact.note_answer(Heard { state, last_gap, missing, asked_at: request.at });
+        // An answer about a proposal is followed by a commit, which wakes the settlement anyway.
+        self.has_confirmation |=
+            request.need == Need::Report && contact.heard().is_none_or(|heard| heard.questions < request.questions);
+        contact.note_answer(Heard { state, last_gap, missing, questions: request.questions });
         if let Need::Entries(first) = request.need {
             contact.lacks_entry = if entries.is_empty() { Some(first) } else { None };
             self.take_released(entries);
@@ -157,6 +163,8 @@ impl Proposer {
             ledger: None,
             attempt: Attempt::Idle,
             chosen: Vec::new(),
+            questions: 0,
+            has_confirmation: false,
             has_news: false,
             contradicted: None,
         }
@@ -266,9 +274,19 @@ impl Proposer {
         configuration.rosters().into_iter().flat_map(|roster| roster.witnesses().awaited(tip, highest)).collect()
     }
 
-    /// Whether a quorum has confirmed within the last two intervals that no number after `tip` is released.
-    pub(crate) fn has_confirmed(&self, tip: u64) -> bool {
-        self.has_quorum(|heard| heard.state.highest_number() <= tip && self.now < heard.asked_at + 2 * self.interval)
+    /// Has each notary asked afresh, if more questions have come.
+    pub(crate) fn set_questions(&mut self, questions: u64) {
+        self.questions = questions;
+    }
+
+    /// How many questions had come before a quorum was asked, and said that no number after `tip` is released.
+    pub(crate) fn take_confirmed(&mut self, tip: u64) -> u64 {
+        self.has_confirmation = false;
+        let is_confirmed = |questions: &u64| {
+            self.has_quorum(|heard| heard.state.highest_number() <= tip && heard.questions >= *questions)
+        };
+        let heard = self.contacts.values().filter_map(Contact::heard);
+        heard.map(|heard| heard.questions).filter(is_confirmed).max().unwrap_or(0)
     }
 
     /// Each notary's health. While the ledger listens, `listening_at` is its tip.
@@ -468,12 +486,13 @@ impl Proposer {
 
     fn request_for(&mut self, member: &Member) -> Option<NotaryRequest> {
         let need = self.need_of(&self.contacts[member]);
-        let progress_id = self.progress.as_ref().map(|progress| progress.signature);
+        let progress = self.progress.as_ref().map(|progress| progress.signature);
+        let request = Sent { need, progress, questions: self.questions, at: self.now };
         let contact = self.contacts.get_mut(member)?;
-        if !contact.is_due(need, progress_id, self.now, self.interval / 2) {
+        if !contact.is_due(request, self.interval / 2) {
             return None;
         }
-        contact.note_sent(need, progress_id, self.now);
+        contact.note_sent(request);
         let step = match (need, &self.attempt) {
             (Need::Promise(_), Attempt::Preparing(prepare, _)) => Step::Prepare(prepare.clone()),
             (Need::Vote(_), Attempt::Accepting(accept, entry)) => Step::Accept(accept.clone(), entry.proposal().into()),

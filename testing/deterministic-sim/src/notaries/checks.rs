@@ -18,7 +18,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Oracle {
     /// Every checkpoint that any database has had, with when it first did.
-    committed: Vec<(Checkpoint, Duration)>,
+    pub committed: Vec<(Checkpoint, Duration)>,
     /// By notary, each record that it has had on its disk since the last of those was committed.
     records: [Vec<Rc<[u8]>>; NOTARIES],
 }
@@ -62,28 +62,22 @@ impl World {
         Ok(())
     }
 
-    /// `confirmations` is how often it had confirmed that it lacks nothing, before its last step.
-    pub(super) fn check_process(&self, machine: usize, confirmations: Option<u64>) -> Checked {
+    pub(super) fn check_process(&self, machine: usize) -> Checked {
         let process = self.machines[machine].process.as_ref().expect("the ledger is running");
         let (report, (counted, hash)) = (process.settlement.report(), process.lattice.last_checkpoint());
         ensure!(!matches!(report.state, State::Equivocation(_)), "ledger {machine} is in {:?}", report.state);
-        if report.shared_reads == confirmations {
-            return Ok(());
-        }
+        let confirmed = &process.questions[..report.confirmed_questions.unwrap_or(0) as usize];
+        let Some(committed_when_asked) = confirmed.last() else { return Ok(()) };
         let is_committed = |checkpoint: &Checkpoint| checkpoint.hash(&self.fixture.network) == hash;
         ensure!(
             counted == 0 || self.oracle.checkpoint(counted).is_some_and(is_committed),
             "ledger {machine} has released a checkpoint {counted} that no database has"
         );
-        // A memory image cannot know how old its last answers are.
-        let longest_age = 2 * self.settings.interval;
-        if let Some((_, committed_at)) = self.oracle.committed.get(counted as usize) {
-            ensure!(
-                self.now < process.since.max(*committed_at) + longest_age,
-                "ledger {machine} would tell a wallet where its chain ends, and lacks checkpoint {}",
-                counted + 1
-            );
-        }
+        ensure!(
+            counted as usize >= *committed_when_asked,
+            "ledger {machine} would tell a wallet where its chain ends, and lacks checkpoint {}",
+            counted + 1
+        );
         Ok(())
     }
 }

@@ -35,6 +35,8 @@ pub struct Process {
     clock_then: Duration,
     first_roster: Roster,
     inputs: Vec<(Duration, Input)>,
+    /// For each question that it has been asked, how many checkpoints had been committed by then.
+    pub questions: Vec<usize>,
     /// How many of its blocks each gateway has brought.
     brought: Vec<usize>,
     /// For each notary, the number of the link, and of the notary's process at its other end.
@@ -59,6 +61,7 @@ enum Input {
     LinkUp(Member),
     LinkDown(Member),
     Answer(Member, Box<NotaryAnswer>),
+    Question { committed: usize },
     Prepare,
     Release(Box<Response>),
     Poll,
@@ -97,6 +100,10 @@ impl Process {
             Input::LinkUp(member) => self.proposer().link_up(&member),
             Input::LinkDown(member) => self.proposer().link_down(&member),
             Input::Answer(member, answer) => self.proposer().hear(&member, *answer, clock),
+            Input::Question { committed } => {
+                self.questions.push(committed);
+                self.settlement.set_questions(self.questions.len() as u64);
+            }
             Input::Prepare => {
                 self.lattice.update();
                 return self.settlement.prepare(&self.lattice, clock, false).map_or(Output::Nothing, Output::Request);
@@ -164,6 +171,7 @@ impl World {
             clock_then: inputs.last().map_or(Duration::ZERO, |(clock, _)| *clock),
             first_roster,
             inputs: Vec::new(),
+            questions: Vec::new(),
             brought: vec![0; self.mesh.gateways.len()],
             links: BTreeMap::new(),
             is_database_busy: false,
@@ -243,13 +251,16 @@ impl World {
     }
 
     fn prepare(&mut self, machine: usize) -> Checked {
-        let confirmations = self.process(machine).settlement.report().shared_reads;
+        let committed = self.oracle.committed.len();
+        if self.process(machine).questions.last() != Some(&committed) {
+            self.apply(machine, Input::Question { committed });
+        }
         if let Output::Request(request) = self.apply(machine, Input::Prepare) {
             self.process(machine).is_database_busy = true;
             let delay = self.delay() / 4;
             self.in_process(machine, delay, move |world| world.run_request(machine, request));
         }
-        self.check_process(machine, confirmations)?;
+        self.check_process(machine)?;
         self.send_requests(machine);
         Ok(())
     }

@@ -21,6 +21,13 @@ use super::Full;
 use crate::role::AnyRole;
 use crate::{Context, Device, Message};
 
+/// Challenges that wait at the ledger until it has confirmed the question with this number.
+pub(super) struct Unstamped {
+    challenges: Vec<(Peer, Challenge)>,
+    question: u64,
+    since: Duration,
+}
+
 impl<D: Disk> Device<D> {
     /// How long ago this full node last held all that the ledger had anchored. None if it has had no proof of that.
     pub fn age(&self, now: Duration) -> Option<Duration> {
@@ -94,19 +101,35 @@ impl<D: Disk> Full<D> {
     }
 
     fn stamp_challenges(&mut self, cx: &mut Context<D>) {
-        for (peer, challenge) in self.age.take_challenges(usize::MAX) {
-            let heads = self.later_heads(cx, &challenge);
-            if heads == Heads::Unknown && !challenge.accounts.is_empty() {
-                self.serving.head_queries.note_refusal(&cx.clock);
+        let questions = &mut self.serving.head_queries;
+        let Some(ledger) = &mut self.ledger else { return };
+        let Unstamped { challenges, question, since } = ledger.unstamped.take().unwrap_or_else(|| {
+            let challenges = self.age.take_challenges(usize::MAX);
+            let asks_for_heads = challenges.iter().any(|(_, challenge)| !challenge.accounts.is_empty());
+            let question = if asks_for_heads { questions.count_question() } else { 0 };
+            Unstamped { challenges, question, since: cx.clock.now() }
+        });
+        let is_confirmed = questions.is_confirmed(question);
+        if !is_confirmed && !cx.clock.expired(Timer::DatabaseRead, since) {
+            ledger.unstamped = Some(Unstamped { challenges, question, since });
+            return;
+        }
+        if self.age.has_children_waiting() {
+            cx.clock.wake_after(Timer::NextSlice);
+        }
+        for (peer, challenge) in challenges {
+            if !cx.neighbours.contains_key(&peer) {
+                continue;
             }
+            let heads = if is_confirmed { self.later_heads(&challenge) } else { Heads::Unknown };
             let checkpoint = self.lattice.last_checkpoint().0;
             let response = Response::sign(self.lattice.network(), &cx.identity.key, &challenge, checkpoint, heads);
             cx.send(peer, Message::Age(AgeMessage::Response(Box::new(response))));
         }
     }
 
-    fn later_heads(&self, cx: &Context<D>, challenge: &Challenge) -> Heads {
-        if !self.can_answer_head_queries(&cx.clock) {
+    fn later_heads(&self, challenge: &Challenge) -> Heads {
+        if !self.can_answer_head_queries() {
             return Heads::Unknown;
         }
         let later = |(account, held): &(_, u32)| self.last_signed_block(account).filter(|head| head.seq > *held);
