@@ -92,8 +92,10 @@ the archive's signatures and the certified node's copy were each switched off in
 - Such a phone sends one more head query. The answer, and that to a wiped phone, grows by about 250 bytes. By calculation it grows by up to 30 KB if the signature is an aggregate, which comes out of the gateway's budget for proofs.
 - The archives of the ledger and of certified nodes keep one more signature for each account that was idle while a segment settled. That was not measured.
 
-## What remains
-A phone that has lost its wallet log still takes the ledger's word, until it has signed or has seen the signature of its head. `a_victim_whose_disk_is_lost…` is expected to fail. Take two runs.
+## A wiped phone took the ledger's word
+This is [fixed](b01-wiped-phone.md). The rest of this section is why that was first put off.
+
+A phone that had lost its wallet log still took the ledger's word, until it has signed or has seen the signature of its head. `a_victim_whose_disk_is_lost…` is expected to fail. Take two runs.
 
 1. She pays, the ledger anchors that, and is then rebuilt from a database that lacks the signature. She loses her phone, and the block comes back under the ledger's checkpoint.
 2. She never paid, and loses her phone. The thief sends her the same block under the same checkpoint, and gives the same answers.

@@ -31,7 +31,7 @@ No encoding changed. A query for a signature names sequence number 0 with a hash
 
 **Fix.** An aggregate goes only to a query for a signature. A plain signature still goes to both. Test: `only_a_phone_that_waits_for_its_signature…`.
 
-**Cost.** A wiped phone whose last signature is an aggregate is no longer shown it by the ledger. Until it signs, it [takes the ledger's word](b01-replaced-ledger-key.md#what-remains), as it does if nobody has that signature.
+**Cost.** A wiped phone whose last signature is an aggregate is no longer shown it by the ledger. Until it signs, it [takes the ledger's word](b01-replaced-ledger-key.md#a-wiped-phone-took-the-ledgers-word), as it does if nobody has that signature.
 The sixteen phones took 12 s again.
 
 ## Only the other ledger process had the signature
@@ -61,6 +61,8 @@ An entry grows by a block and 65 bytes for each account in its checkpoint. The g
 The golden test now has two files: it requires that the released entries are still read, and fixes the bytes of the new ones.
 
 ## What remains
+[A later fix](b01-wiped-phone.md) covers all of these, unless no device in reach has the signature.
+
 A rebuilt ledger still lacks a last signature in three cases. An old disk then needs its owner's overrule, unless a neighbour or a certified node in reach has it.
 `an_old_disk_needs_no_person_after_the_ledger_is_rebuilt` has such a ledger, and is expected to fail.
 
@@ -68,7 +70,7 @@ A rebuilt ledger still lacks a last signature in three cases. An old disk then n
 |---|---|
 | came in a bundle, under an aggregate of 4 to 9 KB | An entry that has each aggregate once, and not once for each account. That is a new encoding, and was not built. |
 | is newer than the backup, and a gateway brought it back settled | Checkpoints that travel with their heads' signatures. That is a new protocol, and was not built. |
-| was settled by an earlier build | None is possible once no device has the signature: the block then [looks like a forgery](b01-replaced-ledger-key.md#what-remains). |
+| was settled by an earlier build | None is possible once no device has the signature: the block then [looks like a forgery](b01-replaced-ledger-key.md#a-wiped-phone-took-the-ledgers-word). |
 
 A tester found a fourth case on real processes. `replace-ledger` skips a database whose last checkpoint an earlier side has, and so misses signatures that only the database has. Naming a backup or a mirror first avoids that.
 Reading it all the same would hold a second copy of the whole history in memory. Reading only its signatures was not tried.

@@ -80,8 +80,17 @@ A wrong guess was that the link's pacer starts too slowly: the first votes were 
 A chosen entry no longer waits for the device's thread before its commit, nor a proposal for that thread's flush. The gain of that was lost in the noise.
 If the aim is missed on a quiet machine, send the proposal right behind the request for a promise, which would hide its 10 to 15 ms on the line.
 
+## A memory image told an old head
+The ledger answered head queries for 3 s after a quorum had said, within 2 s, that nothing later was released. A memory image's clock has stood still, so for up to 5 s it could tell a wallet
+where its chain ends from an old state. The simulation's check excused just that.
+
+No lease can cure it, and neither can a clock that counts a suspend, since the hypervisor decides what that reads. So the order of events does, as in Raft's read index. The device numbers each head query,
+and each batch of challenges that names accounts. A request to a notary remembers how many had come when it left, and a question is answered only after a quorum of later requests.
+With a shared database and no notaries, a later confirmed read or commit does the same. The check in the simulation now has no excuse.
+
+The cost is the wait for the ledger's next step, half a second on average, within the 6 s that an owner listens anyway. It deleted the lease, and the record of refused gateways that kept the lease alive.
+
 ## What is left
 - A ledger with no notaries still stops for good if it loses every disk when a gateway has its newest root and not that checkpoint. Holding each root back until a gateway has counted its checkpoint would cure it.
   That would add a satellite round trip to every light wallet's finality, and would stop it behind a gateway with a backlog, so it was not built.
-- A resumed memory image cannot know how old its notaries' last answers are. For up to 5 s it may tell a wallet where its chain ends from an old state, if a gateway links to it and no notary does.
 - A lost database with no backup is fetched whole before the ledger signs. That was measured only for 50,000 blocks.
