@@ -12,10 +12,16 @@ a moment later. That should have ended the check, but only the first `Tip` on a 
 
 **Cost.** None. A gateway that linked a moment later could already end the check with the same message.
 
-## What remains
-The two processes share only the database, which has no block before it is anchored. A full gateway carries such a block from one to the other, and a light gateway does not.
-So if only light gateways are linked to both, the process that lacks the block can still answer for the ledger. It takes three faults: her disk, her witness's disk, and a restart between the block's arrival and the next checkpoint.
-`a_block_that_only_the_second_process_holds…` is expected to fail.
+## Behind light gateways
+The two processes share only the database, which has no block before it is anchored. A full gateway carries such a block from one to the other, and a light gateway did not.
+So the process that lacked the block could still answer for the ledger.
 
-A fix was not tried. A process that does not sign could announce its unanchored accounts as [waiting blocks](b03-batched-witness.md). With one process the announcement would come back to it,
-and hold up each such owner for 120 s after a start, whenever the ledger listens.
+| Option | Why not |
+|---|---|
+| A note in the database for each unanchored head | The other process could name the block and not supply it, and a process that drowned would leave its notes for good. |
+| The gateway sends each head query to both | A process that checks its tip answers after 6 s, which is just too late. |
+
+**Fix** (`device/src/gateways/second_process.rs`). A light gateway with two uplinks tells each process so. Each then sends it the chains that it has not anchored: at once, even while it checks its tip,
+and later those that stay unanchored for 2 to 4 s. The gateway passes them to the other, unread. The test is `a_block_that_only_the_second_process_holds…`.
+
+**Cost.** Nothing while both sign, or with one uplink. A process with a backlog of over 4,096 blocks sends none, and at most 32 KB at a time.

@@ -5,6 +5,7 @@
 //!
 //! A gateway that is a light wallet holds no checkpoint, but relays them on circuits. So the ledger has it record each number first.
 
+mod second_process;
 mod signatures;
 
 use std::collections::BTreeMap;
@@ -63,6 +64,10 @@ pub enum GatewayMessage {
     WantSignature(BlockId),
     /// Here it is. A gateway that lacks it says nothing.
     Signature(Evidence),
+    /// From a light gateway: I am linked to another process of the ledger too, so tell me what you do not anchor.
+    WantUnanchored,
+    /// From one process, and then from the gateway to the others: these chains are not anchored.
+    Unanchored(Evidence),
 }
 
 /// What a gateway has told a listening ledger.
@@ -87,6 +92,8 @@ pub(crate) struct GatewayLink {
     pub rivals: SentRivals,
     /// How many more signatures the gateway may send.
     pub signatures_asked: usize,
+    told_unanchored: Option<second_process::Told>,
+    has_asked_for_unanchored: bool,
     /// At a gateway: the entries that came while its disk was full, and an open question's `with_list`.
     unsaved: GatewayList,
     question: Option<bool>,
@@ -127,6 +134,11 @@ impl<D: Disk> Device<D> {
                 answer.highest = answer.highest.max(highest);
                 merge(&mut answer.list, list);
             }
+            GatewayMessage::WantUnanchored if self.settlement().is_some() => self.hear_want_unanchored(peer),
+            GatewayMessage::Unanchored(chains) if !self.role.has_owner() => {
+                _ = self.role.admit(&mut self.cx, peer, chains)
+            }
+            GatewayMessage::Unanchored(chains) if is_from_ledger => self.pass_on_unanchored(peer, &chains),
             GatewayMessage::WantSignature(id) if is_from_ledger => self.send_signature(peer, id),
             GatewayMessage::Signature(evidence) => self.take_signature(peer, evidence),
             GatewayMessage::Rival(chain) if !self.role.has_owner() => _ = self.role.admit(&mut self.cx, peer, chain),
@@ -138,8 +150,10 @@ impl<D: Disk> Device<D> {
         if self.settlement().is_some() {
             self.poll_as_ledger();
             self.ask_gateways_for_signatures();
+            self.poll_unanchored();
         } else {
             self.poll_as_gateway();
+            self.ask_for_unanchored();
         }
     }
 

@@ -21,7 +21,7 @@ use kestrel_light::Distances;
 use kestrel_store::{Disk, RecordLog};
 use kestrel_sync::{Peer, Timer, gossip};
 
-use crate::{Device, Message, SettlementState};
+use crate::{Device, GatewayMessage, Message, SettlementState};
 
 /// The file in which a ledger records the rival that has stopped it.
 const RIVAL_FILE: &str = "rival-checkpoint.log";
@@ -52,6 +52,7 @@ enum Stage {
 struct UncheckedLink {
     key: PublicKey,
     answer: Answer,
+    has_had_unanchored: bool,
     /// Each message, with the world's name for the link.
     kept: Vec<(Peer, Vec<u8>)>,
     kept_bytes: usize,
@@ -99,7 +100,8 @@ impl<D: Disk> Device<D> {
         if let Stage::Over = self.tip_check.stage {
             return false;
         }
-        let link = UncheckedLink { key, answer: Answer::Silent, kept: Vec::new(), kept_bytes: 0 };
+        let link =
+            UncheckedLink { key, answer: Answer::Silent, has_had_unanchored: false, kept: Vec::new(), kept_bytes: 0 };
         self.tip_check.links.insert(peer, link);
         if !peer.is_circuit() {
             self.cx.send(peer, kestrel_light::Message::Distances(Distances::AT_LEDGER));
@@ -126,6 +128,10 @@ impl<D: Disk> Device<D> {
             (Some(message), _) if self.restarts.is_stale(link, message.lane()) => return,
             (Some(Message::Light(kestrel_light::Message::Hello(hello))), _) if hello.is_light => {
                 answer = Answer::NoRival;
+            }
+            (Some(Message::Gateway(GatewayMessage::WantUnanchored)), _) if !self.tip_check.links[&peer].has_had_unanchored => {
+                self.tip_check.links.entry(peer).and_modify(|link| link.has_had_unanchored = true);
+                self.hear_want_unanchored(peer);
             }
             // It shows that the ledger has lost checkpoints, and this link may not last.
             (Some(Message::Light(kestrel_light::Message::Root(root))), Stage::Comparing { tip, .. })

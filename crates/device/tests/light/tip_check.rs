@@ -529,9 +529,10 @@ fn a_process_ends_its_check_once_the_other_has_given_a_gateway_its_last_checkpoi
 }
 
 #[test]
-#[should_panic(expected = "she may sign over a block that the ledger holds")]
 fn a_block_that_only_the_second_process_holds_stops_its_owner_behind_a_light_gateway() {
-    assert!(!may_sign_over_a_block_of_the_second_process("LllF"), "she may sign over a block that the ledger holds");
+    for kinds in ["LllF", "LlFF"] {
+        assert!(!may_sign_over_a_block_of_the_second_process(kinds), "{kinds}");
+    }
 }
 
 #[test]
