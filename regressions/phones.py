@@ -15,6 +15,9 @@ from rigs.cases import case, main
 from rigs.waiting import poll
 from rigs.world import GRANT, rig, running, told
 
+# Links rest a minute after the last call or payment.
+UNTIL_REST_S = 65
+
 
 def sleep(phone, seconds, stops_clock):
     """SIGSTOP. With `stops_clock` the monotonic clock stands still meanwhile, as it does while a phone is suspended."""
@@ -65,6 +68,64 @@ def waking_stall_accepts_spent_money(binary, trigger):
             time.sleep(0.1)
         assert "refuse" in seen, f"the stall never learnt that the money was spent: {seen}"
         return "accept" not in seen, f"the advice, by seconds after waking: {seen}"
+
+
+@case
+def resting_stall_accepts_spent_money(binary, trigger):
+    """A stall and its relay rest, so neither notices that their link has gone. She opens her page and is shown spent
+    money. The link returns 12 s later. In the control her page has been open all along,
+    and it returns after 2 s."""
+    with running(binary, "r-G s-r w-G c-G c-w c-s") as mesh:
+        stall, cheat, gateway = mesh["s c G"]
+        mesh.cut("w-G c-w c-s")
+        cheat.back_up()
+        gateway.see_final(cheat.pay(gateway, GRANT))
+        cheat.kill()
+        mesh.cut("c-G")
+        time.sleep(12)
+        mesh.heal("c-w")
+        cheat.restart("old")
+        send = cheat.pay(stall, 500)
+        mesh.cut("c-w")
+        for _ in range(UNTIL_REST_S - 12):
+            trigger or stall.status()
+            time.sleep(1)
+
+        mesh.cut("s-r")
+        mesh.heal("c-s")
+        began, seen = time.monotonic(), {}
+        while (now := time.monotonic() - began) < 90 and "refuse" not in seen:
+            mesh.cut("s-r", up=now >= (12 if trigger else 2))
+            if advice := stall.entry(send).get("advice"):
+                seen.setdefault(advice, round(now, 1))
+            time.sleep(0.1)
+        assert "refuse" in seen, f"the stall never learnt that the money was spent: {seen}"
+        return "accept" not in seen, f"the advice, by seconds after she opened her page: {seen}"
+
+
+@case
+def old_disk_forks_beside_a_resting_witness(binary, trigger):
+    """Only a wallet that has dialled the owner has her last payment, and it rests. She restarts on an old disk just
+    after its slow ping, and another neighbour answers at once. In the control the witness is kept awake."""
+    with running(binary, "w-o o-i o-G w-G i-G") as mesh:
+        owner, witness, other = mesh["o w i"]
+        owner.back_up()
+        owner.ready()
+        mesh.cut("o-i o-G w-G i-G")
+        first = owner.pay(witness, 500)
+        for _ in range(UNTIL_REST_S):
+            trigger or witness.status()
+            time.sleep(1)
+        link = mesh.links["w", "o"]
+        packets = link.packets[link.far]
+        poll(lambda: link.packets[link.far], lambda now: now > packets, 40)
+        time.sleep(1)
+
+        mesh.heal("o-i")
+        owner.restart("old")
+        second = owner.pay(other, 300)
+        numbers = [int(send.split(".")[1]) for send in (first, second)]
+        return numbers[0] < numbers[1], f"the two payments have the sequence numbers {numbers}"
 
 
 @case

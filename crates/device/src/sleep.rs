@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kestrel_store::Disk;
 use kestrel_sync::Timer;
+use kestrel_wallet::View;
 
 use crate::Device;
 
@@ -28,6 +29,21 @@ impl<D: Disk> Device<D> {
     /// Tells it the time. After a sleep, call this before anything else.
     pub fn set_time(&mut self, now: Duration) {
         self.cx.clock.advance(now);
+    }
+
+    /// See [`kestrel_sync::Clock::note_waking`]. No check's time runs until then.
+    pub fn note_waking(&mut self, until: Duration) {
+        self.cx.clock.note_waking(until);
+    }
+
+    /// Grows with each payment from or to a light wallet's owner. A check may begin with one, so the links must wake.
+    pub fn payments_seen(&self) -> u32 {
+        self.role.wallet().map_or(0, |wallet| wallet.view().next_number())
+    }
+
+    /// Whether its links may rest when nobody uses it. The ledger's never do.
+    pub fn may_rest(&self) -> bool {
+        self.role.has_owner() && self.unsaved() == 0
     }
 
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.

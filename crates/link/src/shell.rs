@@ -1,5 +1,6 @@
 //! Runs a hub on its transports: one task for datagrams and timers, and one for each name that must be resolved.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ const BATCH: usize = 32;
 /// The kernel may hand over this much in one read, as a run of datagrams.
 const READ_BYTES: usize = 1 << 16;
 const RESOLVE_GAP: Duration = Duration::from_secs(2);
+const RESTING_RESOLVE_GAP: Duration = Duration::from_secs(30);
 const MOST_ADDRESSES: usize = 4;
 
 /// Where the owner hears of all that happens on its links.
@@ -161,6 +163,47 @@ impl Links {
         self.0.wake.notify_one();
     }
 
+    /// Lets idle links share one slow ping. Messages cross them as promptly as ever, but a dead one that carries none is
+    /// noticed after up to 43 s in place of 10. A link whose other end is awake keeps that end's pace.
+    ///
+    /// A restart of this end is then noticed promptly only if it [knocks](Self::knock).
+    pub fn rest(&self) {
+        self.hub().rest(self.now());
+    }
+
+    /// Ends that, and probes every link and every dial at once.
+    pub fn wake(&self) {
+        self.hub().wake(self.now());
+        self.0.wake.notify_one();
+    }
+
+    /// Keeps one link at the quick pace while the others rest.
+    pub fn keep_awake(&self, link: LinkId) {
+        self.hub().keep_awake(self.now(), link);
+        self.0.wake.notify_one();
+    }
+
+    /// Whether the links rest.
+    pub fn is_resting(&self) -> bool {
+        self.hub().is_resting()
+    }
+
+    /// The latest moment, up to now, at which some link had neither answered nor ended since a [`wake`](Self::wake).
+    pub fn waking_at(&self) -> Option<Instant> {
+        self.hub().waking_at(self.now())
+    }
+
+    /// The peers that have dialled this end, and may believe that they have a link to it.
+    pub fn callers(&self) -> BTreeSet<Route> {
+        self.hub().callers()
+    }
+
+    /// Prompts a caller of an earlier run to find out that its link is gone.
+    pub fn knock(&self, caller: Route) {
+        self.hub().knock(self.now(), caller);
+        self.0.wake.notify_one();
+    }
+
     /// How a link is doing, or `None` if it is down.
     pub fn stats(&self, link: LinkId) -> Option<Stats> {
         self.hub().stats(link)
@@ -275,8 +318,9 @@ impl Links {
             if name.parse::<SocketAddr>().is_ok() {
                 return;
             }
+            let gap = if self.is_resting() { RESTING_RESOLVE_GAP } else { RESOLVE_GAP };
             #[expect(clippy::disallowed_methods, reason = "a sleep only puts off the next try")]
-            tokio::time::sleep(RESOLVE_GAP).await;
+            tokio::time::sleep(gap).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod pacing;
+mod resting;
 mod rig;
 mod simulated;
 mod sockets;

@@ -32,6 +32,9 @@ pub struct Config {
     pub limit_copy: Option<PathBuf>,
     /// The file for the owner's PIN, which should be kept with the key too. Without one, the PIN goes with a lost data folder.
     pub pin_file: Option<PathBuf>,
+    /// The file for the addresses that have dialled this device, which should be kept with the key too. Without one, a peer that
+    /// rests may take 30 s to find it after the loss of its data folder.
+    pub callers_file: Option<PathBuf>,
     /// Whether to run as a light wallet.
     pub light: bool,
     /// The sizes at which the protocol and the store change their ways.
@@ -44,7 +47,18 @@ impl Config {
     /// A light wallet on the system's clock.
     pub fn new(network: Network, identity: Identity, data: PathBuf) -> Self {
         let (sizes, clock) = (kestrel_sync::Config::DEFAULT, Arc::new(SystemClock));
-        Self { network, identity, certificate: None, limit_copy: None, pin_file: None, data, light: true, sizes, clock }
+        Self {
+            network,
+            identity,
+            certificate: None,
+            limit_copy: None,
+            pin_file: None,
+            callers_file: None,
+            data,
+            light: true,
+            sizes,
+            clock,
+        }
     }
 }
 
@@ -117,7 +131,10 @@ impl Recovered {
 
     /// Starts the device's thread and its links. Call it inside a tokio runtime, on which the links then run.
     pub fn start(self, transports: Transports) -> Result<Running, StartError> {
-        let Self { device, config: Config { network, identity, data, limit_copy, pin_file, sizes, clock, .. } } = self;
+        let Self {
+            device,
+            config: Config { network, identity, data, limit_copy, pin_file, callers_file, sizes, clock, .. },
+        } = self;
         let owner = identity.address();
         let has_lost_folder = device.owner().is_some_and(|owner| owner.has_lost_chain());
         let limit = LimitFile::read(data.join(format!("limit-{owner}")), limit_copy, has_lost_folder);
@@ -126,7 +143,8 @@ impl Recovered {
         let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
         let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
         let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
-        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone())?;
+        let callers = Vec::from_iter(callers_file.into_iter().chain([data.join("callers")]));
+        let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone(), callers)?;
         tokio::spawn(look_ups.run(handle.clone()));
         Ok(Running {
             phone: Phone::new(handle, clock, limit, pin, owner),

@@ -113,10 +113,12 @@ impl Node {
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
         let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
         let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
+        let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
         let mut recovered = Recovered::open(Config {
             certificate,
             limit_copy,
             pin_file,
+            callers_file,
             light,
             sizes,
             ..Config::new(network, identity, data)

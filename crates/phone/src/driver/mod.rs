@@ -2,9 +2,11 @@
 
 mod fair_queue;
 mod inbox;
+mod rest;
 mod watchers;
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
@@ -20,6 +22,7 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
+use self::rest::{Callers, Rest};
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
@@ -135,6 +138,7 @@ pub fn spawn(
     links: Links,
     events: Events<PublicKey>,
     clock: Arc<dyn Clock>,
+    callers: Vec<PathBuf>,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle =
@@ -143,6 +147,8 @@ pub fn spawn(
     let inbox = Inbox::start(events);
     let driver = Driver {
         device,
+        rest: Rest::new(),
+        callers: Callers::recall(callers, &links),
         links,
         inbox,
         queue: FairQueue::new(),
@@ -162,6 +168,8 @@ pub fn spawn(
 struct Driver {
     device: Device<Folder>,
     links: Links,
+    rest: Rest,
+    callers: Callers,
     inbox: Inbox,
     queue: FairQueue,
     calls: mpsc::Receiver<Call>,
@@ -188,7 +196,7 @@ impl Driver {
         loop {
             let (now, is_patient) = (self.uptime(), self.device.is_fed());
             let wake_at = [self.device.wake_at(), self.queue.wake_at(now), is_patient.then_some(now + PATIENCE)];
-            let sleep = wake_at.into_iter().flatten().min().map(|at| at.saturating_sub(now));
+            let sleep = wake_at.into_iter().flatten().chain(self.rest.wake_at()).min().map(|at| at.saturating_sub(now));
             let woken = tokio::select! {
                 biased;
                 () = self.stop.notified() => return self.device.close(),
@@ -220,6 +228,10 @@ impl Driver {
             if !replies.is_empty() {
                 self.device.keep_final();
             }
+            self.rest.poll(self.uptime(), &self.device, &self.links, !replies.is_empty());
+            if let Some(at) = self.links.waking_at() {
+                self.device.note_waking(at - self.started);
+            }
             // A call that only reads leaves the device with nothing to do.
             let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
             let actions = self.device.flush(self.uptime())?;
@@ -243,6 +255,11 @@ impl Driver {
         match event {
             Event::Up { link, peer, version, .. } => {
                 tracing::debug!(link = link.0, peer = %peer.address(), version, "a link is up");
+                self.callers.record(&self.links);
+                // A ledger that has restarted waits only seconds for its gateways.
+                if peer == *self.device.network().ledger() {
+                    self.links.keep_awake(link);
+                }
                 self.queue.link_up(link, peer.address());
                 self.device.link_up(Peer(link.0), peer);
             }

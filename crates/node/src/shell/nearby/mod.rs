@@ -20,6 +20,8 @@ use utoipa::ToSchema;
 use crate::api::Site;
 
 const TICK: Duration = Duration::from_millis(500);
+/// While the links rest, only an announcement brings a tick sooner.
+const RESTING_TICK: Duration = Duration::from_secs(10);
 /// Left alone, mDNS asks ever more seldom, up to once an hour. But phones walk in and out of range all day.
 const SEARCH_GAP: Duration = Duration::from_secs(15);
 const MINUTES_A_DAY: u32 = 24 * 60;
@@ -101,6 +103,9 @@ impl Nearby {
         let dials = [(); DIALS].map(|()| links.spare_dial());
         let (began, mut searched) = (SystemClock.now(), SystemClock.now());
         loop {
+            if links.is_resting() {
+                tokio::time::timeout(RESTING_TICK, self.hear()).await.unwrap_or(Ok(()))?;
+            }
             // Several announcements come together, and the choice among them should be a random one.
             let mut tick = std::pin::pin!(tokio::time::sleep(TICK));
             loop {
