@@ -33,13 +33,30 @@ class Act:
     def play(self) -> Json:
         """Returns what clients were told, and the ledger's last dump."""
         try:
-            for node in [*self.mesh.nodes, self.agency]:
-                node.start()
+            self.start_with_a_double_spend()
             return self.close_and_compensate()
         except TimeoutError as stuck:
             return {"stuck": str(stuck)}
         finally:
             self.agency.kill()
+
+    def start_with_a_double_spend(self) -> None:
+        """A cheat's wallet repays what it can. So he pays a neighbour who is cut off, and then spends all that he has in town."""
+        town, hamlet = self.mesh.cheats[0] if self.mesh.cheats else (None, None)
+        victim = hamlet and next((node for node in hamlet.neighbours if node.kind != "G" and not node.cheat), None)
+        if not victim:
+            return start([*self.mesh.nodes, self.agency])
+        start([hamlet, victim])
+        lost = pay(hamlet, victim, 1999)
+        until(lambda: victim.call(f"payments/{lost}"), "the victim to see her payment")
+        hamlet.stop()
+        victim.stop()
+        start([node for node in [*self.mesh.nodes, self.agency] if node not in (hamlet, victim)])
+        balance = until(lambda: self.ledger.call(f"accounts/{town.address}"), "the ledger")["balance"]
+        rival = pay(town, self.mesh.gateways[0], balance)
+        until(lambda: (self.ledger.call(f"payments/{rival}") or {}).get("final"), "the rival to be final")
+        start([hamlet, victim])
+        until(lambda: self.ledger.call(f"payments/{lost}"), "the loser to reach the ledger")
 
     def close_and_compensate(self) -> Json:
         self.settle()
@@ -56,12 +73,11 @@ class Act:
             self.settle()
         until(lambda: all(standing_of(node) == "closed" for node in self.closed), "the closed phones to hear")
         signers = [node.name for node in self.closed if node.call("status")["may_sign"]]
-        order = {"to": self.mesh.gateways[0].address, "amount": balances}
-        spent = until(lambda: self.heir.call("payments", order, "inheritance"), "the heir to pay")
+        spent = pay(self.heir, self.mesh.gateways[0], balances)
         self.settle()
         self.ledger.stop()
         dump = self.mesh.command("dump", "--data", self.ledger.data).stdout
-        return {"stuck": None, "heirs": heirs, "signers": signers, "spent": spent["id"], "dump": dump}
+        return {"stuck": None, "heirs": heirs, "signers": signers, "spent": spent, "dump": dump}
 
     def at_agency(self, *words: object, answer: str = "") -> None:
         def succeeds() -> bool:
@@ -90,6 +106,16 @@ class Act:
             return before > 0 and final_blocks() == before
 
         until(is_quiet, "settlement")
+
+
+def start(nodes: list[rig.Node]) -> None:
+    for node in nodes:
+        node.start()
+
+
+def pay(payer: Any, payee: Any, cents: int) -> str:
+    order = {"to": payee.address, "amount": cents}
+    return str(until(lambda: payer.call("payments", order, f"closings-{cents}"), f"{payer.name} to pay")["id"])
 
 
 def standing_of(node: rig.Node) -> str | None:
