@@ -28,9 +28,12 @@ impl<'a> Shortfalls<'a> {
         Self { lattice, cents }
     }
 
-    /// Those of the payees that have no rejected send of their own.
+    /// Those of the payees that have no rejected send of their own, less forfeits, which have a file of their own.
     pub fn of_last_holders(mut self) -> BTreeMap<Address, u64> {
         let lattice = self.lattice;
+        for forfeit in Forfeit::all(lattice) {
+            self.take(forfeit.payee, forfeit.cents);
+        }
         let has_rejection = |payee| lattice.losers_of(payee) > 0 || lattice.first_short_send(payee).is_some();
         self.cents.retain(|payee, cents| *cents > 0 && !lattice.account(payee).is_some_and(has_rejection));
         self.cents
