@@ -41,11 +41,12 @@ class Act:
             self.agency.kill()
 
     def start_with_a_double_spend(self) -> None:
-        """A cheat's wallet repays what it can. So he pays a neighbour who is cut off, and then spends all that he has in town."""
-        town, hamlet = self.mesh.cheats[0] if self.mesh.cheats else (None, None)
-        victim = hamlet and next((node for node in hamlet.neighbours if node.kind != "G" and not node.cheat), None)
-        if not victim:
+        """A cheat's wallet repays what it can. So he pays a cut-off neighbour, and then spends everything in town."""
+        neighbours = self.mesh.cheats[0][1].neighbours if self.mesh.cheats else []
+        victims = [node for node in neighbours if node.kind != "G" and not node.cheat]
+        if not victims:
             return start([*self.mesh.nodes, self.agency])
+        (town, hamlet), victim = self.mesh.cheats[0], victims[0]
         start([hamlet, victim])
         lost = pay(hamlet, victim, 1999)
         until(lambda: victim.call(f"payments/{lost}"), "the victim to see her payment")

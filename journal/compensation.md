@@ -21,7 +21,7 @@ The agency repays a closed account's own payees, and [debts](debts.md) carry the
 - A person who is away holds up the payees behind her, until the agency closes her account too.
 - A lost send that its own branch never covered now counts as a debt. It takes one payee's share of the cap, as a covered send to an accomplice always could.
 - No name or reason is recorded with an approval.
-- The audit cannot work out an earlier version's losses and forfeits any more. It checks everything else in such an export, and says so.
+- The audit cannot work out an earlier version's losses and forfeits any more. It bounds them by the blocks, and says so.
 
 ## Tests that changed
 - `crates/agency/tests/payout.rs` and the tracing tests of `losses.rs` are ported to `compensation.rs` and `audit.rs`. Two checks have no successor: that an uncovered
@@ -32,11 +32,23 @@ The agency repays a closed account's own payees, and [debts](debts.md) carry the
 By hand, on real processes: 4dd88e3a paid a loss and a decision, and both of its exports passed this audit. After the upgrade, closing that cheat paid nothing.
 
 ## A cascade on real processes
-`regressions/ledger.py KESTREL compensation_stops_in_a_cascade_of_ten_thousand` sends a bad 100.00 through two shops, in 5,000 payments each. **It does not finish in time,** so it
-is not in `cases.txt`. Its control, with five payments each, passes, and so does the cascade of 10,000 on a bare lattice. These figures are from a debug build on a loaded machine.
+`regressions/ledger.py` sends a bad 100.00 through two shops, in 5,000 payments each. These figures are from a debug build on a loaded machine, and include the control.
 
-| Cause, by `perf` | State |
+| Cause, by `perf` | Cure |
 |---|---|
-| A wallet worked out all its debts again for each repayment. | Fixed. The first shop took over four minutes, and now takes under one. |
-| It did so again for each payment that it marked as saved. | Fixed. |
-| `Claims::next` asks for the payer's flag, and `Flags` remembers one only for the life of a view. | Open. The second shop had passed nothing on after 150 s. |
+| A wallet worked out all its debts again for each repayment. | One review serves a run of top-ups. The first shop took over four minutes, and then under one. |
+| It did so again for each payment that it marked as saved. | Removed. |
+| It did so again for each claim, since one payer's payments are claimed one every 16 ms after the first 2,048. That was 90% of the second shop's time. | A wallet with many debts reviews them once in 64 claims, while more are queued. |
+
+The earlier guess, a missing cache of flags, was wrong: flags were not in the profile. A cache would have had to be dropped at each claim anyway.
+
+| Shops | Case | Time | In CI |
+|---|---|---|---|
+| Full | `compensation_stops_in_a_cascade_of_ten_thousand` | 114 and 115 s, of which 47 are the pacing of claims | Yes |
+| Light, from bare keys | `compensation_stops_in_a_cascade_through_light_wallets` | 216 s. A statement lists 32 debts, and the next comes with the next leaf. | No |
+
+## Later corrections
+- **An approved repayment counted only for the agency,** so the heir was still asked, and could pay too. Debts now count the agency's repayments for any closed account, and the agency's own correction is gone.
+  The model changed in the same way. An heir who taps before that repayment has reached her device still pays it too: the two sends are in different accounts, and both win.
+- **A programme knew of an heir only from the `close`.** It now counts its node's own orders, and the ledger's standings, as carried out. An order that lapses only holds a row back, and a person can confirm that.
+- **An earlier version's export** must now list exactly the forfeits that the blocks give. A loss that is left out gets a warning and no failure, since that version rightly left out a send that its own branch never covered.

@@ -56,8 +56,31 @@ Four checkers demanded that a client had ordered every send of an honest wallet.
 `history.py` and `travel.py` now exempt it from that, and demand that it names a rejected send and pays what that lacks exactly once.
 Two tests in `late_blocks.rs` expected a payment straight after a forgotten block. They now expect one repayment for each lost send first, and that the forgotten block is final.
 
-The deterministic simulation seldom forks an honest owner over a send: 1,000 seeds had 7 repayments of a lost send, and none of a short one.
-Seed 447 catches the planted `never-repaid`. 1,500 seeds did not catch `repaid-twice`, and `repaid-though-retried` has not had a full sweep. It needs a plan that makes such forks common.
+The deterministic simulation seldom forks an honest owner over a send: 1,000 seeds had 7 repayments of a lost send, and none of a short one. 1,500 seeds missed the planted `repaid-twice`.
+That was blamed on too few forks, wrongly. For a lost send the bug is harmless, because the winners' promises cover the debt a second time, so only a top-up shows it.
+An old phone now also turns up with a send that overspends, or with an order that was retried. 400 seeds then had 19 top-ups and 51 such retries.
+
+| Planted bug | First seed that catches it |
+|---|---|
+| `repaid-twice`, `lost-send-repaid-twice`, `repaid-though-retried` | 3, 0, 47 |
+| `never-repaid`, `never-topped-up` | 0, 9 |
+| `debtor-cleared`, `waiting-payer-in-arrears` | 0, 4 |
+| `late-money-stays-closed`, `closed-key-goes-on` | 23, 23 |
+
+The simulation has no agency's node, so compensation is checked only on real processes.
+
+## The last check
+All on real processes, in a debug build on a loaded machine.
+
+| What | Result |
+|---|---|
+| `travel.py --faults old`, seeds 77301 to 77305 | 709 saved payments, 53 restores, 6 rejected and all repaid. Nobody unpaid, overpaid or flagged. |
+| `--faults empty`, the same seeds | 625 saved, 60 wipes, 11 rejected and all repaid. Nobody unpaid, overpaid or flagged. |
+| `history.py`'s closings, seeds 88101 and 88102 | No violation, and its six planted lies are caught. The first run had nothing to compensate, since the cheats' own wallets had repaid, so the act now begins with a double spend. |
+| The Rust against the model, 500 hostile and 500 honest economies | They agree. |
+| Six folders, the ledger and a backup of 4dd88e3a | Both versions give the same dumps and postings. Its export passes the audit, and fails with its forfeit taken out. |
+| Bytes on one link for each of 200 live payments between full nodes, with the link's own traffic | 707, 702 and 716 at 4dd88e3a, and 701, 707 and 714 now. |
+| Bytes for each new block in a merge of 15,000, on three traces | 1.94, 2.01 and 1.98 at 4dd88e3a, and 1.99, 2.01 and 2.00 now. Each run has fresh keys, and so other losers. |
 
 ## The guard
 It is off unless a folder is named. It costs one more sync in each flush that signs. It would have prevented at most the 4 lost sends of 599 that old disks caused above, and all four were repaid.

@@ -103,3 +103,7 @@ Three expected failures now close the account first: a stolen key, two colluding
 - `history.py` counts its old excuses, and no longer spares the ledger a restore or a snapshot. `kestrel sim` no longer lets untraced money be accepted.
 - The checker watches a stand-in from its start, with the same criteria.
 - No case has left `cases.txt`, no test file was left out of its crate's binary, and the saved seeds of property tests have only moved.
+
+## Later repairs
+- **Item 2.** An earlier version's forfeits are compared with the blocks, a loss that is left out gets a warning, and only an old network's export with no write-off can pass as such.
+- **Item 6.** The simulation holds the product's answer between the two bounds that were asked for. The planted `waiting-payer-in-arrears` breaks the upper one.
