@@ -37,7 +37,7 @@ pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use rule::{
-    BlockStatus, EstateProposal, Estates, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal,
+    BlockStatus, Dispute, EstateProposal, Estates, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal,
     RECENTLY_ANCHORED, ResolvedCheckpoint, Unclosable, Verdict, Winners, second_receive_among,
 };
 pub use run::{BadRun, Keyring, Run, VerifiedRun};

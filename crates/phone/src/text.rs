@@ -61,6 +61,7 @@ impl Text for Origin {
         match self {
             Self::Clean => "clean".into(),
             Self::Untraced => "untraced".into(),
+            Self::Disputed => "disputed".into(),
             Self::Flagged(flag) => Flag::name_or_good(Some(*flag)).into(),
         }
     }

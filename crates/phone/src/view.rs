@@ -172,7 +172,8 @@ pub struct HistoryEntry {
     /// For a payment to the owner, the cents of it that the payer's settled money covers, after her earlier payments.
     pub covered: Option<u64>,
     /// For a payment to the owner, what is known of the rest: `clean`; the standing of a flagged account on whose
-    /// provisional money it depends; or `untraced`. The payments of one answer share a bound on that search, so if a list says
+    /// provisional money it depends; `disputed`, if a backlog on its way may reject it; or `untraced`.
+    /// The payments of one answer share a bound on that search, so if a list says
     /// `untraced`, ask for the one payment.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]

@@ -1,7 +1,8 @@
 //! Whether a full node that has once caught up knows that it is behind again.
 //!
 //! What it lacks may have spent a payer's money, or enrolled a payee. So it denies no account, and while those blocks are on
-//! their way it passes no new payment, for its owner or for a light wallet.
+//! their way it passes no new payment, for its owner or for a light wallet. Once it has reconciled with all who have them, it
+//! knows which accounts they touch, and holds up only the payments that are in dispute.
 //!
 //! A signed state root proves that checkpoints are missing, but a walker may have brought it, so alone it stops no trade.
 //! That somebody can supply them is hearsay, which gets a bounded wait. Only catching up renews that. But a real backlog can take
@@ -9,11 +10,12 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::Ref;
+use kestrel_lattice::{BlockId, Ref};
 use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Relinking, Timer};
 use kestrel_wallet::full::Lag;
+use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
 use super::Full;
 use super::serving::BEHIND;
@@ -35,6 +37,8 @@ pub(super) struct LagWatch {
     progress: DownloadProgress,
     /// The wait for a neighbour's claim to have that root's checkpoint, or for a bundle that no root speaks for.
     hearsay: Wait,
+    /// The wait for the disputes that peers have named.
+    disputes: Wait,
     /// A pause ends the links on which the backlog was coming, and that must not end the wait for it.
     relinking: Relinking,
 }
@@ -79,12 +83,30 @@ impl Wait {
         self.is_needed = is_needed;
         is_needed && !clock.reached(now + limit.period().saturating_sub(self.spent))
     }
+
+    fn give_back(&mut self, time: Duration) {
+        self.spent = self.spent.saturating_sub(time);
+    }
+
+    fn has_lapsed(&self, clock: &Clock) -> bool {
+        !self.is_needed && clock.now() >= self.needed_at + Timer::ClaimedCheckpoints.period()
+    }
 }
 
 impl<D: Disk> Device<D> {
     /// Whether it is a full node that knows of blocks which it lacks, so that an account which it does not hold may exist.
     pub fn is_behind(&self) -> bool {
         self.full().is_some_and(|full| full.lag().is_behind)
+    }
+
+    /// Whether a backlog that it has heard of may reject a send, or money that the send needs.
+    pub fn is_in_dispute(&self, send: &BlockId) -> bool {
+        let Some(lattice) = self.lattice_if_full() else {
+            return self.view().is_some_and(|view| view.trace(send).funds.origin == Origin::Disputed);
+        };
+        let Some(at) = lattice.find(send) else { return false };
+        lattice.dispute_revision().is_some()
+            && Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET).of(at).origin == Origin::Disputed
     }
 
     /// Whether it is also waiting for those blocks.
@@ -102,13 +124,24 @@ impl<D: Disk> Full<D> {
     pub(super) fn review_lag(&mut self, cx: &Context<D>) {
         // After an equivocation no checkpoint counts, and every payment is risky in any case.
         if self.ledger.is_some() || self.lattice.equivocation().is_some() {
-            return self.lag_watch.lag.update(false, None);
+            self.lattice.await_backlog(false);
+            if self.lattice.review_disputes() {
+                self.lattice.forget_disputes();
+            }
+            return self.lag_watch.lag.update(false, None, false);
         }
         let (clock, counted) = (&cx.clock, self.lattice.last_checkpoint().0);
         let signed = self.roots.newest().map_or(0, |root| root.number);
-        let is_merging = self.is_merging(cx);
-        let is_offered = cx.best_node_in_reach() == Some(Destination::Ledger)
-            || cx.neighbours.keys().any(|peer| self.gossip.tip(*peer) > Some(counted));
+        let is_merging = self.is_merging(cx) || self.sessions.awaits_described_answer();
+        let is_ledger_in_reach = cx.best_node_in_reach() == Some(Destination::Ledger);
+        let ahead = || cx.neighbours.keys().copied().filter(|peer| self.gossip.tip(*peer) > Some(counted));
+        let is_offered = is_ledger_in_reach || ahead().next().is_some();
+        // One peer's description must not end the wait for another's backlog.
+        let has_described = |peer| self.sessions.has_described(&cx.address_of(peer));
+        let is_described = is_merging
+            && self.sessions.are_bundles_described()
+            && ahead().all(has_described)
+            && (!is_ledger_in_reach || cx.router.next_hop().is_some_and(has_described));
         let watch = &mut self.lag_watch;
         watch.follow(clock, counted, signed);
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
@@ -123,10 +156,18 @@ impl<D: Disk> Full<D> {
 
         let is_downloading = is_overdue && is_merging;
         let has_hearsay = !is_downloading && (is_overdue && is_offered || has_backlog);
-        if is_downloading && clock.now() >= watch.progress.looked_at + Timer::UsualLag.period() {
+        if is_merging && clock.now() >= watch.progress.looked_at + Timer::UsualLag.period() {
             let bytes = self.sessions.progress(clock.now()).map_or(0, |progress| progress.held);
             let earned = watch.progress.earn(clock.now(), bytes, cx.config.least_backlog_rate);
-            watch.download.spent = watch.download.spent.saturating_sub(earned);
+            watch.download.give_back(earned);
+            watch.disputes.give_back(earned);
+            if is_described {
+                watch.hearsay.give_back(earned);
+            }
+        }
+        let has_disputes = self.lattice.review_disputes();
+        if !watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints) && has_disputes {
+            self.lattice.forget_disputes();
         }
         let awaits_download = watch.download.poll(clock, is_downloading, Timer::ClaimedCheckpoints);
         let awaits_hearsay = watch.hearsay.poll(clock, has_hearsay, Timer::Hearsay);
@@ -134,7 +175,8 @@ impl<D: Disk> Full<D> {
         if awaits_download || awaits_hearsay {
             waits_from = watch.lag.waits_from.or(Some(Ref(self.lattice.len())));
         }
-        watch.lag.update(is_overdue || has_backlog, waits_from);
+        self.lattice.await_backlog(waits_from.is_some());
+        watch.lag.update(is_overdue || has_backlog, waits_from, is_described);
     }
 }
 
@@ -146,8 +188,11 @@ impl LagWatch {
             (self.download, self.progress, self.hearsay) = Default::default();
         }
         // Two valleys that are both cut off may exchange many backlogs, and count no checkpoint.
-        if !self.hearsay.is_needed && clock.now() >= self.hearsay.needed_at + Timer::ClaimedCheckpoints.period() {
+        if self.hearsay.has_lapsed(clock) {
             self.hearsay = Wait::default();
+        }
+        if self.disputes.has_lapsed(clock) {
+            self.disputes = Wait::default();
         }
         self.counted = counted;
         if signed > counted {

@@ -15,12 +15,12 @@ use kestrel_wallet::{Check, Order, Refusal};
 use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 /// An uncertified full node that has all the checkpoints.
-const TOWN: usize = 1;
-const NODE: usize = 2;
-const PAYER: usize = 3;
-const LIGHT_STALL: usize = 4;
+pub const TOWN: usize = 1;
+pub const NODE: usize = 2;
+pub const PAYER: usize = 3;
+pub const LIGHT_STALL: usize = 4;
 /// This account has no device.
-const STRANGER: usize = 5;
+pub const STRANGER: usize = 5;
 
 pub fn advice(mesh: &mut Mesh, stall: usize, send: &BlockId) -> Option<Advice> {
     while !mesh[stall].review_history() {}
@@ -28,12 +28,12 @@ pub fn advice(mesh: &mut Mesh, stall: usize, send: &BlockId) -> Option<Advice> {
     Some(page.row(page.number_of(send)?).advice?.1)
 }
 
-fn is_accepted(mesh: &mut Mesh, stall: usize, send: &BlockId) -> bool {
+pub fn is_accepted(mesh: &mut Mesh, stall: usize, send: &BlockId) -> bool {
     advice(mesh, stall, send) == Some(Advice::Accept)
 }
 
 /// A village whose full node is of this kind. `meanwhile` is settled elsewhere, in one checkpoint.
-fn village(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
+pub fn village(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
     let mut mesh = Mesh::new(&format!("LF{kind}ll"));
     mesh.configure(TOWN, Config { inline_bytes: 1024, ..Config::DEFAULT });
     mesh.chain(&[PAYER, NODE, LIGHT_STALL]);
@@ -51,11 +51,11 @@ fn village(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
     mesh
 }
 
-fn spend_all(mesh: &mut Mesh) {
+pub fn spend_all(mesh: &mut Mesh) {
     mesh.town.pay(PAYER, STRANGER, BALANCE);
 }
 
-fn make_backlog(mesh: &mut Mesh) {
+pub fn make_backlog(mesh: &mut Mesh) {
     let (mut dice, to) = (Dice::new(1), mesh.address(STRANGER + 1));
     // The dates keep the bundle from being packed into one piece.
     for _ in 0..2 * Config::DEFAULT.large_blocks {
@@ -76,7 +76,7 @@ fn meet_without_blocks(mesh: &mut Mesh) {
 }
 
 /// It offers a large bundle, whose pieces do not come.
-fn begin_download(mesh: &mut Mesh) {
+pub fn begin_download(mesh: &mut Mesh) {
     mesh.meddle(|_, _, message| match message {
         Message::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Vec::new(),
         _ => vec![message],
@@ -85,7 +85,7 @@ fn begin_download(mesh: &mut Mesh) {
     mesh.within(20, |mesh| mesh[NODE].merge_progress().is_some());
 }
 
-fn finish_download(mesh: &mut Mesh) {
+pub fn finish_download(mesh: &mut Mesh) {
     mesh.stop_meddling();
     mesh.cut(TOWN, NODE);
     mesh.join(TOWN, NODE);
@@ -172,6 +172,7 @@ fn nor_does_one_whose_backlog_has_no_checkpoint() {
     mesh.wait(30);
     mesh.cut(TOWN, NODE);
     make_backlog(&mut mesh);
+    spend_all(&mut mesh);
     mesh.publish_to(TOWN);
     begin_download(&mut mesh);
     let send = mesh.pay(PAYER, NODE, 49);

@@ -13,6 +13,7 @@ mod cost;
 mod cut_off_stall;
 mod delivery;
 mod denials;
+mod disputes;
 mod earlier_finality;
 mod errands;
 mod final_payments;

@@ -88,6 +88,9 @@ pub(super) fn history(payments: &Value) -> String {
         let stage = match text(&payment["stage"]) {
             "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
             stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
+            stage if payment["origin"] == "disputed" => {
+                format!("{stage}, but its money may have been spent elsewhere too")
+            }
             stage if !flag(&payment["origin"]).is_empty() => {
                 format!("{stage}, but its money comes from an account that {}", flag(&payment["origin"]))
             }

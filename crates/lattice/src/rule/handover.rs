@@ -108,6 +108,7 @@ impl<S: BlockStore> Lattice<S> {
         replace_with::replace_with_or_abort(self, |old| Self {
             void: old.void,
             refusals: old.refusals,
+            disputes: old.disputes,
             merge: old.merge,
             write_off: old.write_off,
             ..Self::unread(old.network, old.store)

@@ -42,6 +42,11 @@ pub(super) struct LateMoney {
 }
 
 impl Lien {
+    /// Their sequence numbers.
+    pub fn short_sends(&self) -> impl Iterator<Item = u32> {
+        self.sends.iter().map(|send| send.seq)
+    }
+
     /// How many short sends come before this sequence number.
     fn count_before(&self, seq: u32) -> usize {
         self.sends.partition_point(|send| send.seq < seq)

@@ -12,6 +12,7 @@ mod closed;
 mod column;
 mod conflicts;
 mod counts;
+mod disputes;
 mod effect;
 mod estates;
 mod evict;
@@ -40,6 +41,7 @@ pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
 pub use conflicts::second_receive_among;
 use counts::Counts;
+pub use disputes::Dispute;
 pub use estates::{EstateProposal, Estates, Unclosable};
 use lien::Lien;
 pub use outcome::Outcome;
@@ -103,6 +105,7 @@ pub struct Lattice<S> {
     repeaters: BTreeSet<Acct>,
     conflict_revision: u64,
     refusals: refusals::Refusals,
+    disputes: disputes::Disputes,
     succession: succession::Succession,
     write_off: WriteOff,
     checkpoints: Checkpoints,
@@ -182,6 +185,7 @@ impl<S: BlockStore> Lattice<S> {
             repeaters: BTreeSet::new(),
             conflict_revision: 0,
             refusals: Default::default(),
+            disputes: Default::default(),
             succession: Default::default(),
             write_off: WriteOff::default(),
             checkpoints: Checkpoints::default(),

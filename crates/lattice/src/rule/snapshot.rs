@@ -63,6 +63,7 @@ impl<S: BlockStore> Lattice<S> {
             repeaters,
             conflict_revision: _,
             refusals: _,
+            disputes: _,
             succession,
             write_off: _,
             checkpoints,

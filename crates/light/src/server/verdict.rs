@@ -8,6 +8,14 @@ use super::Answerer;
 use super::unrooted::Unrooted;
 use crate::{Destination, Standing};
 
+impl Standing {
+    /// Whether a backlog that the node has heard of may reject this payment to the asker. The node then calls it `waiting`,
+    /// and yet gives the money that it moves there, which no send that really waits has.
+    pub fn is_disputed(&self) -> bool {
+        self.judgement.is_some_and(|judgement| judgement.verdict == Verdict::Waiting && judgement.moved > 0)
+    }
+}
+
 /// `trace` finds the origin of a payment to the asker, which has the given verdict.
 pub(super) fn standing<S: BlockStore>(
     node: &Answerer<S>,
@@ -35,6 +43,9 @@ pub(super) fn standing<S: BlockStore>(
 
     let is_to_asker = lattice.address(to) == *asker;
     let origin = if is_to_asker { trace(at, judgement) } else { Origin::Clean };
+    if origin == Origin::Disputed {
+        return Standing { judgement: Some(Judgement { verdict: Verdict::Waiting, ..judgement }), ..plain };
+    }
     let is_cut_off = node.destination != Destination::Ledger;
     // The asker may hold the missing source, or a leaf that settles the doubtful one. She then asks about those that she needs.
     let asker_may_know_better = is_cut_off && (origin == Origin::Untraced || node.lag.is_behind);

@@ -69,6 +69,8 @@ pub struct Payment {
     /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
     pub is_final: bool,
+    /// Whether a backlog that has yet to arrive may reject it, or money that it needs. That is a neighbour's word, and no proof.
+    pub disputed: bool,
     /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
     pub moved: u64,
     /// If it is rejected, the cents that its payee has yet to get.
@@ -225,6 +227,7 @@ pub(super) fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Jud
         verdict,
         shown: verdict,
         is_final,
+        disputed: !is_final && device.is_in_dispute(id),
         moved,
         owed,
         due,

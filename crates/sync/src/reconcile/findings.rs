@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Acct, BlockStore, Fields, Lattice, Ref};
 
-use super::frame::{Confirm, Hello};
+use super::frame::{Confirm, Hello, Start};
 use super::view::View;
 use super::{Error, Outcome};
 use crate::MissingSet;
@@ -23,6 +23,8 @@ pub(super) struct Findings {
     /// The prefixes of accounts that only the peer has.
     pub peer_only: Vec<u64>,
     pub fork_points: Vec<Ref>,
+    /// [`Outcome::is_untouched`], but for the peer's rivals.
+    pub is_untouched: Vec<bool>,
     /// [`Confirm::forked`], by slot.
     pub forked: Vec<(usize, u32)>,
 }
@@ -66,11 +68,7 @@ impl Findings {
         let confirm = Confirm {
             blocks: view.blocks - unshared - unlisted,
             digest: (0..view.len()).map(shared).fold(0, u64::wrapping_add),
-            forked: self
-                .forked
-                .iter()
-                .map(|(slot, seq)| (((view.prefix(*slot) >> 32) as u32).to_be_bytes(), *seq))
-                .collect(),
+            forked: self.forked.iter().map(|(slot, seq)| (view.start(*slot), *seq)).collect(),
         };
 
         let peer_only = std::mem::take(&mut self.peer_only);
@@ -81,7 +79,7 @@ impl Findings {
         };
         self.fork_points.sort_unstable();
         let wanted = peer.blocks.saturating_sub(confirm.blocks);
-        (confirm, Outcome { missing, wanted, fork_points: self.fork_points })
+        (confirm, Outcome { missing, wanted, fork_points: self.fork_points, is_untouched: self.is_untouched })
     }
 
     fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, view: &View, none: &MissingSet) -> MissingSet {
@@ -111,20 +109,20 @@ impl Confirm {
         theirs: &Self,
         lattice: &Lattice<impl BlockStore>,
         view: &View,
-        missing: &mut MissingSet,
+        Outcome { missing, is_untouched, .. }: &mut Outcome,
     ) -> Result<(), Error> {
         // Each end digests a subset of its own blocks. If those are equal, both hold all of that subset.
         if (theirs.blocks, theirs.digest) != (self.blocks, self.digest) {
             return Err(Error::Disagreement);
         }
-        for &(start, seq) in &theirs.forked {
-            for slot in view.starting_with(u32::from_be_bytes(start)) {
-                for account in view.accounts(lattice, slot) {
-                    missing.forked.entry(account).and_modify(|lowest| *lowest = seq.min(*lowest)).or_insert(seq);
-                }
-                // An account has one `open`, so a rival of that is a twin's.
-                missing.peer_only.extend((seq == 0).then(|| view.prefix(slot)));
+        let named = |&(start, seq): &(Start, u32)| view.starting_with(start).map(move |slot| (slot, seq));
+        for (slot, seq) in theirs.forked.iter().flat_map(named) {
+            for account in view.accounts(lattice, slot) {
+                missing.forked.entry(account).and_modify(|lowest| *lowest = seq.min(*lowest)).or_insert(seq);
+                is_untouched[account.0 as usize] = false;
             }
+            // An account has one `open`, so a rival of that is a twin's.
+            missing.peer_only.extend((seq == 0).then(|| view.prefix(slot)));
         }
         missing.peer_only.sort_unstable();
         missing.peer_only.dedup();

@@ -17,6 +17,8 @@ const MOST_FRAMES: u32 = 256;
 
 /// An `Address::prefix` as bytes, since a random number only grows as a varint.
 pub(super) type Prefix = [u8; 8];
+/// Its first bytes. Of a thousand forks among 400,000 accounts, one is taken for another account's in one merge of 2,700.
+pub(super) type Start = [u8; 5];
 
 /// In the order in which they are used. Each is described where its type is, or in `docs/protocol.md`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,9 +59,9 @@ pub(super) struct Hello {
 pub(super) struct Confirm {
     pub blocks: u32,
     pub digest: u64,
-    /// Where the sender has a block that is not shared, at a sequence number that both hold: the start of the address,
-    /// and the lowest such number. To take another account for it only makes a bundle a little longer.
-    pub forked: Vec<([u8; 4], u32)>,
+    /// Where the sender has a block that is not shared, at a sequence number that both hold: the account, and the lowest
+    /// such number. To take another account for it makes a bundle a little longer, and that account's payments wait.
+    pub forked: Vec<(Start, u32)>,
 }
 
 /// Up to 16 KB of a frame. Whoever carries these keeps them in order, and apart from another reconciliation's.

@@ -1,7 +1,7 @@
 //! Which accounts changed above the cut, and the heights of those that are suspects.
 //!
 //! Each end asks about half of the accounts, so that both directions of the link carry half of the bytes. It sends a
-//! flag for each. The *answer* says which of the flagged ones the other end changed too, and to what height. The
+//! flag for each. The *answer* has the other end's flags for the same accounts, and its heights where both are set. The
 //! *reply* gives the asker's own heights for those, coded against the answer's. All three are range coded.
 //!
 //! When little has changed, trips cost more than bytes. Then one end asks about all accounts, and gives its heights
@@ -47,7 +47,6 @@ pub(super) struct Changed {
 struct Slot {
     base: Base,
     we_changed: bool,
-    /// Known only in the peer's share, and for suspects.
     they_changed: bool,
     /// The height of the base, if that is the same at both ends, or else 0.
     base_height: u32,
@@ -127,10 +126,10 @@ impl Heights {
     }
 
     pub fn answer(&self, view: &View) -> Option<Vec<u8>> {
-        let (mut writer, mut changed, mut growth) = (Writer::new(), Bit::default(), Number::default());
+        let (mut writer, mut changed, mut growth) = (Writer::new(), [Bit::default(); 2], Number::default());
         for slot in self.asks.other().slots(view).map(|slot| &self.slots[slot]) {
-            if slot.base == Base::Same && slot.they_changed {
-                changed.code(&mut writer, slot.we_changed);
+            if slot.base == Base::Same {
+                changed[usize::from(slot.they_changed)].code(&mut writer, slot.we_changed);
             }
             if slot.is_suspect() {
                 growth.code(&mut writer, (slot.ours - slot.base_height).into());
@@ -141,12 +140,12 @@ impl Heights {
 
     /// Reads the peer's answer, and writes our reply if it needs one.
     pub fn reply(&mut self, view: &View, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let (mut reader, mut changed, mut growth) = (Reader::new(answer), Bit::default(), Number::default());
+        let (mut reader, mut changed, mut growth) = (Reader::new(answer), [Bit::default(); 2], Number::default());
         let (mut writer, mut lead) = (None, Lead::default());
         for slot in self.asks.slots(view) {
             let slot = &mut self.slots[slot];
-            if slot.base == Base::Same && slot.we_changed {
-                slot.they_changed = changed.code(&mut reader, false);
+            if slot.base == Base::Same {
+                slot.they_changed = changed[usize::from(slot.we_changed)].code(&mut reader, false);
             }
             if slot.is_suspect() {
                 slot.theirs = height(i128::from(slot.base_height) + i128::from(growth.code(&mut reader, 0)))?;
@@ -174,7 +173,11 @@ impl Heights {
     pub fn conclude(self, lattice: &Lattice<impl BlockStore>, view: &View) -> (Findings, Vec<Suspect>) {
         let mut findings = Findings::new(view.mark, self.peer_only);
         let mut suspects = Vec::new();
+        findings.is_untouched = vec![false; lattice.store().addresses() as usize];
         for (index, slot) in self.slots.iter().enumerate() {
+            if !slot.may_be_longer_at_peer() {
+                view.accounts(lattice, index).for_each(|account| findings.is_untouched[account.0 as usize] = true);
+            }
             if slot.is_suspect() {
                 let cut = (slot.base == Base::Same).then_some(self.cut);
                 suspects.push(Suspect {
@@ -224,6 +227,10 @@ impl Slot {
 
     fn is_suspect(&self) -> bool {
         self.base == Base::Different || self.base == Base::Same && self.we_changed && self.they_changed
+    }
+
+    fn may_be_longer_at_peer(&self) -> bool {
+        if self.is_suspect() { self.theirs > self.ours } else { self.they_changed }
     }
 
     /// Whether it is a suspect whose height the asker has yet to give.

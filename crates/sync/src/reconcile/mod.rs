@@ -67,7 +67,7 @@ impl From<kestrel_coder::Error> for Error {
 }
 
 /// What a reconciliation found out.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Outcome {
     /// What the peer is missing.
     pub missing: MissingSet,
@@ -77,6 +77,9 @@ pub struct Outcome {
     /// The first block of each branch that the peer is missing, where it holds a rival. These show it the double
     /// spends.
     pub fork_points: Vec<Ref>,
+    /// By account number, whether the peer is known to have no block of that account that we lack. It is empty if the two
+    /// ends are level.
+    pub is_untouched: Vec<bool>,
 }
 
 /// One end of a reconciliation. It is about the blocks below a mark, so the lattice may grow meanwhile.

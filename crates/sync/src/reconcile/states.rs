@@ -118,7 +118,7 @@ impl Context {
             }
             (state @ State::Confirm(..), Frame::Ranges(..)) => state,
             (State::Confirm(ours, mut outcome), Frame::Confirm(_, theirs)) => {
-                ours.check(&theirs, lattice, &self.view, &mut outcome.missing)?;
+                ours.check(&theirs, lattice, &self.view, &mut outcome)?;
                 State::Done(outcome)
             }
             _ => return Err(Error::OutOfTurn),
@@ -138,7 +138,7 @@ impl Context {
         let (ours, theirs) = (self.view.len(), self.peer.slots as usize);
         if is_same {
             let missing = MissingSet { mark: self.view.mark, checkpoint: self.peer.checkpoint, ..Default::default() };
-            Some(State::Done(Outcome { missing, wanted: 0, fork_points: Vec::new() }))
+            Some(State::Done(Outcome { missing, ..Outcome::default() }))
         } else if account_list::is_far_smaller(ours, theirs) {
             self.out.push(Frame::List(account_list::list(&self.view)));
             Some(State::ListReply)

@@ -7,6 +7,7 @@ use kestrel_lattice::{Acct, BlockStore, Lattice, Ref, Winners};
 use siphasher::sip::SipHasher13;
 
 use super::Key;
+use super::frame::Start;
 
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
@@ -94,10 +95,15 @@ impl View {
         self.slots.binary_search_by_key(&prefix, |slot| slot.prefix).ok()
     }
 
-    /// The slots whose prefix has these upper 32 bits.
-    pub fn starting_with(&self, start: u32) -> impl Iterator<Item = usize> {
-        let first = self.slots.partition_point(|slot| slot.prefix >> 32 < start.into());
-        (first..self.len()).take_while(move |slot| self.prefix(*slot) >> 32 == start.into())
+    /// The first bytes of a slot's prefix, which hardly any other slot shares.
+    pub fn start(&self, slot: usize) -> Start {
+        *self.prefix(slot).to_be_bytes().first_chunk().expect("a prefix is longer")
+    }
+
+    /// The slots whose prefix starts so.
+    pub fn starting_with(&self, start: Start) -> impl Iterator<Item = usize> {
+        let first = self.slots.partition_point(|slot| slot.prefix.to_be_bytes()[..start.len()] < start[..]);
+        (first..self.len()).take_while(move |slot| self.start(*slot) == start)
     }
 
     /// A number that only the two ends know.

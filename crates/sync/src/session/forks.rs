@@ -1,14 +1,14 @@
-//! Showing a peer the double spends at once, when the rest will take a while.
+//! Proving the double spends to a peer at once, when the rest will take a while.
 //!
 //! They go as small bundles of their own, which fill the link while the large one is being packed.
+
+use std::collections::BTreeMap;
 
 use kestrel_lattice::{BlockStore, Body, Lattice, Ref};
 
 use crate::MissingSet;
 use crate::bundle::{self, Draft, MOST_SIGNED};
 
-/// A fork point takes 50 times the bytes of a block in a large bundle. With one for so many blocks, that adds 5% at most.
-const BLOCKS_A_FORK: usize = 1000;
 const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
 const NEAREST_SIGNATURE: usize = 16;
@@ -26,8 +26,15 @@ pub(super) fn pack<S: BlockStore>(
     if missing.blocks.len() <= large || lattice.equivocation().is_some() {
         return Vec::new();
     }
-    let most = 4 * FORKS_A_MESSAGE + missing.blocks.len() / BLOCKS_A_FORK;
-    let mut branches = points.iter().filter_map(|at| signed_branch(lattice, missing, *at)).take(most).peekable();
+    // One branch shows that an account has forked, and only the winner can take a place from one of the peer's blocks.
+    let mut by_account = BTreeMap::new();
+    for &point in points {
+        let chosen = by_account.entry(lattice.fields(point).account).or_insert(point);
+        if lattice.is_winner(point) {
+            *chosen = point;
+        }
+    }
+    let mut branches = by_account.into_values().filter_map(|at| signed_branch(lattice, missing, at)).peekable();
     let mut bundles = Vec::new();
     while branches.peek().is_some() {
         // Each block may bring the `open` of an account that it names, and a reader checks only so many vouchers.

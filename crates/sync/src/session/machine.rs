@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockStore};
 
+use super::disputes::{self, Description};
 use super::message::{Delivery, Frame, Message, Request};
 use super::pack::{Offer, Packed};
 use super::{Context, forks};
@@ -167,7 +168,7 @@ impl Session {
     pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Result<(), Unexpected> {
         let Phase::Invited(messages) = std::mem::take(&mut self.phase) else { return Ok(()) };
         self.begin(cx, mark, Reconciliation::follow(mark), false);
-        messages.into_iter().try_for_each(|message| self.hear_reconcile(cx, message))
+        messages.into_iter().try_for_each(|message| self.hear_reconcile(cx, message).map(drop))
     }
 
     /// Leaves the current session, and awaits nothing more of it. A bundle that is on its way in carries on.
@@ -207,15 +208,16 @@ impl Session {
         !self.next_frame.expired(clock).is_empty()
     }
 
+    /// Returns what the reconciliation has shown, if it has ended and we lack a large backlog.
     pub fn hear_reconcile<S: BlockStore>(
         &mut self,
         cx: &mut Context<S>,
         message: reconcile::Message,
-    ) -> Result<(), Unexpected> {
+    ) -> Result<Option<Description>, Unexpected> {
         let (reconciliation, has_counted, early_request) = match &mut self.phase {
             Phase::Invited(early) if early.len() < MOST_EARLY_FRAMES => {
                 early.push(message);
-                return Ok(());
+                return Ok(None);
             }
             Phase::Reconciling { reconciliation, has_counted, early_request, .. } => {
                 (reconciliation, has_counted, *early_request)
@@ -234,11 +236,16 @@ impl Session {
             (Some(_), _) => self.send(cx, Frame::Request(Request::Nothing)),
             (None, _) => {}
         }
-        let Some(mut outcome) = outcome else { return Ok(()) };
+        let Some(mut outcome) = outcome else { return Ok(None) };
+        let description =
+            (outcome.wanted as usize > cx.config.large_blocks).then(|| Description::take_from(&mut outcome));
         let withheld = outcome.missing.withhold(cx.lattice, &self.capped);
         let is_large = outcome.missing.blocks.len() > cx.config.large_blocks;
         if is_large && Role::of(cx.lattice.network(), &self.address).anchors() {
             outcome.missing.defer_losers(cx.lattice);
+            outcome.fork_points.clear();
+        } else if is_large {
+            disputes::forced_sends(cx.lattice, &outcome).into_iter().for_each(|list| cx.send(self.peer, list));
         }
         outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
         if withheld > 0 {
@@ -251,7 +258,10 @@ impl Session {
         }
         (self.phase, self.upload) =
             (Phase::Idle, Upload::Offered(Offer::new(cx, outcome.missing, outcome.fork_points)));
-        early_request.map_or(Ok(()), |request| self.hear_request(cx, request))
+        if let Some(request) = early_request {
+            self.hear_request(cx, request)?;
+        }
+        Ok(description)
     }
 
     /// The download will be complete without so many of the blocks that we lack.

@@ -5,6 +5,7 @@ use kestrel_lattice::bounded::at_most;
 use serde::{Deserialize, Serialize};
 
 use super::carry::{Advert, Path};
+use super::disputes::DisputeList;
 use crate::cap::Capped;
 use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
@@ -28,6 +29,8 @@ pub enum Message {
     Advert(Box<Advert>, Path),
     /// These accounts have no room under their caps here, so pack only what is anchored of them. Sent when it changes.
     Capped(#[serde(deserialize_with = "at_most::<_, _, { Capped::MOST }>")] Vec<Address>),
+    /// These blocks may be rejected by a backlog that I have, or have heard of.
+    Disputes(DisputeList),
 }
 
 /// What a peer needs to know in order to tell when a session is due.

@@ -37,6 +37,7 @@ impl<D: PieceStore> Sessions<D> {
             self.request(cx, peer);
             self.begin_packing(cx, peer);
         }
+        self.review_descriptions(cx);
         // A new peer must hear of the bundles that are under way before it gets its first status.
         self.poll_transfers(cx);
         for peer in peers {

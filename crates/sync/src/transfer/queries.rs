@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Lattice};
+use kestrel_lattice::{Address, BlockStore, Lattice};
 
 use super::{BundleId, Interest, PIECE, PieceStore, Swarm, Transfers};
 use crate::{Clock, Peer, Timer};
@@ -129,6 +129,11 @@ impl<D: PieceStore> Transfers<D> {
             let moved_at = clock.listening_since(swarm.moved_at);
             swarm.file.is_complete() || has_source || !clock.expired(Timer::SourcelessBundle, moved_at)
         })
+    }
+
+    /// Who has packed the bundles that are being fetched.
+    pub fn packers_awaited(&self) -> impl Iterator<Item = Address> {
+        self.swarms.values().filter(|swarm| swarm.interest == Interest::Fetch).map(|swarm| swarm.packer)
     }
 
     /// How the fetching is going, if there is any.

@@ -150,6 +150,12 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
         opens.windows(2).filter(|two| two[0].prefix() == two[1].prefix()).map(|two| two[0].prefix()).collect();
     let is_twin = |account: &Address| twins.contains(&account.prefix());
 
+    let touched: BTreeSet<Address> = theirs.difference(&ours).map(|id| id.account).collect();
+    for open in ours.iter().filter(|id| id.seq == 0 && !is_twin(&id.account) && !outcome.is_untouched.is_empty()) {
+        let is_untouched = outcome.is_untouched[device.account(&open.account).expect("it is held").0 as usize];
+        assert_eq!(is_untouched, !touched.contains(&open.account));
+    }
+
     let rivals = theirs.difference(&ours).filter(|id| our_places.contains(&(id.account, id.seq)));
     let lowest = |id: &BlockId| missing.forked.get(&device.account(&id.account)?);
     assert!(rivals.clone().all(|id| lowest(id).is_some_and(|lowest| id.seq >= *lowest)), "a rival is lower than said");

@@ -9,21 +9,25 @@ pub struct Lag {
     pub is_behind: bool,
     /// While it waits for them: the first block that it took in after it began to.
     pub waits_from: Option<Ref>,
+    /// Whether it knows which accounts they touch, so that [`Lattice::is_in_dispute`] says which payments must wait.
+    is_described: bool,
     /// How often that has changed.
     pub(super) changes: u64,
 }
 
 impl Lag {
-    /// Sets both fields.
-    pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>) {
-        self.changes += u64::from((self.is_behind, self.waits_from) != (is_behind, waits_from));
-        (self.is_behind, self.waits_from) = (is_behind, waits_from);
+    /// Sets all three fields.
+    pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>, is_described: bool) {
+        let new = Self { is_behind, waits_from, is_described, changes: self.changes };
+        if *self != new {
+            *self = Self { changes: self.changes + 1, ..new };
+        }
     }
 
     /// Whether the check of a payment must wait, since the missing blocks may have spent its money. A payment that was claimed
     /// before the wait began has had its advice.
     pub fn delays_check(&self, lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
         let Some(first) = self.waits_from else { return false };
-        !lattice.status(send).is_final && lattice.claim(send).is_none_or(|claim| claim >= first)
+        !self.is_described && !lattice.status(send).is_final && lattice.claim(send).is_none_or(|claim| claim >= first)
     }
 }

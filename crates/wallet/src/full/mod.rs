@@ -334,6 +334,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let lattice = self.lattice;
         let has_doubts = !self.search.borrow().flags().are_none()
             || lattice.refused().next().is_some()
+            || lattice.dispute_revision().is_some()
             || lattice.waiting().len() > 0;
         !has_doubts && self.lag.waits_from.is_none() && self.account.warnings.is_empty()
     }

@@ -53,6 +53,9 @@ impl AdviceContext {
         if stage == Stage::Sending || payment.status.verdict == Verdict::Waiting || !self.caught_up {
             return Advice::Wait;
         }
+        if origin == Origin::Disputed {
+            return Advice::Wait;
+        }
         if self.at_risk > self.limit {
             return Advice::Risky;
         }

@@ -82,6 +82,8 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         // Should the agency ever fork by accident, its final grants are still where all money starts.
         if moved == 0 || is_final && (self.horizon == Horizon::Checkpoint || Some(payer) == self.agency) {
             Lookup::Known(Funds::settled(moved))
+        } else if self.horizon == Horizon::Checkpoint && lattice.is_in_dispute(send) {
+            Lookup::Known(Funds::none(Origin::Disputed))
         } else if let Some(flag) = self.flag(payer) {
             Lookup::Known(Funds::none(Origin::Flagged(flag)))
         } else if !is_final && (self.is_untraceable(payer) || self.flags.debts().needs_finality(send)) {
@@ -139,7 +141,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
                     || self.is_untraceable(account)
                     || lattice.unanchored(account).iter().any(needs_finality)
             };
-            lattice.waiting().len() == 0 && !busy.any(has_doubt)
+            lattice.waiting().len() == 0 && lattice.dispute_revision().is_none() && !busy.any(has_doubt)
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)
     }

@@ -47,6 +47,8 @@ pub enum Origin {
     Untraced,
     /// Some of it is provisional money of an account that is flagged.
     Flagged(Flag),
+    /// Some of it is provisional money that a peer's backlog may reject. Only that backlog will tell.
+    Disputed,
 }
 
 /// The blocks that a search reads: a full node's lattice, or a light wallet's evidence.

@@ -164,6 +164,7 @@ check-origin-conflict = This money came from an account that was used on two pho
 check-origin-arrears = This money came from someone who still owes money for a rejected payment
 check-origin-cheat = This money came from someone who has claimed one payment twice
 check-origin-closed = This money came from an account that the agency has closed
+check-origin-disputed = This money may have been spent somewhere else too. Wait until your phone finds out.
 check-origin-untraced = Cannot tell where this money came from
 check-passed = Checked by an agency-approved phone
 check-failed = An agency-approved phone checked this, and does not confirm the money
