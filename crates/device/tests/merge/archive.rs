@@ -1,7 +1,10 @@
 //! A node whose history is archived serves peers that are far behind.
 
+use std::collections::VecDeque;
+
 use kestrel_lattice::{Acct, Checkpoint, StoredProof, plain};
 use kestrel_sync::Config;
+use kestrel_sync::reconcile::{Asker, Outcome, Reconciliation};
 
 use super::SHARED;
 use super::rig::{FAST, Mesh, PEOPLE};
@@ -20,6 +23,26 @@ fn anchor_some(mesh: &mut Mesh, round: u32) {
         let (number, hash) = lattice.last_checkpoint();
         lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, hash, heads));
     });
+}
+
+/// The keeper's outcome of a reconciliation with phone 1, and how often it stopped to let other work go first. The peer's
+/// messages come in the middle of that.
+fn reconcile(mesh: &Mesh, slice: usize) -> (Outcome, usize) {
+    let [keeper, peer] = [KEEPER, 1].map(|phone| mesh.phones[phone].lattice());
+    let (ours, mut sent) = Reconciliation::lead(keeper, keeper.len(), [1; 16], Asker::Both);
+    let (mut ours, mut theirs) = (ours.in_slices_of(slice), Reconciliation::follow(peer.len()));
+    let (mut coming, mut stops) = (VecDeque::new(), 0);
+    loop {
+        coming.extend(sent.drain(..).flat_map(|message| theirs.receive(peer, message).unwrap()));
+        if let Some(message) = coming.pop_front() {
+            sent = ours.receive(keeper, message).unwrap();
+        } else if ours.is_reading() {
+            sent = ours.advance(keeper).unwrap();
+            stops += 1;
+        } else {
+            return (ours.take_outcome().unwrap(), stops);
+        }
+    }
 }
 
 #[test]
@@ -44,6 +67,8 @@ fn an_archive_serves_an_empty_peer_an_old_one_and_one_that_has_forked_a_range_of
         mesh.until(|mesh| mesh.phones[KEEPER].lattice().evicted() >= blocks);
         let keeper = mesh.phones[KEEPER].lattice();
         assert!(keeper.winners(Acct(20)).archived() > 100);
+        let [(whole, no_stops), (sliced, stops)] = [usize::MAX, 100].map(|slice| reconcile(&mesh, slice));
+        assert!(whole == sliced && no_stops == 0 && stops > 30, "{stops} stops");
 
         mesh.join(KEEPER, 1, FAST);
         let took = mesh.until(|mesh| mesh.agrees() && mesh.phones[1].is_caught_up());

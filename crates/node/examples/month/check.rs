@@ -10,7 +10,7 @@ use kestrel_lattice::{Acct, Block, BlockStore, Body, Lattice, LocalBody, Ref, Ve
 use kestrel_store::{Folder, Log};
 use kestrel_sync::bundle::{Checked, Decoded, Extraction};
 use kestrel_sync::reconcile::{Asker, Reconciliation};
-use kestrel_sync::transfer::Sketch;
+use kestrel_sync::transfer::Sketcher;
 use kestrel_sync::{Config, MissingSet};
 
 use crate::gauges::{self, MOST_HEAP, take};
@@ -113,7 +113,8 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
         let slice = 8 * Config::DEFAULT.slice_blocks;
         let draft = std::iter::repeat_with(|| steps.time(|| extraction.advance(lattice, slice))).flatten().next();
         let copying = std::mem::take(&mut steps.longest);
-        steps.time(|| Sketch::of(lattice, extraction.blocks(), None));
+        let (mut sketcher, slice) = (Sketcher::new(extraction.blocks()), extraction.blocks_in(lattice, slice));
+        while steps.time(|| sketcher.advance(lattice, extraction.blocks(), None, slice)).is_none() {}
         let bytes = draft.unwrap().encode();
         let checked = Decoded::decode(&bytes).unwrap().resolve(&peer).unwrap().verify().unwrap();
         let Checked::Verified(verified) = checked else { panic!("the bundle is not proved") };
@@ -158,7 +159,8 @@ fn reconcile(
     key: [u8; 16],
     steps: &mut Steps,
 ) -> (MissingSet, usize) {
-    let (mut ours, first) = steps.time(|| Reconciliation::lead(lattice, lattice.len(), key, Asker::Both));
+    let (ours, first) = steps.time(|| Reconciliation::lead(lattice, lattice.len(), key, Asker::Both));
+    let mut ours = ours.in_slices_of(Config::DEFAULT.slice_blocks);
     let (mut theirs, mut bytes) = (Reconciliation::follow(peer.len()), 0);
     let mut messages: VecDeque<_> = first.into_iter().map(|message| (false, message)).collect();
     while let Some((is_for_us, message)) = messages.pop_front() {
@@ -166,6 +168,9 @@ fn reconcile(
         let answers =
             if is_for_us { steps.time(|| ours.receive(lattice, message)) } else { theirs.receive(peer, message) };
         messages.extend(answers.unwrap().into_iter().map(|answer| (!is_for_us, answer)));
+        while ours.is_reading() {
+            messages.extend(steps.time(|| ours.advance(lattice)).unwrap().into_iter().map(|answer| (false, answer)));
+        }
     }
     (ours.take_outcome().unwrap().missing, bytes)
 }

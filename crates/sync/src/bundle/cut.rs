@@ -40,7 +40,7 @@ impl MissingSet {
     pub fn cut(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most && self.needs_checkpoints(lattice) {
-            return self.next_checkpoints(lattice, most, |at, _| self.lacks(at));
+            return self.next_checkpoints(lattice, most);
         }
         if kept > most {
             let store = lattice.store();

@@ -77,16 +77,20 @@ impl Extraction {
         &self.missing.blocks
     }
 
+    /// How many of those can be read in the time of so many blocks that are not archived.
+    pub fn blocks_in(&self, lattice: &Lattice<impl BlockStore>, slice: usize) -> usize {
+        let is_archived = self.missing.blocks.first().is_some_and(|at| at.0 < lattice.store().archived());
+        if is_archived { slice.div_ceil(READS_AN_ARCHIVED_BLOCK) } else { slice }
+    }
+
     /// Does about as much work as reading so many blocks. Returns the draft when that is all.
-    pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, mut slice: usize) -> Option<Draft> {
+    pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, slice: usize) -> Option<Draft> {
         // The proofs that it had chosen may have been dropped.
         if lattice.store().compactions() != self.compactions {
             *self =
                 Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks, self.is_subset);
         }
-        if self.missing.blocks.first().is_some_and(|at| at.0 < lattice.store().archived()) {
-            slice = slice.div_ceil(READS_AN_ARCHIVED_BLOCK);
-        }
+        let mut slice = self.blocks_in(lattice, slice);
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
             if let Some(&pass) = Pass::ALL.get(self.pass) {

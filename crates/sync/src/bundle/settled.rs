@@ -13,65 +13,117 @@ use crate::MissingSet;
 /// Checkpoints may name blocks that the peer holds, so their heads are limited too.
 const MOST_HEADS: usize = 1 << 21;
 
-impl MissingSet {
-    /// The peer's next checkpoints, until they anchor `most` blocks that it is missing, and those blocks.
-    /// `is_missing` says that of any block below the mark, whether or not this set lists it.
-    pub(crate) fn next_checkpoints(
-        &self,
-        lattice: &Lattice<impl BlockStore>,
-        most: usize,
-        is_missing: impl Fn(Ref, &Fields) -> bool,
-    ) -> Self {
-        let store = lattice.store();
-        let is_missing = |at: Ref, fields: &Fields| at.0 < self.mark && is_missing(at, fields);
-        let mut taken = vec![0u64; self.mark.div_ceil(u64::BITS) as usize];
-        let bit = |at: Ref| ((at.0 / u64::BITS) as usize, 1 << (at.0 % u64::BITS));
-        let (mut blocks, mut named, mut accounts) = (Vec::new(), Vec::new(), vec![false; store.addresses() as usize]);
+/// The search for a peer's next checkpoints and the blocks that they anchor. It reads the archive, so it can go in slices.
+pub(crate) struct NextCheckpoints {
+    /// It ends once they anchor so many blocks that the peer is missing.
+    most: usize,
+    blocks: Vec<Ref>,
+    /// A bit for each block below the mark: it is one of `blocks`.
+    taken: Vec<u64>,
+    /// The sources that those name, and by account number whether they name that account.
+    sources: Vec<Ref>,
+    accounts: Vec<bool>,
+    chain: Chain,
+    checkpoints: usize,
+    heads: usize,
+}
 
-        let (mut chain, mut checkpoints, mut heads) = (Chain::default(), 0, 0);
-        for index in
-            lattice.provable_checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark)
-        {
-            let resolved = lattice.resolve_checkpoint(index);
-            for &head in &resolved.held {
-                let mut next = Some(head);
-                while let Some((at, fields)) = next.map(|at| (at, lattice.fields(at)))
-                    && is_missing(at, &fields)
-                    && taken[bit(at).0] & bit(at).1 == 0
-                {
-                    taken[bit(at).0] |= bit(at).1;
-                    blocks.push(at);
-                    match fields.body {
-                        LocalBody::Send { to, .. } => accounts[to.0 as usize] = true,
-                        LocalBody::Receive { source: Some(source), .. } => named.push(source),
-                        LocalBody::Receive { source: None, .. } => {
-                            let source = lattice.block(at).source_id().expect("a receive has a source");
-                            lattice.account(&source.account).into_iter().for_each(|it| accounts[it.0 as usize] = true);
-                            named.extend(lattice.find(&source));
-                        }
-                        LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => {}
-                    }
-                    next = fields.prev;
-                }
+impl NextCheckpoints {
+    pub fn new(missing: &MissingSet, most: usize) -> Self {
+        let taken = vec![0; missing.mark.div_ceil(u64::BITS) as usize];
+        let (blocks, sources, accounts, chain, checkpoints, heads) = Default::default();
+        Self { most, blocks, taken, sources, accounts, chain, checkpoints, heads }
+    }
+
+    /// Reads about `slice` more blocks, and returns the part of `missing` that it has found once that is all.
+    /// `is_missing` says that of any block below the mark, whether or not `missing` lists it.
+    pub fn advance(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        missing: &MissingSet,
+        is_missing: impl Fn(Ref, &Fields) -> bool,
+        slice: usize,
+    ) -> Option<MissingSet> {
+        let is_missing = |at: Ref, fields: &Fields| at.0 < missing.mark && is_missing(at, fields);
+        let end = (self.blocks.len() + self.heads).saturating_add(slice);
+        self.accounts.resize(lattice.store().addresses() as usize, false);
+        let later = lattice.provable_checkpoints_after(missing.checkpoint);
+        for index in later.filter(|at| lattice.store().blocks_before(*at) <= missing.mark).skip(self.checkpoints) {
+            if self.blocks.len() + self.heads >= end {
+                return None;
             }
-            chain.add_resolved(&resolved);
-            (checkpoints, heads) = (checkpoints + 1, heads + 1 + resolved.held.len());
-            let may_end = chain.is_closed() && lattice.network().may_end_chain(resolved.checkpoint.number);
-            if may_end && (blocks.len() >= most || heads >= MOST_HEADS) {
+            let resolved = lattice.resolve_checkpoint(index);
+            resolved.held.iter().for_each(|head| self.take_chain(lattice, *head, is_missing));
+            self.chain.add_resolved(&resolved);
+            self.checkpoints += 1;
+            self.heads += 1 + resolved.held.len();
+            let may_end = self.chain.is_closed() && lattice.network().may_end_chain(resolved.checkpoint.number);
+            if may_end && (self.blocks.len() >= self.most || self.heads >= MOST_HEADS) {
                 break;
             }
         }
+        let deferred = self.named_and_left_out(lattice, is_missing);
+        self.blocks.sort_unstable();
+        let part = missing.with(std::mem::take(&mut self.blocks));
+        Some(MissingSet { deferred, most_checkpoints: Some(self.checkpoints), ..part })
+    }
 
-        // A source or an account that is missing and stays so must be named in full.
-        let is_taken = |at: &Ref| at.0 < self.mark && taken[bit(*at).0] & bit(*at).1 != 0;
-        named.retain(|at| !is_taken(at));
-        named.iter().for_each(|at| accounts[lattice.fields(*at).account.0 as usize] = true);
-        let opens =
-            (0..).zip(accounts).filter(|(_, is_named)| *is_named).filter_map(|it| lattice.winner(Acct(it.0), 0));
-        let left_out = named.into_iter().chain(opens).filter(|at| !is_taken(at));
-        let deferred: BTreeSet<Ref> = left_out.filter(|at| is_missing(*at, &lattice.fields(*at))).collect();
-        blocks.sort_unstable();
-        Self { deferred, most_checkpoints: Some(checkpoints), ..self.with(blocks) }
+    fn take_chain(&mut self, lattice: &Lattice<impl BlockStore>, head: Ref, is_missing: impl Fn(Ref, &Fields) -> bool) {
+        let mut next = Some(head);
+        while let Some((at, fields)) = next.map(|at| (at, lattice.fields(at)))
+            && is_missing(at, &fields)
+            && !self.is_taken(at)
+        {
+            self.taken[(at.0 / u64::BITS) as usize] |= 1 << (at.0 % u64::BITS);
+            self.blocks.push(at);
+            match fields.body {
+                LocalBody::Send { to, .. } => self.accounts[to.0 as usize] = true,
+                LocalBody::Receive { source: Some(source), .. } => self.sources.push(source),
+                LocalBody::Receive { source: None, .. } => {
+                    let source = lattice.block(at).source_id().expect("a receive has a source");
+                    if let Some(account) = lattice.account(&source.account) {
+                        self.accounts[account.0 as usize] = true;
+                    }
+                    self.sources.extend(lattice.find(&source));
+                }
+                LocalBody::Open | LocalBody::Mint { .. } | LocalBody::Close { .. } => {}
+            }
+            next = fields.prev;
+        }
+    }
+
+    /// A source or an account that is missing and stays so must be named in full.
+    fn named_and_left_out(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        is_missing: impl Fn(Ref, &Fields) -> bool,
+    ) -> BTreeSet<Ref> {
+        let mut left_out = BTreeSet::new();
+        for source in std::mem::take(&mut self.sources) {
+            if !self.is_taken(source) {
+                let fields = lattice.fields(source);
+                self.accounts[fields.account.0 as usize] = true;
+                if is_missing(source, &fields) {
+                    left_out.insert(source);
+                }
+            }
+        }
+        let named = (0..).map(Acct).zip(&self.accounts).filter(|(_, is_named)| **is_named);
+        let opens = named.filter_map(|(account, _)| lattice.winner(account, 0));
+        left_out.extend(opens.filter(|at| !self.is_taken(*at) && is_missing(*at, &lattice.fields(*at))));
+        left_out
+    }
+
+    fn is_taken(&self, at: Ref) -> bool {
+        self.taken.get((at.0 / u64::BITS) as usize).is_some_and(|word| word >> (at.0 % u64::BITS) & 1 == 1)
+    }
+}
+
+impl MissingSet {
+    /// The peer's next checkpoints, until they anchor `most` of these blocks, and those blocks.
+    pub(super) fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
+        let part = NextCheckpoints::new(self, most).advance(lattice, self, |at, _| self.lacks(at), usize::MAX);
+        part.expect("that slice has room for everything")
     }
 
     /// Whether only [`MissingSet::next_checkpoints`] can cut it.

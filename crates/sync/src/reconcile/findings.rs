@@ -8,6 +8,7 @@ use super::frame::{Confirm, Hello, Start};
 use super::view::View;
 use super::{Error, Outcome};
 use crate::MissingSet;
+use crate::bundle::NextCheckpoints;
 
 /// A peer that is missing archived blocks is offered about this many at a time. A store remembers as many hashes.
 const ARCHIVED_AT_ONCE: usize = 1 << 20;
@@ -27,6 +28,30 @@ pub(super) struct Findings {
     pub is_untouched: Vec<bool>,
     /// [`Confirm::forked`], by slot.
     pub forked: Vec<(usize, u32)>,
+}
+
+/// The listing of the first part of what a peer is missing, if that is in the archive.
+pub(super) struct Listing {
+    /// [`Findings::unshared`].
+    unshared: Vec<u64>,
+    /// By account number, the sequence number from which the peer is missing all, if that is archived.
+    heights: Vec<u32>,
+    search: NextCheckpoints,
+}
+
+impl Listing {
+    /// Reads about so many more blocks. Once that is all it fills in `missing`, and says so.
+    pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, missing: &mut MissingSet, slice: usize) -> bool {
+        let is_missing =
+            |at, fields: &Fields| has_bit(&self.unshared, at) || fields.seq >= self.heights[fields.account.0 as usize];
+        let Some(part) = self.search.advance(lattice, missing, is_missing, slice) else { return false };
+        *missing = part;
+        true
+    }
+}
+
+fn has_bit(bits: &[u64], at: Ref) -> bool {
+    bits[at.0 as usize / 64] >> (at.0 % 64) & 1 == 1
 }
 
 impl Findings {
@@ -54,11 +79,17 @@ impl Findings {
     }
 
     pub fn is_unshared(&self, at: Ref) -> bool {
-        self.unshared[at.0 as usize / 64] >> (at.0 % 64) & 1 == 1
+        has_bit(&self.unshared, at)
     }
 
-    /// What we believe that both ends hold, and the outcome if the peer believes the same.
-    pub fn conclude(mut self, lattice: &Lattice<impl BlockStore>, view: &View, peer: &Hello) -> (Confirm, Outcome) {
+    /// What we believe that both ends hold, and the outcome if the peer believes the same. That lists no block yet if there is a
+    /// listing to do.
+    pub fn conclude(
+        mut self,
+        lattice: &Lattice<impl BlockStore>,
+        view: &View,
+        peer: &Hello,
+    ) -> (Confirm, Outcome, Option<Listing>) {
         let unshared: u32 = self.unshared.iter().map(|word| word.count_ones()).sum();
         let unlisted: u32 = self.far_behind.iter().map(|(slot, (seq, _))| view.height(lattice, *slot) - seq).sum();
         let shared = |slot| match self.far_behind.get(&slot) {
@@ -72,23 +103,22 @@ impl Findings {
         };
 
         let peer_only = std::mem::take(&mut self.peer_only);
-        let none = MissingSet { mark: view.mark, peer_only, checkpoint: peer.checkpoint, ..MissingSet::default() };
-        let missing = match self.far_behind.is_empty() {
-            true => MissingSet { blocks: self.list(unshared), deferred: self.deferred, ..none },
-            false => self.next_checkpoints(lattice, view, &none),
-        };
+        let mut missing =
+            MissingSet { mark: view.mark, peer_only, checkpoint: peer.checkpoint, ..MissingSet::default() };
+        let mut listing = None;
+        if self.far_behind.is_empty() {
+            (missing.blocks, missing.deferred) = (self.list(unshared), self.deferred);
+        } else {
+            let mut heights = vec![u32::MAX; lattice.store().addresses() as usize];
+            for (slot, (height, _)) in &self.far_behind {
+                view.accounts(lattice, *slot).for_each(|Acct(account)| heights[account as usize] = *height);
+            }
+            let search = NextCheckpoints::new(&missing, ARCHIVED_AT_ONCE);
+            listing = Some(Listing { unshared: self.unshared, heights, search });
+        }
         self.fork_points.sort_unstable();
         let wanted = peer.blocks.saturating_sub(confirm.blocks);
-        (confirm, Outcome { missing, wanted, fork_points: self.fork_points, is_untouched: self.is_untouched })
-    }
-
-    fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, view: &View, none: &MissingSet) -> MissingSet {
-        let mut heights = vec![u32::MAX; lattice.store().addresses() as usize];
-        for (slot, (height, _)) in &self.far_behind {
-            view.accounts(lattice, *slot).for_each(|Acct(account)| heights[account as usize] = *height);
-        }
-        let is_missing = |at, fields: &Fields| self.is_unshared(at) || fields.seq >= heights[fields.account.0 as usize];
-        none.next_checkpoints(lattice, ARCHIVED_AT_ONCE, is_missing)
+        (confirm, Outcome { missing, wanted, fork_points: self.fork_points, is_untouched: self.is_untouched }, listing)
     }
 
     /// The blocks that have bits and are not deferred. There are at most `count`.

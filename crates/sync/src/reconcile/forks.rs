@@ -33,6 +33,8 @@ const LEAST_SHARE: usize = 4;
 const MOST_STEPS: u32 = 32;
 /// The most archived blocks to search. A peer that claims to have forked everywhere would have all history on the heap.
 const MOST_ARCHIVED: u32 = 1 << 22;
+/// Finding an archived block by its sequence number, and recomputing its hash, takes about as long as reading so many in order.
+const READS_A_LOOK_UP: usize = 16;
 
 /// An account that both ends have, and that flags could not settle.
 #[derive(Clone, Copy)]
@@ -51,6 +53,9 @@ pub(super) struct Search {
     suspects: Vec<Suspect>,
     /// Each suspect's fingerprint below the common height, if the filter has needed them.
     fingerprints: Vec<u64>,
+    /// How many suspects have been settled or given a tree, and how many archived blocks those trees have.
+    begun: usize,
+    archived: u32,
     trees: Vec<Tree>,
     /// How many steps we have written.
     pub steps: u32,
@@ -87,17 +92,27 @@ enum Summary {
 
 impl Search {
     pub fn new((findings, suspects): (Findings, Vec<Suspect>)) -> Self {
-        Self { findings, suspects, fingerprints: Vec::new(), trees: Vec::new(), steps: 0 }
+        Self { findings, suspects, fingerprints: Vec::new(), begun: 0, archived: 0, trees: Vec::new(), steps: 0 }
     }
 
-    /// An IBLT of what each suspect has below the common height, if that is cheaper than ranges.
-    pub fn filter(&mut self, lattice: &Lattice<impl BlockStore>, view: &View) -> Option<Iblt> {
+    /// Whether an IBLT of what each suspect has below the common height is cheaper than ranges.
+    pub fn needs_filter(&self) -> bool {
         let in_doubt =
             self.suspects.iter().map(|suspect| u64::from(suspect.common.saturating_sub(suspect.base_height)));
-        if self.suspects.len() <= FEW_SUSPECTS && in_doubt.sum::<u64>() <= FEW_IN_DOUBT {
-            return None;
+        self.suspects.len() > FEW_SUSPECTS || in_doubt.sum::<u64>() > FEW_IN_DOUBT
+    }
+
+    /// Reads about so many more archived blocks for that IBLT, and returns it once that is all.
+    pub fn filter(&mut self, lattice: &Lattice<impl BlockStore>, view: &View, mut slice: usize) -> Option<Iblt> {
+        for suspect in &self.suspects[self.fingerprints.len()..] {
+            if slice == 0 {
+                return None;
+            }
+            if suspect.common <= view.archived(lattice, suspect.slot) {
+                slice = slice.saturating_sub(READS_A_LOOK_UP);
+            }
+            self.fingerprints.push(view.below(lattice, suspect.slot, suspect.common));
         }
-        self.fingerprints = self.suspects.iter().map(|it| view.below(lattice, it.slot, it.common)).collect();
         let prefixes = self.suspects.iter().map(|suspect| view.prefix(suspect.slot));
         Some(Iblt::new(view.salt(), prefixes.zip(self.fingerprints.iter().copied()).collect(), 64))
     }
@@ -107,29 +122,36 @@ impl Search {
         cells < self.suspects.len() / 5
     }
 
+    /// Reads about so many more archived blocks of the suspects that may have forked, and says whether that is all.
     /// `filtered` has the suspects that differ below the common height, if that is known.
     pub fn begin(
-        mut self,
+        &mut self,
         lattice: &Lattice<impl BlockStore>,
         view: &View,
-        filtered: Option<Found>,
-    ) -> Result<Self, Error> {
-        let (mut archived, fingerprints) = (0, std::mem::take(&mut self.fingerprints));
-        for (index, suspect) in std::mem::take(&mut self.suspects).into_iter().enumerate() {
+        filtered: Option<&Found>,
+        slice: usize,
+    ) -> Result<bool, Error> {
+        let archived_before = self.archived;
+        while let Some(&suspect) = self.suspects.get(self.begun) {
+            if (self.archived - archived_before) as usize >= slice {
+                return Ok(false);
+            }
             let prefix = view.prefix(suspect.slot);
-            if filtered.as_ref().is_none_or(|found| found.different.binary_search(&prefix).is_ok()) {
-                let chain = view.chain(lattice, suspect.slot);
-                archived += chain.map_or(0, |chain| chain.archived().saturating_sub(suspect.base_height));
-                if archived > MOST_ARCHIVED {
+            if filtered.is_none_or(|found| found.different.binary_search(&prefix).is_ok()) {
+                let archived = view.chain(lattice, suspect.slot).map_or(0, |chain| chain.archived());
+                self.archived += archived.saturating_sub(suspect.base_height);
+                if self.archived > MOST_ARCHIVED {
                     return Err(Error::TooLong);
                 }
                 self.trees.push(Tree::new(lattice, view, suspect));
             } else {
                 self.findings.unshare_from(lattice, view, suspect.slot, suspect.common);
-                self.findings.note_shared(suspect.slot, fingerprints[index]);
+                self.findings.note_shared(suspect.slot, self.fingerprints[self.begun]);
             }
+            self.begun += 1;
         }
-        Ok(self)
+        (self.suspects, self.fingerprints) = Default::default();
+        Ok(true)
     }
 
     /// Our half of the next step. There is none if the search is over, or we have nothing left in any range.

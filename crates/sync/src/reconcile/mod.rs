@@ -29,6 +29,9 @@ use states::{Context, State};
 
 use crate::MissingSet;
 
+/// So many frames are kept while the archive is read. An honest peer sends two.
+const MOST_UNREAD: usize = 3;
+
 /// Keys every fingerprint. It must be fresh and secret, so that nobody can have prepared collisions.
 pub type Key = [u8; 16];
 
@@ -85,6 +88,7 @@ pub struct Outcome {
 /// One end of a reconciliation. It is about the blocks below a mark, so the lattice may grow meanwhile.
 pub struct Reconciliation {
     mark: u32,
+    slice: usize,
     incoming: Reassembly,
     /// A follower has none until the first frame.
     context: Option<Box<Context>>,
@@ -105,22 +109,42 @@ impl Reconciliation {
 
     /// Joins one whose first message is about to be given to [`Reconciliation::receive`].
     pub fn follow(mark: u32) -> Self {
-        Self { mark, incoming: Reassembly::default(), context: None, state: Some(State::Open) }
+        Self { mark, slice: usize::MAX, incoming: Reassembly::default(), context: None, state: Some(State::Open) }
+    }
+
+    /// The same, but it reads only about so many archived blocks at a time. Call [`Reconciliation::advance`] for the rest.
+    pub fn in_slices_of(self, slice: usize) -> Self {
+        Self { slice, ..self }
     }
 
     /// Takes the peer's next message, and returns ours, which must all be sent in order even if there is an outcome.
     /// An error ends the reconciliation.
     pub fn receive(&mut self, lattice: &Lattice<impl BlockStore>, message: Message) -> Result<Vec<Message>, Error> {
-        let state = self.state.take().ok_or(Error::OutOfTurn)?;
-        self.state = Some(match (self.incoming.push(message)?, &mut self.context) {
-            (None, _) => state,
-            (Some(frame), Some(context)) => context.step(lattice, state, frame)?,
+        let mut state = self.state.take().ok_or(Error::OutOfTurn)?;
+        match (self.incoming.push(message)?, &mut self.context) {
+            (None, _) => {}
+            (Some(_), Some(context)) if context.unread.len() == MOST_UNREAD => return Err(Error::OutOfTurn),
+            (Some(frame), Some(context)) => context.unread.push_back(frame),
             (Some(frame), None) => {
-                let (context, state) = Context::follow(lattice, self.mark, frame)?;
-                self.context = Some(context);
-                state
+                let (context, first) = Context::follow(lattice, self.mark, frame)?;
+                (self.context, state) = (Some(context), first);
             }
-        });
+        }
+        self.state = Some(state);
+        if self.is_reading() { Ok(Vec::new()) } else { self.advance(lattice) }
+    }
+
+    /// Whether it has more of the archive to read before it can go on.
+    pub fn is_reading(&self) -> bool {
+        matches!(self.state, Some(State::Reading(_)))
+    }
+
+    /// Reads the next slice, and returns what [`Reconciliation::receive`] would.
+    pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>) -> Result<Vec<Message>, Error> {
+        if let Some(context) = &mut self.context {
+            let state = self.state.take().ok_or(Error::OutOfTurn)?;
+            self.state = Some(context.advance(lattice, state, self.slice)?);
+        }
         Ok(self.take_messages())
     }
 

@@ -1,12 +1,15 @@
 //! The state machine: what each frame leads to.
 
+use std::collections::VecDeque;
+
 use kestrel_lattice::{BlockStore, Lattice};
 
 use super::cut::{Choice, Cut, Log, Sketches, first_cuts};
+use super::findings::Listing;
 use super::forks::Search;
 use super::frame::{Confirm, Frame, Hello};
 use super::heights::{Asks, Changed, Heights};
-use super::iblt::Iblt;
+use super::iblt::{Found, Iblt};
 use super::view::View;
 use super::{Asker, Error, Key, Outcome, account_list};
 use crate::MissingSet;
@@ -17,6 +20,10 @@ pub(super) struct Context {
     /// What we ask about, unless the cut is brief.
     asks: Asks,
     peer: Hello,
+    /// How many archived blocks it reads at a time.
+    slice: usize,
+    /// Frames that have come, and wait for a [`State::Reading`] to end.
+    pub unread: VecDeque<Frame>,
     /// Frames to send.
     pub out: Vec<Frame>,
 }
@@ -37,6 +44,18 @@ pub(super) enum State {
     /// Our own, and the outcome if the peer's is the same.
     Confirm(Confirm, Outcome),
     Done(Outcome),
+    /// No frame can be taken yet.
+    Reading(Reading),
+}
+
+/// The steps that read the archive. For a peer that is a month behind they take seconds, so they go in slices.
+pub(super) enum Reading {
+    /// The suspects' fingerprints.
+    Filter(Search),
+    /// The blocks of those that may have forked.
+    Suspects(Search, Option<Found>),
+    /// What the peer is missing. Our `Confirm` waits for this, so that the peer cannot finish long before us.
+    Missing(Listing, u32, Confirm, Outcome),
 }
 
 impl Context {
@@ -67,8 +86,26 @@ impl Context {
         Ok((context, state))
     }
 
-    /// Takes each frame after the first.
-    pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, state: State, frame: Frame) -> Result<State, Error> {
+    /// Reads a slice of the archive if that is due, and takes the frames that it then can.
+    pub fn advance(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        mut state: State,
+        slice: usize,
+    ) -> Result<State, Error> {
+        self.slice = slice;
+        if let State::Reading(reading) = state {
+            state = self.read(lattice, reading)?;
+        }
+        while !matches!(state, State::Reading(_))
+            && let Some(frame) = self.unread.pop_front()
+        {
+            state = self.step(lattice, state, frame)?;
+        }
+        Ok(state)
+    }
+
+    fn step(&mut self, lattice: &Lattice<impl BlockStore>, state: State, frame: Frame) -> Result<State, Error> {
         Ok(match (state, frame) {
             (State::Hello(log, ours), Frame::Hello(hello, digest)) => {
                 self.peer = hello;
@@ -104,17 +141,17 @@ impl Context {
             }
             (State::SuspectCells(search, mut iblt), Frame::Cells(cells)) => match iblt.receive(&cells)? {
                 None if search.is_worth_filtering(iblt.cells()) => State::SuspectCells(search, self.send_cells(iblt)),
-                found => self.search(lattice, search.begin(lattice, &self.view, found)?),
+                found => self.read(lattice, Reading::Suspects(search, found))?,
             },
             (State::Ranges(mut search), Frame::Ranges(step, ranges)) if step == search.steps => {
                 search.read(&ranges)?;
-                self.search(lattice, search)
+                self.search(lattice, search)?
             }
             // An end with nothing left in any range confirms at once, in place of its half of the step.
             (State::Ranges(mut search), frame @ Frame::Confirm(steps, _)) if steps == search.steps - 1 => {
                 search.decide_all();
-                let state = self.search(lattice, search);
-                self.step(lattice, state, frame)?
+                self.unread.push_front(frame);
+                self.search(lattice, search)?
             }
             (state @ State::Confirm(..), Frame::Ranges(..)) => state,
             (State::Confirm(ours, mut outcome), Frame::Confirm(_, theirs)) => {
@@ -126,7 +163,8 @@ impl Context {
     }
 
     fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32, asks: Asks) -> Box<Self> {
-        Box::new(Self { view: View::new(lattice, key, mark), asks, peer: Hello::default(), out: Vec::new() })
+        let (view, (peer, unread, out)) = (View::new(lattice, key, mark), Default::default());
+        Box::new(Self { view, asks, peer, slice: usize::MAX, unread, out })
     }
 
     fn hello(&self, lattice: &Lattice<impl BlockStore>) -> Hello {
@@ -193,20 +231,47 @@ impl Context {
     }
 
     fn filter_suspects(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> Result<State, Error> {
-        let mut search = Search::new(heights.conclude(lattice, &self.view));
-        Ok(match search.filter(lattice, &self.view) {
-            Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
-            None => self.search(lattice, search.begin(lattice, &self.view, None)?),
+        let search = Search::new(heights.conclude(lattice, &self.view));
+        self.read(
+            lattice,
+            if search.needs_filter() { Reading::Filter(search) } else { Reading::Suspects(search, None) },
+        )
+    }
+
+    fn read(&mut self, lattice: &Lattice<impl BlockStore>, reading: Reading) -> Result<State, Error> {
+        Ok(match reading {
+            Reading::Filter(mut search) => match search.filter(lattice, &self.view, self.slice) {
+                Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
+                None => State::Reading(Reading::Filter(search)),
+            },
+            Reading::Suspects(mut search, found) => {
+                if search.begin(lattice, &self.view, found.as_ref(), self.slice)? {
+                    return self.search(lattice, search);
+                }
+                State::Reading(Reading::Suspects(search, found))
+            }
+            Reading::Missing(mut listing, steps, confirm, mut outcome) => {
+                if listing.advance(lattice, &mut outcome.missing, self.slice) {
+                    return Ok(self.confirm(steps, confirm, outcome));
+                }
+                State::Reading(Reading::Missing(listing, steps, confirm, outcome))
+            }
         })
     }
 
-    fn search(&mut self, lattice: &Lattice<impl BlockStore>, mut search: Search) -> State {
+    fn search(&mut self, lattice: &Lattice<impl BlockStore>, mut search: Search) -> Result<State, Error> {
         if let Some(ranges) = search.write() {
             self.out.push(Frame::Ranges(search.steps, ranges));
-            return State::Ranges(search);
+            return Ok(State::Ranges(search));
         }
         let steps = search.steps;
-        let (confirm, outcome) = search.finish().conclude(lattice, &self.view, &self.peer);
+        match search.finish().conclude(lattice, &self.view, &self.peer) {
+            (confirm, outcome, Some(listing)) => self.read(lattice, Reading::Missing(listing, steps, confirm, outcome)),
+            (confirm, outcome, None) => Ok(self.confirm(steps, confirm, outcome)),
+        }
+    }
+
+    fn confirm(&mut self, steps: u32, confirm: Confirm, outcome: Outcome) -> State {
         self.out.push(Frame::Confirm(steps, confirm.clone()));
         State::Confirm(confirm, outcome)
     }

@@ -130,6 +130,11 @@ impl View {
         tip.filter(|_| !lattice.is_forked(account)).map(|tip| lattice.winners(account).take(tip.height.get()))
     }
 
+    /// How many of a slot's first blocks can be found only by a walk through the archive.
+    pub fn archived(&self, lattice: &Lattice<impl BlockStore>, slot: usize) -> u32 {
+        lattice.winners(self.slots[slot].account).archived()
+    }
+
     fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> Winners<'a, S> {
         lattice.winners(account).take_while(|at| at.0 < self.mark)
     }

@@ -168,7 +168,7 @@ impl Session {
     pub fn join<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32) -> Result<(), Unexpected> {
         let Phase::Invited(messages) = std::mem::take(&mut self.phase) else { return Ok(()) };
         self.begin(cx, mark, Reconciliation::follow(mark), false);
-        messages.into_iter().try_for_each(|message| self.hear_reconcile(cx, message).map(drop))
+        messages.into_iter().try_for_each(|message| self.reconcile(cx, Some(message)).map(drop))
     }
 
     /// Leaves the current session, and awaits nothing more of it. A bundle that is on its way in carries on.
@@ -197,7 +197,7 @@ impl Session {
 
     /// Whether the peer has kept us waiting for too long.
     pub fn has_timed_out(&mut self, clock: &Clock, is_peer_busy: bool) -> bool {
-        let awaits_peer = matches!(self.phase, Phase::Reconciling { .. })
+        let awaits_peer = matches!(self.phase, Phase::Reconciling { .. }) && !self.is_reading()
             || matches!(self.download, Download::Requested(..))
             || matches!(self.upload, Upload::Offered(_));
         if awaits_peer && !is_peer_busy {
@@ -208,15 +208,21 @@ impl Session {
         !self.next_frame.expired(clock).is_empty()
     }
 
-    /// Returns what the reconciliation has shown, if it has ended and we lack a large backlog.
-    pub fn hear_reconcile<S: BlockStore>(
+    /// Whether the reconciliation has more of the archive to read, so that the next move is ours.
+    pub fn is_reading(&self) -> bool {
+        matches!(&self.phase, Phase::Reconciling { reconciliation, .. } if reconciliation.is_reading())
+    }
+
+    /// Takes the peer's message, or with none reads a slice of the archive. Returns what the reconciliation has shown, if it
+    /// has ended and we lack a large backlog.
+    pub fn reconcile<S: BlockStore>(
         &mut self,
         cx: &mut Context<S>,
-        message: reconcile::Message,
+        message: Option<reconcile::Message>,
     ) -> Result<Option<Description>, Unexpected> {
         let (reconciliation, has_counted, early_request) = match &mut self.phase {
             Phase::Invited(early) if early.len() < MOST_EARLY_FRAMES => {
-                early.push(message);
+                early.extend(message);
                 return Ok(None);
             }
             Phase::Reconciling { reconciliation, has_counted, early_request, .. } => {
@@ -224,7 +230,11 @@ impl Session {
             }
             Phase::Idle | Phase::Invited(_) => return Err(Unexpected),
         };
-        let replies = reconciliation.receive(cx.lattice, message).map_err(|error| {
+        let replies = match message {
+            Some(message) => reconciliation.receive(cx.lattice, message),
+            None => reconciliation.advance(cx.lattice),
+        };
+        let replies = replies.map_err(|error| {
             tracing::debug!(link = self.peer.0, "a reconciliation failed: {error}");
             Unexpected
         })?;
@@ -351,7 +361,7 @@ impl Session {
         (self.known, self.mark, self.has_withheld) = (cx.lattice.len(), mark, false);
         self.vouches = cx.health.vouches && mark == cx.lattice.len();
         self.phase = Phase::Reconciling {
-            reconciliation: reconciliation.into(),
+            reconciliation: reconciliation.in_slices_of(cx.config.slice_blocks).into(),
             leads,
             has_counted: false,
             early_request: None,

@@ -12,7 +12,7 @@ use super::job::{Job, Outcome, Permit};
 use super::message::Delivery;
 use super::{Context, Output};
 use crate::bundle::{Draft, Extraction};
-use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Transfers};
+use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Sketcher, Transfers};
 use crate::{MissingSet, Peer, Timer};
 
 /// So many blocks can be copied out in the time that it takes to admit one.
@@ -68,11 +68,26 @@ pub(super) struct Order {
     pub _permit: Option<Permit>,
 }
 
+impl Order {
+    /// How many blocks are read for it at a time.
+    fn slice<S: BlockStore>(&self, cx: &Context<S>) -> usize {
+        if self.offer.is_large { COPIES_AN_ADMISSION * cx.config.slice_blocks } else { usize::MAX }
+    }
+
+    /// See [`Cut::rest_from`].
+    fn rest_from(&self, draft: &Draft) -> Option<usize> {
+        let all = &self.offer.missing.blocks;
+        let covered = all.partition_point(|at| at.0 < draft.mark());
+        (self.offer.is_large && (1..all.len()).contains(&covered)).then_some(covered)
+    }
+}
+
 /// How far an order has got.
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Step {
     Queued(Order),
     Copying(Order, Extraction),
+    Sketching(Order, Extraction, Draft, Sketcher),
     Coded(Order, Cut, Coded),
 }
 
@@ -164,9 +179,7 @@ impl Packer {
                 self.advance(cx, transfers, Step::Copying(order, extraction))
             }
             Step::Copying(order, mut extraction) => {
-                let slice =
-                    if order.offer.is_large { COPIES_AN_ADMISSION * cx.config.slice_blocks } else { usize::MAX };
-                match extraction.advance(cx.lattice, slice) {
+                match extraction.advance(cx.lattice, order.slice(cx)) {
                     Some(draft) if draft.is_empty() => {
                         let omits_blocks = !order.offer.missing.blocks.is_empty();
                         return Some((
@@ -175,8 +188,23 @@ impl Packer {
                             Packed { delivery: Delivery::Empty, omits_blocks, rest: None },
                         ));
                     }
-                    Some(draft) => self.encode(cx, order, extraction.blocks(), draft),
+                    Some(draft) => {
+                        let sketcher = Sketcher::new(extraction.blocks());
+                        return self.advance(cx, transfers, Step::Sketching(order, extraction, draft, sketcher));
+                    }
                     None => cx.out.push(Output::Run(Job::yielding(Outcome::Pack(Step::Copying(order, extraction))))),
+                }
+                None
+            }
+            Step::Sketching(order, extraction, draft, mut sketcher) => {
+                let last = order.rest_from(&draft).and(order.offer.missing.blocks.last().copied());
+                let slice = extraction.blocks_in(cx.lattice, order.slice(cx));
+                match sketcher.advance(cx.lattice, extraction.blocks(), last, slice) {
+                    Some(sketch) => self.encode(cx, order, extraction.blocks(), draft, sketch),
+                    None => {
+                        let step = Step::Sketching(order, extraction, draft, sketcher);
+                        cx.out.push(Output::Run(Job::yielding(Outcome::Pack(step))));
+                    }
                 }
                 None
             }
@@ -203,10 +231,16 @@ impl Packer {
         }
     }
 
-    fn encode<S: BlockStore>(&mut self, cx: &mut Context<S>, order: Order, blocks: &[Ref], draft: Draft) {
+    fn encode<S: BlockStore>(
+        &mut self,
+        cx: &mut Context<S>,
+        order: Order,
+        blocks: &[Ref],
+        draft: Draft,
+        sketch: Sketch,
+    ) {
         let (all, is_large) = (&order.offer.missing.blocks, order.offer.is_large);
-        let covered = all.partition_point(|at| at.0 < draft.mark());
-        let rest_from = (is_large && (1..all.len()).contains(&covered)).then_some(covered);
+        let rest_from = order.rest_from(&draft);
         let omits_blocks = draft.blocks() < rest_from.unwrap_or(all.len());
         let cut = Cut { blocks: draft.blocks(), checkpoints: draft.checkpoints() as u64, rest_from, omits_blocks };
         if is_large {
@@ -214,7 +248,6 @@ impl Packer {
             self.limits.retain(|_, (_, until)| cx.clock.now() < *until);
             self.limits.insert(order.peer, (blocks.len(), until));
         }
-        let sketch = Sketch::of(cx.lattice, blocks, rest_from.and(all.last().copied()));
         let may_inline = rest_from.is_none() && !(is_large && order.needs_manifest);
         let (network, key, enrolment, config) =
             (cx.lattice.network().clone(), self.key.clone(), self.enrolment.clone(), *cx.config);

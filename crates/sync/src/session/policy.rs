@@ -30,6 +30,7 @@ impl<D: PieceStore> Sessions<D> {
         // The ledger starts sessions one at a time, so whoever has waited longest goes first.
         let mut peers: Vec<Peer> = self.links.keys().copied().collect();
         peers.sort_by_key(|peer| self.links[peer].trigger.started_at);
+        self.read_archive(cx, &peers);
         for &peer in &peers {
             self.tell_of_caps(cx, peer);
             self.follow_transfer(cx, peer);
@@ -45,6 +46,15 @@ impl<D: PieceStore> Sessions<D> {
             let status = self.link(peer).trigger.status(cx, digest, is_busy);
             cx.out.extend(status.map(|status| Output::Send(peer, Message::Status(status))));
         }
+    }
+
+    /// Gives one slice to the first of these peers whose reconciliation is reading the archive.
+    fn read_archive<S: BlockStore>(&mut self, cx: &mut Context<S>, peers: &[Peer]) {
+        let Some(&peer) = peers.iter().find(|peer| self.links[peer].session.is_reading()) else { return };
+        if self.reconcile(cx, peer, None).is_err() {
+            self.abort(cx, peer);
+        }
+        cx.clock.wake_after(Timer::NextSlice);
     }
 
     fn poll_transfers<S: BlockStore>(&mut self, cx: &mut Context<S>) {

@@ -41,6 +41,7 @@ pub use pieces::Pieces;
 pub use queries::{Fate, Progress};
 pub(crate) use sketch::ShortId;
 pub use sketch::Sketch;
+pub use sketch::Sketcher;
 use swarm::Swarm;
 
 use crate::{Clock, Meter, Peer, Requests, Role, Timer};

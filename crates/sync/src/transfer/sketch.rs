@@ -30,23 +30,57 @@ pub(crate) struct ShortId {
     tag: u64,
 }
 
+/// A sketch that is made a slice at a time, since the hash of an archived block has to be recomputed.
+pub struct Sketcher {
+    /// Which blocks it is of, counted from the first.
+    inside: Pieces,
+    seen: usize,
+    news: Lowest<NEWS>,
+    past: Lowest<PAST>,
+}
+
+impl Sketcher {
+    /// Starts on these blocks, which ascend.
+    pub fn new(blocks: &[Ref]) -> Self {
+        let mut inside = Pieces::default();
+        blocks.iter().rev().for_each(|at| inside.insert(at.0 - blocks[0].0));
+        Self { inside, seen: 0, news: Lowest::default(), past: Lowest::default() }
+    }
+
+    /// Reads so many more of the blocks, and returns [`Sketch::of`] them once that is all.
+    pub fn advance<S: BlockStore>(
+        &mut self,
+        lattice: &Lattice<S>,
+        blocks: &[Ref],
+        last: Option<Ref>,
+        slice: usize,
+    ) -> Option<Sketch> {
+        let is_inside = |at: &Ref| at.0.checked_sub(blocks[0].0).is_some_and(|offset| self.inside.contains(offset));
+        for &at in blocks[self.seen..].iter().take(slice) {
+            let record = lattice.record(at);
+            self.news.see(&record.hash, at);
+            // A missing source only makes a block wait, but without the block before it, it cannot be held at all.
+            if let Some(prev) = record.prev.filter(|prev| !is_inside(prev)) {
+                self.past.see(&lattice.record(prev).hash, prev);
+            }
+            self.seen += 1;
+        }
+        if self.seen < blocks.len() {
+            return None;
+        }
+        Some(Sketch {
+            news: self.news.ids(lattice),
+            past: self.past.ids(lattice),
+            last: last.map(|at| ShortId::of(lattice, at)),
+        })
+    }
+}
+
 impl Sketch {
     /// Sketches `blocks`, which ascend, and the blocks outside them that they follow. `last` is the last block of the
     /// continuations, if there are to be any.
     pub fn of<S: BlockStore>(lattice: &Lattice<S>, blocks: &[Ref], last: Option<Ref>) -> Self {
-        let mut inside = Pieces::default();
-        blocks.iter().rev().for_each(|at| inside.insert(at.0 - blocks[0].0));
-        let is_inside = |at: &Ref| at.0.checked_sub(blocks[0].0).is_some_and(|offset| inside.contains(offset));
-        let (mut news, mut past) = (Lowest::<NEWS>::default(), Lowest::<PAST>::default());
-        for &at in blocks {
-            let record = lattice.record(at);
-            news.see(&record.hash, at);
-            // A missing source only makes a block wait, but without the block before it, it cannot be held at all.
-            if let Some(prev) = record.prev.filter(|prev| !is_inside(prev)) {
-                past.see(&lattice.record(prev).hash, prev);
-            }
-        }
-        Self { news: news.ids(lattice), past: past.ids(lattice), last: last.map(|at| ShortId::of(lattice, at)) }
+        Sketcher::new(blocks).advance(lattice, blocks, last, usize::MAX).expect("that slice has room for everything")
     }
 
     /// Whether the bundle has continuations whose end is not held.
