@@ -136,9 +136,10 @@ impl<D: Disk> Full<D> {
         let is_ledger_in_reach = cx.best_node_in_reach() == Some(Destination::Ledger);
         let ahead = || cx.neighbours.keys().copied().filter(|peer| self.gossip.tip(*peer) > Some(counted));
         let is_offered = is_ledger_in_reach || ahead().next().is_some();
-        // One peer's description must not end the wait for another's backlog.
+        // One peer's description must not end the wait for another's backlog, and none is whole once disputes are ignored.
         let has_described = |peer| self.sessions.has_described(&cx.address_of(peer));
         let is_described = is_merging
+            && self.lag_watch.disputes.spent < Timer::ClaimedCheckpoints.period()
             && self.sessions.are_bundles_described()
             && ahead().all(has_described)
             && (!is_ledger_in_reach || cx.router.next_hop().is_some_and(has_described));

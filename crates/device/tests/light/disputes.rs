@@ -20,6 +20,7 @@ fn reconcile_only(mesh: &mut Mesh) {
         Message::Session(session::Message::Transfer(transfer::Message::Piece(..)) | session::Message::Forks(_)) => {
             Vec::new()
         }
+        Message::Feed(_) => Vec::new(),
         _ => vec![message],
     });
     mesh.join(TOWN, NODE);
@@ -84,10 +85,10 @@ fn a_new_payment_with_doomed_money_is_disputed_too() {
     let (mut mesh, _) = village_with_doomed_payments();
     reconcile_only(&mut mesh);
     mesh.wait(3);
-    let covered = mesh.pay(NODE, LIGHT_STALL, 10);
-    mesh.within(1, |mesh| is_accepted(mesh, LIGHT_STALL, &covered));
-    let short = mesh.pay(NODE, LIGHT_STALL, BALANCE);
-    mesh.within(2, |mesh| is_warned(mesh, LIGHT_STALL, &short));
+    let covered = mesh.pay(LIGHT_STALL, NODE, 10);
+    mesh.within(1, |mesh| is_accepted(mesh, NODE, &covered));
+    let short = mesh.pay(LIGHT_STALL, NODE, BALANCE);
+    mesh.within(2, |mesh| is_warned(mesh, NODE, &short));
 }
 
 #[test]
@@ -144,9 +145,10 @@ fn a_send_that_the_ledger_has_forced_is_disputed() {
     assert!(!mesh[NODE].is_in_dispute(&source));
 }
 
+const KIOSK: usize = 5;
+
 /// A village whose certified node is two links from the town's, and has passed a payment to a light stall.
 fn far_village() -> (Mesh, BlockId) {
-    const KIOSK: usize = 5;
     let mut mesh = Mesh::new("LFFllG");
     mesh.chain(&[NODE, KIOSK, LIGHT_STALL, PAYER]);
     mesh.wait(10);
@@ -166,10 +168,27 @@ fn a_warning_is_passed_on_to_the_nodes_that_serve_light_wallets() {
 }
 
 #[test]
+fn a_walker_carries_a_warning_home_from_a_short_contact_and_for_half_an_hour() {
+    for (walk, is_passed_on) in [(600, true), (1800, false)] {
+        let (mut mesh, send) = far_village();
+        mesh.cut_off(NODE);
+        mesh.town.pay(PAYER, TOWN, BALANCE);
+        give_backlog(&mut mesh, 6, TOWN);
+        reconcile_only(&mut mesh);
+        mesh.wait(5);
+        mesh.cut_off(NODE);
+        mesh.wait(walk);
+        mesh.join(NODE, KIOSK);
+        mesh.wait(3);
+        assert_eq!(is_warned(&mut mesh, LIGHT_STALL, &send), is_passed_on);
+    }
+}
+
+#[test]
 fn a_false_list_makes_a_stall_wait_once_however_often_it_is_repeated() {
     let (mut mesh, send) = far_village();
     let blocks = vec![(send.account.prefix().to_be_bytes(), 1)];
-    let list = DisputeList { checkpoint: u64::MAX, has_rivals: true, blocks };
+    let list = DisputeList { checkpoint: u64::MAX, has_rivals: true, minutes_left: u8::MAX, blocks };
     mesh.meddle(move |from, _, message| match message {
         Message::Session(session::Message::Status(_)) if from == TOWN => {
             vec![message, session::Message::Disputes(list.clone()).into()]

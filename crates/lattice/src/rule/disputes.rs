@@ -130,7 +130,8 @@ impl<S: BlockStore> Lattice<S> {
         first_forced.collect()
     }
 
-    fn is_undecided(&self, account: Acct, dispute: &Dispute) -> bool {
+    /// Whether what a dispute speaks of has yet to arrive.
+    pub fn is_undecided(&self, account: Acct, dispute: &Dispute) -> bool {
         self.last_checkpoint().0 < dispute.checkpoint
             || dispute.has_rival && self.at_seq(account, dispute.seq).nth(1).is_none()
     }

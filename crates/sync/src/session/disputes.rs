@@ -1,25 +1,28 @@
 //! Verdicts first: what a large backlog will change here is known as soon as the reconciliation ends.
 //!
 //! That names every account in which the peer has a rival, and every account of which it has more. The peer adds the sends
-//! that the ledger has forced. Each dispute is then passed on through the valley, once. None of this is signed, so it
+//! that the ledger has forced. Each dispute is then passed on through the valley. None of this is signed, so it
 //! can only make a stall wait, and the device bounds that wait. See `journal/disputes.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Acct, Address, BlockStore, Dispute, Lattice};
+use kestrel_lattice::{Acct, Address, BlockStore, Dispute};
 use serde::{Deserialize, Serialize};
 
 use super::machine::Download;
 use super::{Context, Message, Sessions};
 use crate::reconcile::Outcome;
 use crate::transfer::PieceStore;
-use crate::{Clock, Meter, Peer, Role, Timer};
+use crate::{Meter, Peer, Role, Timer};
 
 /// A message names so many accounts, in about 10 KB.
 const LISTED: usize = 1024;
 /// So many of one neighbour's disputes are passed on at once. Any more are still noted here.
 const RELAYED: u32 = 1 << 14;
+/// The latest so many are kept for the full nodes that it meets later.
+const KEPT: usize = 1 << 15;
 
 /// Some [`Dispute`]s of one node's.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub struct DisputeList {
     pub checkpoint: u64,
     /// [`Dispute::has_rival`].
     pub has_rivals: bool,
+    /// For so many more minutes they may be passed on. No relay raises that, so a list cannot go round for ever.
+    pub minutes_left: u8,
     /// Each account's `Address::prefix`, and its [`Dispute::seq`].
     #[serde(deserialize_with = "at_most::<_, _, LISTED>")]
     pub blocks: Vec<([u8; 8], u32)>,
@@ -41,15 +46,30 @@ pub(super) struct Description {
     mark: u32,
 }
 
+/// Disputes that differ only in their blocks.
+struct Batch {
+    checkpoint: u64,
+    has_rival: bool,
+    blocks: Vec<(Acct, u32)>,
+    /// Who told us, and until when they are passed on.
+    source: Address,
+    until: Duration,
+}
+
 pub(super) struct Disputes {
     /// The peers whose backlogs the lattice has been told of.
     described: BTreeSet<Address>,
     relayed: Meter,
+    kept: VecDeque<Batch>,
 }
 
 impl Default for Disputes {
     fn default() -> Self {
-        Self { described: BTreeSet::new(), relayed: Meter::new(RELAYED, Timer::BlockRefill.period()) }
+        Self {
+            described: BTreeSet::new(),
+            relayed: Meter::new(RELAYED, Timer::BlockRefill.period()),
+            kept: VecDeque::new(),
+        }
     }
 }
 
@@ -64,22 +84,42 @@ impl Description {
     }
 }
 
-/// The messages that tell a peer which of the sends that it holds may have been forced.
-pub(super) fn forced_sends(lattice: &Lattice<impl BlockStore>, outcome: &Outcome) -> Vec<Message> {
-    let sends = lattice.forced_since(outcome.missing.checkpoint, |send| !outcome.missing.lacks(send));
-    let blocks = sends.into_iter().map(|send| lattice.fields(send)).map(|send| (send.account, send.seq));
-    messages(lattice, lattice.last_checkpoint().0, false, &Vec::from_iter(blocks))
+impl Batch {
+    fn dispute(&self, seq: u32) -> Dispute {
+        // A rival of an `open` is another account's, whose address starts alike.
+        Dispute { seq: seq.max(1), has_rival: self.has_rival, checkpoint: self.checkpoint }
+    }
+
+    fn send_to<S: BlockStore>(&self, cx: &mut Context<S>, peer: Peer) {
+        let minutes_left = (self.until.saturating_sub(cx.clock.now()).as_secs() / 60) as u8;
+        for blocks in self.blocks.chunks(LISTED) {
+            let name = |(account, seq): &(Acct, u32)| (cx.lattice.address(*account).prefix().to_be_bytes(), *seq);
+            let blocks = blocks.iter().map(name).collect();
+            let list = DisputeList { checkpoint: self.checkpoint, has_rivals: self.has_rival, minutes_left, blocks };
+            cx.send(peer, Message::Disputes(list));
+        }
+    }
+
+    /// The ledger decides disputes, and has no use for them.
+    fn pass_on<S: BlockStore>(&self, cx: &mut Context<S>, peer: Peer, address: &Address) {
+        if *address != self.source && !Role::of(cx.lattice.network(), address).anchors() {
+            self.send_to(cx, peer);
+        }
+    }
 }
 
-fn messages(
-    lattice: &Lattice<impl BlockStore>,
-    checkpoint: u64,
-    has_rivals: bool,
-    blocks: &[(Acct, u32)],
-) -> Vec<Message> {
-    let name = |(account, seq): &(Acct, u32)| (lattice.address(*account).prefix().to_be_bytes(), *seq);
-    let list = |blocks: &[_]| DisputeList { checkpoint, has_rivals, blocks: blocks.iter().map(name).collect() };
-    blocks.chunks(LISTED).map(|blocks| Message::Disputes(list(blocks))).collect()
+/// Tells a peer which of the sends that it holds the ledger may have forced.
+pub(super) fn send_forced<S: BlockStore>(cx: &mut Context<S>, peer: Peer, outcome: &Outcome) {
+    let lattice = &*cx.lattice;
+    let sends = lattice.forced_since(outcome.missing.checkpoint, |send| !outcome.missing.lacks(send));
+    let batch = Batch {
+        checkpoint: lattice.last_checkpoint().0,
+        has_rival: false,
+        blocks: sends.into_iter().map(|send| lattice.fields(send)).map(|send| (send.account, send.seq)).collect(),
+        source: lattice.network().ledger().address(),
+        until: cx.clock.now() + Timer::ClaimedCheckpoints.period(),
+    };
+    batch.send_to(cx, peer);
 }
 
 impl<D: PieceStore> Sessions<D> {
@@ -103,9 +143,22 @@ impl<D: PieceStore> Sessions<D> {
         if self.role.anchors() {
             return;
         }
-        self.disputes.described.insert(self.links[&peer].session.address);
+        let (source, until) = (self.links[&peer].session.address, cx.clock.now() + Timer::ClaimedCheckpoints.period());
+        self.disputes.described.insert(source);
         cx.lattice.note_backlog(backlog.is_untouched, backlog.mark);
-        self.note_disputes(cx, peer, (backlog.checkpoint, true), backlog.forked.into_iter().collect());
+        let blocks = backlog.forked.into_iter().collect();
+        self.note_disputes(cx, Batch { checkpoint: backlog.checkpoint, has_rival: true, blocks, source, until });
+    }
+
+    /// Tells a full node that has just linked up of the disputes that are still open.
+    pub(super) fn tell_of_disputes<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        self.disputes.kept.retain(|batch| cx.clock.now() < batch.until);
+        for batch in &mut self.disputes.kept {
+            let mut blocks = std::mem::take(&mut batch.blocks);
+            blocks.retain(|(account, seq)| cx.lattice.is_undecided(*account, &batch.dispute(*seq)));
+            batch.blocks = blocks;
+            batch.pass_on(cx, peer, &self.links[&peer].session.address);
+        }
     }
 
     pub(super) fn hear_disputes<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, list: DisputeList) {
@@ -116,7 +169,13 @@ impl<D: PieceStore> Sessions<D> {
         for (prefix, seq) in list.blocks {
             blocks.extend(cx.lattice.accounts_starting(&prefix).map(|account| (account, seq)));
         }
-        self.note_disputes(cx, peer, (list.checkpoint, list.has_rivals), blocks);
+        let source = self.links[&peer].session.address;
+        let until =
+            cx.clock.now() + Timer::ClaimedCheckpoints.period().min(Duration::from_mins(list.minutes_left.into()));
+        self.note_disputes(
+            cx,
+            Batch { checkpoint: list.checkpoint, has_rival: list.has_rivals, blocks, source, until },
+        );
     }
 
     /// Forgets the descriptions once no bundle of those peers' is expected. By the time that they are back, they may have more.
@@ -133,32 +192,24 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
-    fn note_disputes<S: BlockStore>(
-        &mut self,
-        cx: &mut Context<S>,
-        from: Peer,
-        (checkpoint, has_rival): (u64, bool),
-        mut blocks: Vec<(Acct, u32)>,
-    ) {
-        // A rival of an `open` is another account's, whose address starts alike.
-        blocks.retain(|&(account, seq)| {
-            cx.lattice.note_dispute(account, Dispute { seq: seq.max(1), has_rival, checkpoint })
-        });
-        blocks.truncate(self.disputes.allow(cx.clock, self.links[&from].session.address, blocks.len()));
-        let messages = messages(cx.lattice, checkpoint, has_rival, &blocks);
-        for (&peer, link) in self.links.iter().filter(|(peer, _)| **peer != from) {
-            if !Role::of(cx.lattice.network(), &link.session.address).anchors() {
-                messages.iter().for_each(|message| cx.send(peer, message.clone()));
+    fn note_disputes<S: BlockStore>(&mut self, cx: &mut Context<S>, mut batch: Batch) {
+        let (Disputes { relayed, kept, .. }, now) = (&mut self.disputes, cx.clock.now());
+        let mut news = Vec::new();
+        for &(account, seq) in &batch.blocks {
+            if cx.lattice.note_dispute(account, batch.dispute(seq)) {
+                news.push((account, seq));
             }
         }
-    }
-}
-
-impl Disputes {
-    /// How many of so many disputes of a neighbour's may be passed on.
-    fn allow(&mut self, clock: &Clock, neighbour: Address, wanted: usize) -> usize {
-        let allowed = self.relayed.left(clock.now(), &neighbour).min(wanted as u64);
-        self.relayed.spend(clock.now(), neighbour, allowed);
-        allowed as usize
+        news.truncate(relayed.left(now, &batch.source) as usize);
+        if news.is_empty() {
+            return;
+        }
+        relayed.spend(now, batch.source, news.len() as u64);
+        batch.blocks = news;
+        self.links.iter().for_each(|(peer, link)| batch.pass_on(cx, *peer, &link.session.address));
+        kept.push_back(batch);
+        while kept.iter().map(|batch| 1 + batch.blocks.len()).sum::<usize>() > KEPT {
+            kept.pop_front();
+        }
     }
 }

@@ -255,7 +255,7 @@ impl Session {
             outcome.missing.defer_losers(cx.lattice);
             outcome.fork_points.clear();
         } else if is_large {
-            disputes::forced_sends(cx.lattice, &outcome).into_iter().for_each(|list| cx.send(self.peer, list));
+            disputes::send_forced(cx, self.peer, &outcome);
         }
         outcome.fork_points.retain(|at| !outcome.missing.deferred.contains(at));
         if withheld > 0 {
