@@ -10,6 +10,7 @@ import json
 import multiprocessing.pool
 import random
 import shutil
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -113,6 +114,7 @@ def watch(client: rig.Client, truth: Truth, began: float) -> dict[str, float]:
             seen["sound_disputed_percent"] = round(
                 100 * sum(map(asker.warns_of, truth["sound"])) / max(1, len(truth["sound"])), 1
             )
+            print(client.data.name, json.dumps(seen), file=sys.stderr, flush=True)
         while unproved and asker.payment(unproved[0]).get("verdict") == doomed[unproved[0]]:
             unproved = unproved[1:]
         if not unproved and not unwarned:

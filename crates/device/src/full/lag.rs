@@ -105,8 +105,9 @@ impl<D: Disk> Device<D> {
             return self.view().is_some_and(|view| view.trace(send).funds.origin == Origin::Disputed);
         };
         let Some(at) = lattice.find(send) else { return false };
+        // The search ends at a flagged account, so a disputed one may lie behind that.
         lattice.dispute_revision().is_some()
-            && Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET).of(at).origin == Origin::Disputed
+            && Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET).of(at).origin != Origin::Clean
     }
 
     /// Whether it is also waiting for those blocks.
