@@ -28,15 +28,15 @@ fn age(mesh: &Mesh, node: usize) -> u64 {
     mesh[node].age(mesh.now).map_or(u64::MAX, |age| age.as_secs())
 }
 
-/// Counts the reports that the kiosk signs in the ledger's name, and drops the messages to it that are `is_lost`.
-fn count_reports_for_ledger(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<Cell<u32>> {
+/// Counts the reports that the kiosk signs in the gateway's place, and drops the messages to it that are `is_lost`.
+fn count_kiosk_reports(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<Cell<u32>> {
     let (count, kiosk) = (Rc::new(Cell::new(0)), mesh.address(KIOSK));
     let counter = count.clone();
     mesh.meddle(move |_, to, message| {
         if let Message::Light(Light::Report(_, report)) = &message
             && report.signed.key.address() == kiosk
-            && report.signed.confirmation.destination == Destination::Ledger
         {
+            assert_eq!(report.signed.confirmation.destination, Destination::Certified);
             counter.set(counter.get() + 1);
         }
         if to == KIOSK && is_lost(&message) { Vec::new() } else { vec![message] }
@@ -82,11 +82,11 @@ fn an_old_stamp_does_not_answer_a_new_challenge() {
 #[test]
 fn a_fresh_kiosk_answers_an_idle_wallet_and_a_stale_one_passes_her_on() {
     let mut mesh = road();
-    let reports = count_reports_for_ledger(&mut mesh, |_| false);
+    let reports = count_kiosk_reports(&mut mesh, |_| false);
     mesh.wait(300);
     assert!(reports.get() >= 2);
 
-    let reports = count_reports_for_ledger(&mut mesh, |message| matches!(message, Message::Age(_)));
+    let reports = count_kiosk_reports(&mut mesh, |message| matches!(message, Message::Age(_)));
     mesh.wait(45);
     reports.set(0);
     let paid = mesh.pay(GATEWAY, WALLET, 5);
@@ -101,7 +101,7 @@ fn a_kiosk_that_gets_stamps_and_not_their_checkpoints_grows_stale() {
     let brings_blocks = |message: &Message| {
         matches!(message, Message::Gossip(_) | Message::Feed(_) | Message::Session(_) | Message::Light(Light::Root(_)))
     };
-    let reports = count_reports_for_ledger(&mut mesh, brings_blocks);
+    let reports = count_kiosk_reports(&mut mesh, brings_blocks);
     let paid = mesh.pay(GATEWAY, WALLET, 5);
     mesh.within(50, |mesh| mesh.is_final(WALLET, &paid));
     reports.set(0);

@@ -43,6 +43,7 @@ mod retries;
 mod returned_claims;
 mod roles;
 mod routes;
+mod shortcuts;
 mod stand_in_attacks;
 mod standings;
 mod third_audit;

@@ -212,7 +212,7 @@ impl LightWallet {
                 let may_be_answered =
                     self.reach.claimed.is_some() || self.reach.is_changing || was_routed || self.checks.hears_ledger();
                 if is_provisional && send.account != self.me && may_be_answered {
-                    self.checks.begin(clock, *send, self.queries.congestion());
+                    self.begin_check(clock, *send);
                 }
                 if entry.claim.is_none() {
                     self.ask_about_sources(*send);

@@ -40,6 +40,8 @@ pub(super) struct Watch {
     pub standing: Option<Standing>,
     /// The number of that node's state root then.
     pub root: u64,
+    /// When one first spoke of it.
+    pub reported_at: Option<Duration>,
     /// When a certified node first said that it holds it.
     pub confirmed_at: Option<Duration>,
     /// Whether one that reaches the ledger has said so.
@@ -114,6 +116,7 @@ impl Watches {
         let watch = watch.unwrap_or(Watch {
             standing: None,
             root: 0,
+            reported_at: None,
             confirmed_at: None,
             is_at_gateway: false,
             lacked_at: None,

@@ -68,9 +68,9 @@ impl<D: Disk> Full<D> {
     fn challenge(&mut self, cx: &mut Context<D>, upstream: Peer) {
         let is_uplink = cx.neighbours.get(&upstream).is_some_and(|it| it.key == *self.lattice.network().ledger());
         let asks_for_heads = is_uplink && self.serving.head_queries.wants_challenge(upstream);
-        let pause = if asks_for_heads || self.age.has_children_waiting() {
+        let pause = if asks_for_heads || self.age.has_children_waiting() || self.is_holding_watches() {
             Timer::ChallengeGap
-        } else if self.has_certificate() && (is_uplink || self.is_asked_by_wallets(&cx.clock)) {
+        } else if self.has_certificate() {
             Timer::Challenge
         } else {
             return;

@@ -1,0 +1,153 @@
+//! The nearest full node serves a wallet in the gateway's place. If it lies or falls behind, that costs only time.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_light::{Message as Light, Request, Route, Way};
+use kestrel_wallet::Check;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+/// The near end of the road, a junction in the village, and a full node beside the route.
+const ROAD: usize = 2;
+const JUNCTION: usize = 5;
+const KIOSK: usize = 6;
+const PAYER: usize = 7;
+const STALL: usize = 8;
+
+fn village(kiosk: char) -> Mesh {
+    let mut mesh = Mesh::new(&format!("LGllll{kiosk}ll"));
+    mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, 4, JUNCTION]);
+    [KIOSK, PAYER, STALL].into_iter().for_each(|node| mesh.join(node, JUNCTION));
+    mesh.wait(130);
+    mesh
+}
+
+/// Lists the requests of the payer and the stall that reach the gateway, and drops the messages that are `is_lost`.
+fn watch_road(mesh: &mut Mesh, is_lost: fn(usize, usize, &Message) -> bool) -> Rc<RefCell<Vec<Request>>> {
+    let (requests, askers) = (Rc::<RefCell<Vec<Request>>>::default(), [PAYER, STALL].map(|it| mesh.address(it)));
+    let list = requests.clone();
+    mesh.meddle(move |from, to, message| {
+        if let Message::Light(Light::Query { query, .. }) = &message
+            && to == GATEWAY
+            && askers.contains(&query.question.asker)
+        {
+            list.borrow_mut().push(query.question.request.clone());
+        }
+        if is_lost(from, to, &message) { Vec::new() } else { vec![message] }
+    });
+    requests
+}
+
+fn is_final(mesh: &Mesh, paid: &kestrel_lattice::BlockId) -> bool {
+    mesh.is_final(PAYER, paid) && mesh.is_final(STALL, paid)
+}
+
+#[test]
+fn a_payment_is_final_and_no_watch_crosses_the_road() {
+    for kiosk in ['G', 'F'] {
+        let mut mesh = village(kiosk);
+        // The stall's next periodic query, which only a certified node can spare the gateway, is now far off.
+        let warm_up = mesh.pay(STALL, PAYER, 1);
+        mesh.within(5, |mesh| is_final(mesh, &warm_up));
+        mesh.wait(5);
+        let requests = watch_road(&mut mesh, |_, _, _| false);
+        let paid = mesh.pay(PAYER, STALL, 5);
+        mesh.within(3, |mesh| is_final(mesh, &paid) && mesh.balance(STALL) == BALANCE + 4);
+        mesh.wait(10);
+        assert!(requests.borrow().iter().all(|request| matches!(request, Request::Check { .. })), "{kiosk}");
+    }
+}
+
+#[test]
+fn only_the_gateway_passes_a_check() {
+    let mut mesh = village('G');
+    mesh.is_settling = false;
+    let paid = mesh.pay(PAYER, STALL, 5);
+    mesh.within(2, |mesh| mesh.check(STALL, &paid) == Check::Passed);
+
+    let mut mesh = village('G');
+    mesh.is_settling = false;
+    watch_road(&mut mesh, |_, to, it| to == GATEWAY && matches!(it, Message::Light(Light::Query { .. } | Light::FloodedQuery(_))));
+    let paid = mesh.pay(PAYER, STALL, 5);
+    mesh.within(2, |mesh| mesh.is_applied(STALL, &paid));
+    mesh.throughout(120, |mesh| !mesh.is_claimed(STALL, &paid));
+}
+
+#[test]
+fn a_node_that_passes_no_block_up_delays_finality_by_under_a_minute() {
+    for kiosk in ['G', 'F'] {
+        let mut mesh = village(kiosk);
+        let warm_up = mesh.pay(PAYER, 3, 1);
+        mesh.within(5, |mesh| mesh.is_final(PAYER, &warm_up));
+        watch_road(&mut mesh, |from, _, message| from == KIOSK && matches!(message, Message::Light(Light::Circuit(..))));
+        let paid = mesh.pay(PAYER, STALL, 5);
+        mesh.within(60, |mesh| is_final(mesh, &paid));
+    }
+}
+
+#[test]
+fn an_uncertified_node_that_hides_a_payment_delays_it_by_one_periodic_query() {
+    let mut mesh = village('F');
+    let warm_up = mesh.pay(STALL, PAYER, 1);
+    mesh.within(5, |mesh| is_final(mesh, &warm_up));
+    mesh.wait(10);
+    // It goes on answering from the state that it has now.
+    watch_road(&mut mesh, |_, to, it| to == KIOSK && !matches!(it, Message::Light(Light::Query { .. })));
+    let paid = mesh.pay(GATEWAY, STALL, 5);
+    mesh.within(125, |mesh| mesh.is_final(STALL, &paid));
+}
+
+#[test]
+fn a_false_shortcut_delays_one_payment_and_not_the_next() {
+    let mut mesh = Mesh::new("LGllllFll");
+    let lie = Route { destination: kestrel_light::Destination::Ledger, path: vec![[7; 4]] };
+    mesh.meddle(move |from, to, message| match message {
+        Message::Light(Light::Hello(_)) if from == KIOSK => vec![message, Light::Shortcut(Some(lie.clone())).into()],
+        _ if from == KIOSK || to == KIOSK => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, 4, JUNCTION, STALL, PAYER, KIOSK]);
+    for seconds in [35, 3, 3] {
+        let paid = mesh.pay(PAYER, STALL, 5);
+        mesh.within(seconds, |mesh| is_final(mesh, &paid));
+    }
+}
+
+#[test]
+fn when_a_road_heals_the_backlog_crosses_it_and_the_watches_do_not() {
+    let mut mesh = village('G');
+    mesh.cut(ROAD, 3);
+    mesh.wait(60);
+    let paid = mesh.pay(PAYER, STALL, 5);
+    mesh.wait(10);
+    let requests = watch_road(&mut mesh, |_, _, _| false);
+    mesh.join(ROAD, 3);
+    mesh.within(10, |mesh| is_final(mesh, &paid));
+    assert_eq!(requests.take(), []);
+}
+
+#[test]
+fn a_relay_that_restarts_makes_nobody_behind_it_ask_for_her_head_again() {
+    let mut mesh = village('G');
+    let requests = watch_road(&mut mesh, |_, _, _| false);
+    mesh.cut_power(3);
+    mesh.chain(&[ROAD, 3, 4]);
+    mesh.wait(60);
+    assert!(!requests.borrow().iter().any(|request| matches!(request, Request::Head { .. })));
+}
+
+#[test]
+fn an_empty_disk_is_not_restored_by_the_shortcut_alone() {
+    let mut mesh = village('G');
+    let is_on_route = |it: &Message| matches!(it, Message::Light(Light::Query { query, .. }) if query.way == Way::Route);
+    mesh.meddle(move |_, to, it| {
+        let is_flooded = matches!(it, Message::Light(Light::FloodedQuery(_)));
+        if to == GATEWAY && (is_flooded || is_on_route(&it)) { Vec::new() } else { vec![it] }
+    });
+    mesh.lose_disk(PAYER);
+    mesh.join(PAYER, JUNCTION);
+    mesh.throughout(300, |mesh| !mesh[PAYER].may_sign());
+}

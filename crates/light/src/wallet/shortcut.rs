@@ -1,0 +1,121 @@
+//! When a light wallet's watch goes to the nearest full node, and not to the gateway.
+//!
+//! That node takes the wallet's blocks, passes them up the tree of circuits, and proves their finality when the feed brings it.
+//! It speaks in its own name, so no check passes and no start ends on its word. Whatever it leaves undone goes to the gateway,
+//! and so does the periodic query if the node is not certified. So a liar on the shortcut costs only time.
+//! See `journal/nearest-node.md`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::{Clock, Timer};
+
+use super::LightWallet;
+use super::queries::Asked;
+use crate::{Answer, Destination, Router, Way};
+
+#[derive(Default)]
+pub(super) struct Shortcut {
+    /// Whether the route leads to the ledger, and the shortcut is shorter than the way to the gateway.
+    is_shorter: bool,
+    /// Whether the route leads to the ledger, and there is any shortcut.
+    is_open: bool,
+    asked_at: Duration,
+    avoided_until: Duration,
+    /// When a node first answered there since the ledger came in reach.
+    served_since: Option<Duration>,
+    /// When one last did, and whether it was certified.
+    last_answer: Option<(Duration, bool)>,
+    /// When a certified node last answered a watch by either way, unless an uncertified one has since said that it has more to tell.
+    certified_at: Option<Duration>,
+    /// The payments whose checks have yet to leave.
+    pub new_checks: BTreeSet<BlockId>,
+}
+
+impl Shortcut {
+    pub fn follow(&mut self, router: &Router, shortcuts: &Router) {
+        let route = router.route().filter(|route| route.destination == Destination::Ledger);
+        if route.is_none() {
+            (self.served_since, self.last_answer) = (None, None);
+        }
+        let both = route.zip(shortcuts.route().filter(|_| shortcuts.next_hop().is_some()));
+        self.is_open = both.is_some();
+        self.is_shorter = both.is_some_and(|(route, shortcut)| shortcut.links() + 1 < route.links());
+    }
+
+    pub fn way(&self, clock: &Clock) -> Way {
+        let is_usable = self.is_shorter && clock.now() >= self.avoided_until;
+        if is_usable && !self.needs_certified_node(clock) { Way::Shortcut } else { Way::Route }
+    }
+
+    /// The same for a question that only a certified node can answer.
+    pub fn way_to_certified_node(&self, clock: &Clock) -> Way {
+        if self.is_serving(clock) { self.way(clock) } else { Way::Route }
+    }
+
+    /// Whether the nearest node is not certified, and the word of one that is has become due.
+    pub fn needs_certified_node(&self, clock: &Clock) -> bool {
+        self.last_answer.is_some_and(|(_, is_certified)| !is_certified)
+            && self.certified_at.is_none_or(|at| clock.expired(Timer::IdleQuery, at))
+    }
+
+    pub fn note_asked(&mut self, clock: &Clock) {
+        self.asked_at = clock.now();
+    }
+
+    /// The last query there is still unanswered.
+    pub fn note_waiting(&mut self, clock: &Clock) {
+        if clock.expired(Timer::LongestQueue, self.asked_at) {
+            self.avoided_until = clock.now() + Timer::RepeatedDemotion.period();
+        }
+    }
+
+    /// A watch that was sent this way at `sent_at` has had a report.
+    pub fn note_answer(&mut self, clock: &Clock, way: Way, sent_at: Duration, answer: &Answer) {
+        let is_certified = answer.destination.is_trusted();
+        if is_certified {
+            self.certified_at = Some(sent_at);
+        } else if answer.report.statement.is_some() {
+            self.certified_at = None;
+        }
+        if way == Way::Shortcut {
+            self.served_since.get_or_insert(clock.now());
+            self.last_answer = Some((clock.now(), is_certified));
+        }
+    }
+
+    /// Whether an unanswered query there is to be given up.
+    pub fn has_failed(&self, clock: &Clock) -> bool {
+        !self.is_open || clock.now() < self.avoided_until
+    }
+
+    /// Whether a fresh certified node has lately answered there.
+    pub fn is_serving(&self, clock: &Clock) -> bool {
+        self.last_answer
+            .is_some_and(|(at, is_certified)| is_certified && clock.now() < at + Timer::QueryLifetime.period())
+    }
+}
+
+impl LightWallet {
+    /// The way for a watch. Only the gateway can deny a payee or a payment.
+    pub(super) fn way_for_watch(&self, clock: &Clock, due: &[BlockId], asked: &Asked) -> Way {
+        let may_be_denied = !asked.payees.is_empty() || !asked.looked_up.is_empty();
+        if may_be_denied || due.iter().any(|id| self.needs_gateway(clock, id)) {
+            return Way::Route;
+        }
+        self.queries.shortcut.way(clock)
+    }
+
+    /// Whether the nearest node has had its time to settle a block, or the block's owner may be asking the gateway for her head.
+    fn needs_gateway(&self, clock: &Clock, id: &BlockId) -> bool {
+        let Some(watch) = self.watches.get(id) else { return false };
+        if watch.confirmed_at.is_none() && self.is_witnessed_for_absent_owner(id) {
+            return true;
+        }
+        let Some((reported_at, served_since)) = watch.reported_at.zip(self.queries.shortcut.served_since) else {
+            return false;
+        };
+        clock.now() >= reported_at.max(served_since) + Timer::SettlementStall.period() + self.queries.congestion()
+    }
+}
