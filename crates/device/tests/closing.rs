@@ -129,7 +129,7 @@ fn a_closed_keys_queries_go_no_further_than_the_first_device_that_has_heard() {
 
 #[test]
 fn an_heir_cannot_pay_a_late_send_that_the_agency_has_approved() {
-    for kinds in ["LGlFl", "LGFFF"] {
+    for kinds in ["LGlll", "LGFFF"] {
         let mut mesh = Mesh::new(kinds);
         mesh.join(STOLEN, STALL);
         mesh.wait(1);

@@ -23,6 +23,9 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 /// Sees a message with its sender and its receiver, and returns what goes instead.
 type Meddler = Box<dyn FnMut(usize, usize, Message) -> Vec<Message>>;
 
+/// Sees the same for each message that goes, and its bytes.
+type Observer = Box<dyn FnMut(usize, usize, &Message, usize)>;
+
 struct Node {
     device: Device<MemoryDisk>,
     disk: MemoryDisk,
@@ -51,6 +54,7 @@ pub struct Mesh {
     pub redials: bool,
     /// Whether an urgent message overtakes the others on a slow link.
     pub has_lanes: bool,
+    pub on_send: Observer,
     meddler: Meddler,
     nodes: Vec<Node>,
     links: BTreeMap<Peer, [usize; 2]>,
@@ -93,6 +97,7 @@ impl Mesh {
             redials: false,
             has_lanes: false,
             meddler: Box::new(|_, _, message| vec![message]),
+            on_send: Box::new(|_, _, _, _| {}),
             nodes: Vec::new(),
             links: BTreeMap::new(),
             flying: VecDeque::new(),
@@ -442,7 +447,8 @@ impl Mesh {
                 let Some(to) = self.other_end(peer, from) else { return };
                 let delay = DELAY + self.delays.get(&(from, to)).copied().unwrap_or_default();
                 for message in (self.meddler)(from, to, message) {
-                    let (bytes, mut arrives_at) = (message.encode(), self.now + delay);
+                    let (bytes, mut arrives_at) = (self[from].encode(peer, &message), self.now + delay);
+                    (self.on_send)(from, to, &message, bytes.len());
                     if let Some(link) = self.rates.get_mut(&(from, to)) {
                         let sending = Duration::from_secs(bytes.len() as u64) / link.bytes_a_second;
                         link.busy_until = self.now.max(link.busy_until) + sending;

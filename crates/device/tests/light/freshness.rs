@@ -31,10 +31,18 @@ fn age(mesh: &Mesh, node: usize) -> u64 {
 /// Counts the reports that the kiosk signs in the gateway's place, and drops the messages to it that are `is_lost`.
 fn count_kiosk_reports(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<Cell<u32>> {
     let (count, kiosk) = (Rc::new(Cell::new(0)), mesh.address(KIOSK));
-    let counter = count.clone();
+    let (counter, network) = (count.clone(), mesh.town.fixture.network.clone());
+    let mut checks = Vec::new();
     mesh.meddle(move |_, to, message| {
+        // Any certified node answers these.
+        if let Message::Light(Light::Query { query, .. }) = &message
+            && query.question.is_check()
+        {
+            checks.push(query.digest(&network));
+        }
         if let Message::Light(Light::Report(_, report)) = &message
             && report.signed.key.address() == kiosk
+            && !checks.contains(&report.signed.confirmation.query)
         {
             assert_eq!(report.signed.confirmation.destination, Destination::Certified);
             counter.set(counter.get() + 1);

@@ -70,7 +70,9 @@ fn only_the_gateway_passes_a_check() {
 
     let mut mesh = village('G');
     mesh.is_settling = false;
-    watch_road(&mut mesh, |_, to, it| to == GATEWAY && matches!(it, Message::Light(Light::Query { .. } | Light::FloodedQuery(_))));
+    watch_road(&mut mesh, |_, to, it| {
+        to == GATEWAY && matches!(it, Message::Light(Light::Query { .. } | Light::FloodedQuery(_)))
+    });
     let paid = mesh.pay(PAYER, STALL, 5);
     mesh.within(2, |mesh| mesh.is_applied(STALL, &paid));
     mesh.throughout(120, |mesh| !mesh.is_claimed(STALL, &paid));
@@ -82,7 +84,9 @@ fn a_node_that_passes_no_block_up_delays_finality_by_under_a_minute() {
         let mut mesh = village(kiosk);
         let warm_up = mesh.pay(PAYER, 3, 1);
         mesh.within(5, |mesh| mesh.is_final(PAYER, &warm_up));
-        watch_road(&mut mesh, |from, _, message| from == KIOSK && matches!(message, Message::Light(Light::Circuit(..))));
+        watch_road(&mut mesh, |from, _, message| {
+            from == KIOSK && matches!(message, Message::Light(Light::Circuit(..)))
+        });
         let paid = mesh.pay(PAYER, STALL, 5);
         mesh.within(60, |mesh| is_final(mesh, &paid));
     }
@@ -142,7 +146,8 @@ fn a_relay_that_restarts_makes_nobody_behind_it_ask_for_her_head_again() {
 #[test]
 fn an_empty_disk_is_not_restored_by_the_shortcut_alone() {
     let mut mesh = village('G');
-    let is_on_route = |it: &Message| matches!(it, Message::Light(Light::Query { query, .. }) if query.way == Way::Route);
+    let is_on_route =
+        |it: &Message| matches!(it, Message::Light(Light::Query { query, .. }) if query.way == Way::Route);
     mesh.meddle(move |_, to, it| {
         let is_flooded = matches!(it, Message::Light(Light::FloodedQuery(_)));
         if to == GATEWAY && (is_flooded || is_on_route(&it)) { Vec::new() } else { vec![it] }

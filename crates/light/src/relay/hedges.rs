@@ -24,9 +24,9 @@ impl Hedges {
         self.0.get(&asker).is_none_or(|pause| pause.until <= clock.now())
     }
 
-    /// The times at which another hedge will be allowed.
-    pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
-        self.0.values().map(|pause| pause.until)
+    /// When the asker's pause ends.
+    pub fn allowed_at(&self, asker: Option<Peer>) -> Option<Duration> {
+        Some(self.0.get(&asker)?.until)
     }
 
     pub fn note_sent(&mut self, clock: &Clock, asker: Option<Peer>) {

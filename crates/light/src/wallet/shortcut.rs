@@ -21,12 +21,14 @@ pub(super) struct Shortcut {
     is_shorter: bool,
     /// Whether the route leads to the ledger, and there is any shortcut.
     is_open: bool,
+    /// Whether that claims to end at a certified node.
+    is_certified: bool,
     asked_at: Duration,
     avoided_until: Duration,
     /// When a node first answered there since the ledger came in reach.
     served_since: Option<Duration>,
-    /// When one last did, and whether it was certified.
-    last_answer: Option<(Duration, bool)>,
+    /// When a certified one last did.
+    fresh_at: Option<Duration>,
     /// When a certified node last answered a watch by either way, unless an uncertified one has since said that it has more to tell.
     certified_at: Option<Duration>,
     /// The payments whose checks have yet to leave.
@@ -37,10 +39,11 @@ impl Shortcut {
     pub fn follow(&mut self, router: &Router, shortcuts: &Router) {
         let route = router.route().filter(|route| route.destination == Destination::Ledger);
         if route.is_none() {
-            (self.served_since, self.last_answer) = (None, None);
+            (self.served_since, self.fresh_at) = (None, None);
         }
         let both = route.zip(shortcuts.route().filter(|_| shortcuts.next_hop().is_some()));
         self.is_open = both.is_some();
+        self.is_certified = both.is_some_and(|(_, shortcut)| shortcut.destination.is_trusted());
         self.is_shorter = both.is_some_and(|(route, shortcut)| shortcut.links() + 1 < route.links());
     }
 
@@ -51,12 +54,13 @@ impl Shortcut {
 
     /// The same for a question that only a certified node can answer.
     pub fn way_to_certified_node(&self, clock: &Clock) -> Way {
-        if self.is_serving(clock) { self.way(clock) } else { Way::Route }
+        if self.is_certified { self.way(clock) } else { Way::Route }
     }
 
     /// Whether the nearest node is not certified, and the word of one that is has become due.
     pub fn needs_certified_node(&self, clock: &Clock) -> bool {
-        self.last_answer.is_some_and(|(_, is_certified)| !is_certified)
+        !self.is_certified
+            && self.served_since.is_some()
             && self.certified_at.is_none_or(|at| clock.expired(Timer::IdleQuery, at))
     }
 
@@ -81,7 +85,7 @@ impl Shortcut {
         }
         if way == Way::Shortcut {
             self.served_since.get_or_insert(clock.now());
-            self.last_answer = Some((clock.now(), is_certified));
+            self.fresh_at = if is_certified { Some(clock.now()) } else { None };
         }
     }
 
@@ -92,8 +96,7 @@ impl Shortcut {
 
     /// Whether a fresh certified node has lately answered there.
     pub fn is_serving(&self, clock: &Clock) -> bool {
-        self.last_answer
-            .is_some_and(|(at, is_certified)| is_certified && clock.now() < at + Timer::QueryLifetime.period())
+        self.fresh_at.is_some_and(|at| clock.now() < at + Timer::QueryLifetime.period())
     }
 }
 

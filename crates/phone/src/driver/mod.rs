@@ -289,11 +289,13 @@ impl Driver {
         self.queue.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
     }
 
-    fn act(&self, actions: &[Action]) {
+    fn act(&mut self, actions: &[Action]) {
         let mut messages = Vec::new();
         for action in actions {
             match action {
-                Action::Send(peer, message) => messages.push((LinkId(peer.0), lane(message), message.encode())),
+                Action::Send(peer, message) => {
+                    messages.push((LinkId(peer.0), lane(message), self.device.encode(*peer, message)))
+                }
                 Action::Close(peer) => self.links.close(LinkId(peer.0)),
                 Action::Saved(id) => _ = self.saved.send(*id),
             }

@@ -37,6 +37,8 @@ pub struct Map {
     streets: BTreeSet<Link>,
     /// Each mover, and her neighbours at the place where she is not.
     movers: Vec<(usize, Vec<usize>)>,
+    /// The phones that are switched off.
+    pub off: BTreeSet<usize>,
 }
 
 pub fn village_of(node: usize) -> Option<usize> {
@@ -119,8 +121,11 @@ impl Map {
         self.links().for_each(|(ends, radio)| link(mesh, ends, radio));
     }
 
-    pub fn link_phone(&self, mesh: &mut Mesh, phone: usize) {
-        let hers = self.links().filter(|((one, other), _)| [*one, *other].contains(&phone));
+    /// Links a phone that has just started.
+    pub fn link_phone(&mut self, mesh: &mut Mesh, phone: usize) {
+        self.off.remove(&phone);
+        let is_hers = |ends: [usize; 2]| ends.contains(&phone) && !ends.iter().any(|end| self.off.contains(end));
+        let hers = self.links().filter(|(ends, _)| is_hers((*ends).into()));
         hers.for_each(|(ends, radio)| link(mesh, ends, radio));
     }
 

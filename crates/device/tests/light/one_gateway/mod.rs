@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_lattice::BlockId;
-use kestrel_light::{Message as Light, Request};
+use kestrel_light::{Message as Light, Request, Way};
 use kestrel_wallet::Order;
 
 use self::map::{GATEWAY, Map, OTHER_GATEWAY, VILLAGE, village_of};
@@ -27,6 +27,8 @@ const TICKS_A_SECOND: usize = 10;
 const LIMIT_SECONDS: usize = 150;
 /// A village's first phones are stalls, and get most payments.
 const STALLS: usize = 5;
+
+const STAGES: [&str; 6] = ["saved", "told", "claimed", "final", "at the gateway", "final there"];
 
 struct Settings {
     /// `VILLAGES`, of 100 phones each.
@@ -93,8 +95,8 @@ struct Payment {
     order: Order,
     ordered_at: Duration,
     id: Option<BlockId>,
-    /// When it was saved, known to its payee, claimed, and final on both.
-    times: [Option<Duration>; 4],
+    /// When it reached each of the [`STAGES`].
+    times: [Option<Duration>; STAGES.len()],
 }
 
 struct Start {
@@ -108,6 +110,7 @@ fn kind_of(message: &Message) -> &'static str {
         Message::Light(Light::Query { query, .. }) => match query.question.request {
             Request::Head { .. } => "head queries",
             Request::Check { .. } => "checks",
+            Request::Watch(_) if query.way == Way::Shortcut => "watches, nearby",
             Request::Watch(_) => "watches",
         },
         Message::Light(Light::Report(_, report)) if report.evidence.is_empty() => "bare reports",
@@ -126,9 +129,9 @@ impl Catchment {
         (mesh.redials, mesh.has_lanes) = (true, true);
         let (tally, roads, trunks) = (Rc::<RefCell<Tally>>::default(), map.roads.clone(), map.trunks.clone());
         let shared = tally.clone();
-        mesh.meddle(move |from, to, message| {
-            let (tally, bytes) = (&mut *shared.borrow_mut(), message.encode().len());
-            let counts = tally.by_kind.entry(kind_of(&message)).or_default();
+        mesh.on_send = Box::new(move |from, to, message, bytes| {
+            let tally = &mut *shared.borrow_mut();
+            let counts = tally.by_kind.entry(kind_of(message)).or_default();
             counts[2] += bytes;
             [from, to].into_iter().for_each(|phone| *tally.by_phone.entry(phone).or_default() += bytes);
             if village_of(from) != village_of(to) && (roads.contains(&(from, to)) || roads.contains(&(to, from))) {
@@ -136,7 +139,6 @@ impl Catchment {
                 counts[1] += if trunks.contains(&(to, from)) { bytes } else { 0 };
                 *tally.by_road.entry((from, to)).or_default() += bytes;
             }
-            vec![message]
         });
         map.link_all(&mut mesh);
         Self { settings, map, mesh, dice, tally, ticks: 0, elsewhere: 0, payments: Vec::new(), starts: Vec::new() }
@@ -185,7 +187,7 @@ impl Catchment {
 
     fn order(&mut self, payer: usize, payee: usize) {
         let (order, ordered_at) = (self.mesh.order(payee, 1), self.mesh.now);
-        self.payments.push(Payment { payer, payee, order, ordered_at, id: None, times: [None; 4] });
+        self.payments.push(Payment { payer, payee, order, ordered_at, id: None, times: Default::default() });
     }
 
     /// Starts these phones again, evenly over so many seconds, while people pay at this rate.
@@ -244,6 +246,10 @@ impl Catchment {
             "join" => {
                 let lights = phones.into_iter().filter(|phone| self.map.kinds.as_bytes()[*phone] == b'l').collect();
                 let lights = self.shuffled(lights);
+                lights.iter().for_each(|phone| self.mesh.cut_off(*phone));
+                self.map.off.extend(&lights);
+                self.trade(0, 60, |_, _| {});
+                (began, _) = (self.mesh.now, self.tally.take());
                 self.restart(&lights, lights.len().div_ceil(100), 0, Mesh::lose_disk);
             }
             "morning" => {
@@ -272,7 +278,7 @@ impl Catchment {
             let [outward, inward, all] = counts.map(|bytes| bytes as f64 / seconds);
             println!("{kind:20}{outward:12.0}{inward:12.0}{:12.1}", all / self.map.kinds.len() as f64);
         }
-        for (index, name) in ["saved", "told", "claimed", "final"].into_iter().enumerate() {
+        for (index, name) in STAGES.into_iter().enumerate() {
             print_times(name, self.payments.iter().map(|it| Some(it.times[index]?.saturating_sub(it.ordered_at))));
         }
         print_times("can pay", self.starts.iter().map(|start| Some(start.ready_at? - start.at)));
@@ -285,11 +291,13 @@ impl Payment {
             self.id = mesh[self.payer].pay(&self.order).ok();
             return;
         };
-        let steps: [&dyn Fn() -> bool; 4] = [
+        let steps: [&dyn Fn() -> bool; STAGES.len()] = [
             &|| mesh[self.payer].is_saved(id).unwrap_or(false),
             &|| mesh.is_applied(self.payee, id),
             &|| mesh.is_claimed(self.payee, id),
             &|| mesh.is_final(self.payer, id) && mesh.is_final(self.payee, id),
+            &|| mesh.is_applied(GATEWAY, id),
+            &|| mesh.is_final(GATEWAY, id),
         ];
         for (time, is_done) in self.times.iter_mut().zip(steps) {
             if time.is_none() && is_done() {
