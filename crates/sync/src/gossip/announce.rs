@@ -5,14 +5,15 @@
 //! is announced only towards the ledger, and is *deferred* for the other peers. See `journal/thousand-phones.md`.
 //!
 //! Every relay on a circuit pays for what crosses it. So while checkpoints flow, circuits that lead away from the ledger have
-//! every block deferred, however small the mesh is.
+//! every block deferred, however small the mesh is. The circuit towards the ledger gets new blocks unasked, since it is long, and
+//! its far end seldom has them. To announce them and be asked would cross it three times.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
 
-use super::{BACKLOG, Message, Name};
+use super::{BACKLOG, Form, Message, Name, WINDOW, Want, serve};
 use crate::{Clock, Peer, Role, Timer};
 
 /// A block that has made no more hops than this is near, and is never deferred.
@@ -116,6 +117,7 @@ impl Announcer {
             self.route(clock, lattice, upstream, &news);
         }
         self.links.values_mut().for_each(|link| link.release(clock, lattice, upstream.is_some()));
+        let parent = upstream.filter(|peer| peer.is_circuit());
         let upstream = upstream.filter(|_| self.width.is_wide);
         self.release(clock, lattice, upstream.is_some());
         self.width.judge(lattice.len());
@@ -131,7 +133,15 @@ impl Announcer {
             if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
                 let names = link.take(lattice, &self.salt_key, most_far);
                 (link.told_at, link.is_urgent) = (Some(clock.now()), !link.queue.is_empty());
-                out.extend((!names.is_empty()).then_some((peer, Message::Have(names))));
+                let are_plain =
+                    names.len() <= WINDOW && names.iter().all(|(name, _)| matches!(name, Name::Short { .. }));
+                if parent == Some(peer) && are_plain {
+                    let want = |(name, _): (Name, u8)| Want { name, from: name.slot().1, form: Form::Compact };
+                    let runs = serve::answer(lattice, &Vec::from_iter(names.into_iter().map(want)), link.role);
+                    out.extend(runs.into_iter().map(|runs| (peer, runs)));
+                } else if !names.is_empty() {
+                    out.push((peer, Message::Have(names)));
+                }
             }
         }
     }
