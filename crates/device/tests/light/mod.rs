@@ -34,6 +34,7 @@ mod offers;
 mod old_disk_new_key;
 mod old_payments;
 mod one_gateway;
+mod overload;
 mod pauses;
 mod proof_age;
 mod reports;

@@ -12,6 +12,15 @@ use super::Purpose;
 
 /// So many other askers do not widen the window.
 const FEW: usize = 8;
+/// While heartbeats come, a larger crowd than this is nearly always congestion. Each asker beyond it counts as so many.
+const MANY: usize = 16;
+const WEIGHT_IN_REACH: usize = 50;
+
+/// The other askers that have lately flooded.
+pub(super) struct Crowd {
+    pub askers: usize,
+    pub hears_ledger: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Backoff {
@@ -20,14 +29,18 @@ pub(super) struct Backoff {
 }
 
 impl Backoff {
-    /// A flood is due, and `crowd` other askers have lately flooded. Says whether it may go, and starts afresh if so.
-    pub fn is_over(&mut self, clock: &Clock, purpose: Purpose, crowd: usize, draw: &[u8; 32]) -> bool {
+    /// A flood is due. Says whether it may go, and starts afresh if so.
+    pub fn is_over(&mut self, clock: &Clock, purpose: Purpose, crowd: Crowd, draw: &[u8; 32]) -> bool {
         let now = clock.now();
         let since = match self.due {
             Some((since, last)) if now < last + Timer::SilentRoute.period() => since,
             _ => now,
         };
-        let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * crowd.saturating_sub(FEW) as u32;
+        let mut excess = crowd.askers.saturating_sub(FEW);
+        if crowd.hears_ledger {
+            excess += crowd.askers.saturating_sub(MANY) * WEIGHT_IN_REACH;
+        }
+        let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * excess as u32;
         // The owner cannot sign meanwhile.
         if purpose == Purpose::Head {
             window = window.min(Timer::LongestHeadBackoff.period());

@@ -78,6 +78,10 @@ impl Heartbeats {
         self.streak > 0
     }
 
+    pub fn has_heard_any(&self) -> bool {
+        self.newest.is_some()
+    }
+
     /// A walker can bring one heartbeat to a village that is cut off. Only a path brings the next in time.
     pub fn is_steady(&self) -> bool {
         self.streak > 1

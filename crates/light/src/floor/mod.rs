@@ -27,7 +27,7 @@ pub use heartbeat::Heartbeat;
 use kestrel_lattice::{Address, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use self::backoff::Backoff;
+use self::backoff::{Backoff, Crowd};
 use self::flooded_query::Age;
 use self::heartbeat::Heartbeats;
 use self::link::Link;
@@ -168,6 +168,13 @@ impl Floor {
         self.heartbeats.is_steady()
     }
 
+    /// Whether silence is more likely to be congestion than a cut. A device that has just started goes by its distance, until it
+    /// has had time to hear a heartbeat.
+    pub fn expects_answers(&self, clock: &Clock) -> bool {
+        let is_starting = self.distances().reaches(Destination::Ledger) && !self.heartbeats.has_heard_any();
+        self.heartbeats.is_live() || is_starting && !clock.expired(Timer::LiveHeartbeat, Duration::ZERO)
+    }
+
     /// The best node that may be in reach, if that is better than this device itself.
     pub fn better_node(&self) -> Option<Destination> {
         self.distances().best().filter(|best| self.own.is_none_or(|own| *best < own))
@@ -214,6 +221,7 @@ impl Floor {
         let others = self.slots.iter().filter(|(key, _)| key.purpose == purpose && key.asker != self.me);
         let crowd = others.filter(|(_, slot)| slot.is_recent(clock)).count();
         let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
+        let crowd = Crowd { askers: crowd, hears_ledger: self.heartbeats.is_live() };
         self.backoffs[purpose as usize].is_over(clock, purpose, crowd, draw.as_bytes())
     }
 

@@ -305,7 +305,7 @@ impl LightWallet {
 
     /// The lists that are due.
     pub(super) fn tell_errands(&mut self, clock: &Clock, exchange: &Exchange) -> Vec<(Peer, Message)> {
-        if self.reaches_ledger() {
+        if self.reaches_ledger() || self.expects_answers {
             (self.errand_lists.cut_off_since, self.errand_lists.listed_at_revision) = (None, None);
             self.errand_lists.both().into_iter().for_each(|lists| lists.sent.clear());
             return Vec::new();

@@ -50,6 +50,9 @@ impl LightWallet {
             return;
         }
         let before = std::mem::replace(&mut self.neighbours, router.neighbours().copied().collect());
+        for gone in Vec::from_iter(before.iter().filter(|it| !self.neighbours.contains(it))) {
+            self.forget_supplier(clock, gone);
+        }
         for id in self.holdings.witnessed() {
             let has_gone = before.contains(&id.account) && !self.neighbours.contains(&id.account);
             if has_gone && self.watches.get(id).is_some_and(|watch| watch.theirs().is_none() && watch.repeats == 0) {

@@ -1,0 +1,86 @@
+//! A village does not multiply its load on a road that is congested, or has just healed.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use kestrel_device::{Lane, Message};
+use kestrel_lattice::{BlockId, Keyring};
+use kestrel_light::Message as Light;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const WALLETS: Range<usize> = 2..42;
+
+/// A ring of wallets with some chords. Its road is not up yet.
+fn village() -> Mesh {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(WALLETS.len())));
+    mesh.join(LEDGER, GATEWAY);
+    for wallet in WALLETS {
+        mesh.chain(&[further(wallet, 1), wallet, further(wallet, 7)]);
+    }
+    mesh
+}
+
+fn further(wallet: usize, steps: usize) -> usize {
+    WALLETS.start + (wallet - WALLETS.start + steps) % WALLETS.len()
+}
+
+fn everybody_pays(mesh: &mut Mesh) -> Vec<BlockId> {
+    WALLETS.map(|payer| mesh.pay(payer, further(payer, 1), 5)).collect()
+}
+
+fn holders(mesh: &Mesh, id: &BlockId) -> usize {
+    WALLETS.filter(|wallet| mesh[*wallet].light_wallet().unwrap().held().holds(id)).count()
+}
+
+#[test]
+fn few_wallets_take_a_block_to_carry_while_heartbeats_cross_a_jammed_road() {
+    let mut mesh = village();
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.wait(60);
+    mesh.meddle(|from, to, message| {
+        let is_floor = matches!(message, Message::Light(Light::FloodedQuery(_)));
+        let is_stuck = to == GATEWAY && from != LEDGER && (message.lane() != Lane::Urgent || is_floor);
+        if is_stuck || matches!(message, Message::Expedited(_)) { Vec::new() } else { vec![message] }
+    });
+    let sends = everybody_pays(&mut mesh);
+    mesh.wait(120);
+    let copies: usize = sends.iter().map(|send| holders(&mesh, send)).sum();
+    assert!(copies < sends.len() * WALLETS.len() / 3, "{copies} copies of {} sends", sends.len());
+}
+
+#[test]
+fn carriers_leave_a_backlog_to_its_owners_and_witnesses_when_the_road_heals() {
+    let mut mesh = village();
+    mesh.wait(20);
+    let sends = everybody_pays(&mut mesh);
+    mesh.within(60, |mesh| sends.iter().all(|send| holders(mesh, send) == WALLETS.len()));
+    mesh.wait(20);
+    let bytes = Rc::new(Cell::new(0));
+    let counter = bytes.clone();
+    mesh.meddle(move |from, to, message| {
+        if [from, to].contains(&GATEWAY) && ![from, to].contains(&LEDGER) {
+            counter.set(counter.get() + message.encode().len());
+        }
+        vec![message]
+    });
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.within(15, |mesh| WALLETS.zip(&sends).all(|(payer, send)| mesh.is_final(payer, send)));
+    mesh.wait(60);
+    assert!(bytes.get() < 20_000 * WALLETS.len(), "{} bytes crossed the road", bytes.get());
+}
+
+#[test]
+fn a_carrier_delivers_at_once_if_the_payer_and_her_witnesses_have_gone() {
+    let mut mesh = village();
+    mesh.wait(20);
+    let payer = further(WALLETS.start, 20);
+    let send = mesh.pay(payer, further(payer, 1), 5);
+    mesh.within(60, |mesh| holders(mesh, &send) == WALLETS.len());
+    let gone = Vec::from_iter(WALLETS.filter(|wallet| *wallet == payer || mesh.witnessed(*wallet) > 0));
+    gone.into_iter().for_each(|wallet| mesh.cut_off(wallet));
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.within(10, |mesh| mesh.is_final(LEDGER, &send));
+}
