@@ -77,15 +77,62 @@ Over both sets of fresh seeds, they come to one sale in 200.
 With restores, 34 of the 41 were payers whose old disk withheld their balance until a newer leaf came. With wipes, 37 of the 43 were a wiped payer or payee who was waiting for the ledger. Neither is advice.
 Four were `outdated`, and the other nine were money from an account that had really forked. Those runs came before wallets repaid their lost sends.
 
+## Measured again
+Serving a kiosk's owner from leaves was [reverted](one-wallet.md#why-step-1-was-reverted), so the last column above no longer describes the product. These seeds were all fresh, and each was run once.
+
+| Build | Seeds | Fault | Cut-off sales that were not accepted |
+|---|---|---|---|
+| bf87313d | 31001 to 31005 | none | 3 of 468: two payers refused by the kiosk (`payee-behind`), and one `outdated` |
+| 3b6c64b8 | 31021 to 31025 | none | 0 of 498 |
+| 3b6c64b8 | 31031 to 31035 | none | 1 of 463, `payee-behind` |
+| just before it | 31011, 31012 | 24 old disks | 2 of 184: a payee who saw nothing, and a payer who waited for her own blocks |
+| just before it | 31013 | 12 wipes | 20 of 93: 12 payers who waited for the ledger, and 8 payees who saw nothing |
+
+No change between the builds was aimed at these sales, so take the rate as 4 in 1,429. The old disks lost three sends, and each was repaid once.
+
+**"Payer has no balance" was the script's mistake.** On the same two seeds it had counted 41 of 184. In 39 the disk had been proved old, so the wallet rightly withheld a balance that might be stale.
+But it could sign, and its page showed the last known balance beside Pay. The script now pays from that, and counts those sales apart. All 39 were accepted.
+
+## A repayment that looked like a sale
+A leaf listed an unclaimed send with its amount and not its purpose. A node's statement named 32 repayments, but walkers and neighbours bring leaves with no statement.
+
+| Option | Result |
+|---|---|
+| "Wait" until the block has come | Every sale that a walker's leaf brings would wait for a road. Not built. |
+| The purpose in the leaf's item | Chosen. The top bit of `moved` announces it, so other items keep their bytes and stored roots stay valid. The statement's list is deleted. |
+
+The simulation now compares every entry's purpose with its block. Look-ups and dead branches had dropped the purpose too.
+
+## How long a check is delayed
+A stall could be told to wait for ever for a node that never got the payment. After 60 s such a check is now `unanswered`, which is never accepted either.
+The first version ended every delay so, and failed `money_from_town_waits_while_the_kiosk_awaits_a_backlog`. That test is right: the kiosk bounds that wait itself. So it lasts while the kiosk is in reach.
+
+## The judge's mistakes
+| Promise | It said | It now requires |
+|---|---|---|
+| P45 | A payer with no fork is never flagged. But an entry shows her standing now, and she may be in arrears for a later send. | Arrears need a send of hers that ends short and was ordered by then. Any other flag needs a fork or a closing. That now holds for tainted payments too, which were not judged. |
+| P111 | A closed phone's last standings are true, though nobody talks to it. | Its word on others is excused, unless it calls an honest owner a cheat. Everybody must call a closed account closed, and no other. The stock driver closes nobody, so only planted lies reach this. |
+| P53 | A full node that says `unchecked` has a certified node in reach, which could be itself. | A full node is excused if the ledger was out of reach, or it had accepted the payment before it fell behind. Light wallets are judged as before. |
+
+The 23 reports of P53 in one run of bf87313d were all of those two kinds. So [the eighth check](promise-check-8.md) was wrong to blame them all on the reverted step, though its `maybe-claimed` sales were real.
+`history.py doctor` caught all 85 lies on that record.
+
 ## Tests that were replaced
 | Test | Was | Is | As strict, because |
 |---|---|---|---|
 | `provisional_money_that_the_kiosk_has_not_judged…` | Honest money must fail. | It is unchecked. | `provisional_money_that_was_spent_at_the_kiosk…` really spends the source, holds its rival back, and is never accepted. |
 | `a_walker_who_has_brought_a_bare_root…` | Honest money must be outdated, and later claimed. | It is unchecked, and the next trip renews its proof. | Two tests in `proof_age.rs` refuse old proofs of money that is really spent. |
 | Nine tests of a node that lacks the payment or awaits a backlog, in `advice.rs` and `cut_off_stall.rs` | `failed`, or `pending` before that | `delayed`, at the same times | Neither is ever accepted or claimed. |
+| Three of those, on a run that never reaches the gateway | `delayed` | `unanswered` and Risky, at the same times | It is never accepted, and they now also require that it is not claimed. |
 | `a_doubtful_payment_ends_as_lost…`, `a_payment_that_may_have_been_claimed_before…until_her_leaf_lists_it` | Any restored wallet doubted a new payment. | The log is made to look like an earlier build's. | Their assertions are the same. `restored_stall.rs` shows a stall a payment that it really has claimed. |
 
 ## Two seeds of the simulation
 Seeds 1593345570187 and 1568331010981 failed at 4dd88e3a. Both were the checker's mistakes, with one cause: it first looked at a stand-in when that began to serve.
 In the first, the owner had claimed the payment once, eleven seconds after the stand-in heard of it, and compaction had dropped her receive. In the second, the stand-in had proved the payment
 lost for good and then forgotten it, so a client got 503 and not `waiting`. With the checker watching from the stand-in's start and its criteria unchanged, both pass on the code of 4dd88e3a.
+
+## A claimed send on a void leaf
+One of 7,500 fresh seeds failed, 43201464. A light payee had claimed a send, and every other copy went with the gateways' disks. A new ledger key then voided the leaf that its chain rested on.
+The wallet set aside only the chains that it had witnessed, so it dropped the last copy, and her receive waited for ever. It now becomes the witness of such a send. In that seed the payment then ends final.
+
+Seeds 445, 10543 and 10627 pass. No record says at which commit the first two failed, so they were not traced. [The fix for the third](closing.md#a-delayed-check-that-was-called-failed) now has a test.

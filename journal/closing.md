@@ -54,8 +54,7 @@ It closes only cheats and accomplices, so the closing of an honest host's key is
 At a38102ed, seeds 1712 and 10627 failed with "has failed its check on no certified node's word". Closings were suspected at first.
 When an owner changed store, a check that was only delayed or unanswered was saved as failed, though no node had said anything against the payment.
 It is now saved as unanswered, which also keeps the payment from being accepted or claimed until it is final. No check of the simulation changed.
-Both seeds had already stopped failing after other changes, so the cause was read from their traces and the code, and no test guards the fix yet.
-A directed test by a change of role did not work: the stall is the only witness of the payment, so that change is refused. One should use a stand-in.
+Both seeds had already stopped failing after other changes, so the cause was read from their traces and the code. `a_delayed_check_is_not_called_failed…` guards the fix.
 
 Seed 385 then failed with the same message, for another cause. A payment that waited both in the wallet and on the node failed its check for a source that it no longer rested on.
 34c42ab5 had cured that in passing, and its revert brought it back. That one rule is restored.

@@ -42,7 +42,11 @@ This is the same symptom after the same faults. Nothing proves that it is the sa
 Those were already withheld until they are decided. A first version looked at the owner's leaf in place of the first two conditions, and failed when she met a gateway before going home.
 The cost is that a truly new payment which waits in those circumstances gets 503 too, and is named under `undecided`. The tests are in `old_disk_new_key.rs`.
 
+## A history that has overflowed
+It forgets rejected payments first, so it listed none that it might have listed before. But it already kept, for each payer, the highest sequence number of a forgotten claim.
+Forgotten rejections now count there too, and any later send is known to be new. That needs no new record.
+
 ## What remains
-- A history that has overflowed forgets rejected payments first, and cannot tell whether it has listed one before. It answers for the id, and does not list it.
+- Such a history does not list a rejected payment that comes before a forgotten one of the same payer's. It answers for the id.
 - Beyond the latest 32, a rejected payment is listed only when somebody asks for its id.
 - With no new key, a returned send whose source no node in reach holds may still be shown as `waiting`. The random stories did not show that, and no directed case was tried.

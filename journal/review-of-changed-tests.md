@@ -62,7 +62,7 @@ In the four cases of "an old payment answers no request for any amount" in `last
 | `clients.rs` (unlisted) | `MaybePaid` with any id that was neither signed nor ordered, even an invented one | Remember the id, and require `is_repayment` once the flush has succeeded. |
 | `check/reports.rs` | Any `Failed` or `Delayed`, if the wallet itself says that its own node answered | Record the own node's reports apart from the others, and apply the same two conditions to them. |
 
-Seed 10627 fails the second check, and only [closing](closing.md) says so. It needs a fix, or an expected failure and a known issue.
+Both are closed: the first by that repair, and the second when the wallet's own node [stopped answering it](one-wallet.md#why-step-1-was-reverted). Seed 10627 failed the second check, and [is fixed](closing.md#a-delayed-check-that-was-called-failed).
 
 ### 9. "Not failed" no longer means "accepted" (unlisted)
 Most of what was `Failed` is now `Delayed`. So `the_light_stall_is_never_told_that_it_is_risky_even_after_a_restart` passes if the restart leaves the payment delayed for all 70 s.
