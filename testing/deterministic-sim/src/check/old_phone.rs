@@ -9,6 +9,7 @@ use std::time::Duration;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, BlockId, Body, Hash, Proof, Run, Verdict};
 use kestrel_proof::Evidence;
+use kestrel_sync::gossip;
 use kestrel_wallet::{Keep, Order};
 
 use super::debts::repaid_by;
@@ -134,7 +135,15 @@ impl World {
         let witnesses = Vec::from_iter(self.plan.full_nodes().filter(|other| *other != host));
         let witness = *self.random.pick(&witnesses).expect("the ledger is a full node");
         self.on(witness, Duration::ZERO, move |world| {
-            world.drop_in(witness, key.public(), &[keep.into()]);
+            if !world.is_ledger(witness) {
+                world.drop_in(witness, key.public(), &[keep.into()]);
+                return Ok(());
+            }
+            // A ledger that does not sign may hear nothing on a link until it has been told of that node's checkpoints.
+            let tip = gossip::Message::Tip { number: 0, hash: [0; 4] };
+            let checkpoints = gossip::Message::Checkpoints(Vec::new());
+            world.drop_in(witness, key.public(), &[tip.into(), checkpoints.into(), keep.into()]);
+            world.on(witness, Duration::ZERO, move |world| world.flush(witness));
             Ok(())
         });
     }
