@@ -85,10 +85,11 @@ Serving a kiosk's owner from leaves was [reverted](one-wallet.md#why-step-1-was-
 | bf87313d | 31001 to 31005 | none | 3 of 468: two payers refused by the kiosk (`payee-behind`), and one `outdated` |
 | 3b6c64b8 | 31021 to 31025 | none | 0 of 498 |
 | 3b6c64b8 | 31031 to 31035 | none | 1 of 463, `payee-behind` |
-| just before it | 31011, 31012 | 24 old disks | 2 of 184: a payee who saw nothing, and a payer who waited for her own blocks |
-| just before it | 31013 | 12 wipes | 20 of 93: 12 payers who waited for the ledger, and 8 payees who saw nothing |
+| just after 916983ac | 31041 to 31045 | none | 2 of 480, both `payee-behind` |
+| just before 3b6c64b8 | 31011, 31012 | 24 old disks | 2 of 184: a payee who saw nothing, and a payer who waited for her own blocks |
+| just before 3b6c64b8 | 31013 | 12 wipes | 20 of 93: 12 payers who waited for the ledger, and 8 payees who saw nothing |
 
-No change between the builds was aimed at these sales, so take the rate as 4 in 1,429. The old disks lost three sends, and each was repaid once.
+No change between the builds was aimed at these sales, so take the rate as 6 in 1,909. The old disks lost three sends, and each was repaid once.
 
 **"Payer has no balance" was the script's mistake.** On the same two seeds it had counted 41 of 184. In 39 the disk had been proved old, so the wallet rightly withheld a balance that might be stale.
 But it could sign, and its page showed the last known balance beside Pay. The script now pays from that, and counts those sales apart. All 39 were accepted.
@@ -115,7 +116,7 @@ The first version ended every delay so, and failed `money_from_town_waits_while_
 | P53 | A full node that says `unchecked` has a certified node in reach, which could be itself. | A full node is excused if the ledger was out of reach, or it had accepted the payment before it fell behind. Light wallets are judged as before. |
 
 The 23 reports of P53 in one run of bf87313d were all of those two kinds. So [the eighth check](promise-check-8.md) was wrong to blame them all on the reverted step, though its `maybe-claimed` sales were real.
-`history.py doctor` caught all 85 lies on that record.
+`history.py doctor` caught all 85 lies on that record. Clients gave up on a 503 for 11.9% of its orders, and for 6.2% in a default run just after 916983ac, which had no violation.
 
 ## Tests that were replaced
 | Test | Was | Is | As strict, because |
@@ -135,4 +136,13 @@ lost for good and then forgotten it, so a client got 503 and not `waiting`. With
 One of 7,500 fresh seeds failed, 43201464. A light payee had claimed a send, and every other copy went with the gateways' disks. A new ledger key then voided the leaf that its chain rested on.
 The wallet set aside only the chains that it had witnessed, so it dropped the last copy, and her receive waited for ever. It now becomes the witness of such a send. In that seed the payment then ends final.
 
-Seeds 445, 10543 and 10627 pass. No record says at which commit the first two failed, so they were not traced. [The fix for the third](closing.md#a-delayed-check-that-was-called-failed) now has a test.
+## Other seeds
+The first three failed just after 916983ac, the second and third among 4,800 fresh seeds.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 445 | The rig's old phone showed its branch to a standby ledger, and named no checkpoint as a real node does. That ledger was still [checking its tip](b05-old-folder.md), so it kept the message unread until the link ended. | The old phone says that it has none. The seed passes on that code, and no check changed. |
+| 44700257 | A stand-in with room for four payments forgot a final one. After a power cut `Device::payment` gave the lattice's provisional verdict, since the lattice counted as level. The first guess, that the check took "forgotten" for "taken back", was wrong. | **Open.** It should not answer from a lattice that is behind the stand-in's root. |
+| 44800456 | After a flipped bit, a stand-in held its owner's block under an aggregate without the other signer's enrolment. Signing such a block of the wallet log again did not help, so it comes by another path. | **Open.** That copy cannot be delivered. |
+| 10627 | [A delayed check was called failed](closing.md#a-delayed-check-that-was-called-failed). | That fix has a test. |
+| 10543 | No record says at which commit it failed. | It passes, and was not traced. |

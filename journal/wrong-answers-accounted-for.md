@@ -5,11 +5,11 @@ and the ledger has notaries. So each verdict needed a fresh look. M1 to M28 are 
 
 | Row | Was | Now | Shown by |
 |---|---|---|---|
-| M1, B1 | A forged payment becomes a wiped phone's own. | See [its entry](b01-replaced-ledger-key.md#what-remains). | `a_victim_whose_disk_is_lost…` |
+| M1, B1 | A forged payment becomes a wiped phone's own. | **Fixed** ([its entry](b01-wiped-phone.md)). | `a_victim_whose_disk_is_lost…` |
 | M2, B2 and B3 | A restored wallet forks, and is a cheat. | **Harmless.** It still [forks](b03-old-disk.md), but repays once and is cleared. | `a_restored_payer_repays…`; all 3 lost sends in [the travels](advice-on-evidence.md#measured-again) |
 | M3, B3 | It forks while its block is on a slow road. | **Fixed** two minutes after a start. Sooner than that it is [narrowed](signed-heads.md#what-remains), and harmless as M2 is. | two `a_block_that_is_still_on_a_slow_road…` |
 | M4, B3 | It forks when over 16 phones start at once. | **Fixed** by [live circuits](live-circuits.md). | `a_payer_who_starts_with_many_others…` |
-| M5, B3 | It forks over a block that only a second ledger process holds. | **Harmless** as M2 is. See [its entry](b03-second-ledger-process.md). | `a_block_that_only_the_second_process_holds…` |
+| M5, B3 | It forks over a block that only a second ledger process holds. | **Fixed** ([its entry](b03-second-ledger-process.md)). | `a_block_that_only_the_second_process_holds…` |
 | M6, B3 | It forks if its witness has 256 other payers. | **Fixed** by live circuits. | `a_payer_whose_cut_off_witness_has_256…` |
 | M7 and M8, B5; N3 | A snapshot or an old folder signs a number twice. A lost checkpoint stops the ledger. | **Fixed** by [notaries](notaries.md). With none, it looks like a crash. | that entry |
 | M9, B6 | `replace-ledger` is not given a side. | Notaries prevent the equivocation that makes two sides. Without them **none can work:** an unseen side looks like a thief's forgery. | `a_payment_stays_final_on_a_side…` |
@@ -63,7 +63,7 @@ The other answer was built for the first two, and it cured the expected failure 
 | B17, old proofs | No proof is outdated by its age. | Three of the 32 other tests that were run. Each must refuse an old proof. |
 | M21 | Wait for a stalled download for ever. | By reading, `a_bundle_that_never_ends…`, whose node hears the same. Heartbeats cannot tell them apart, since the ledger is out of reach in both. |
 
-For a village with a kiosk, an old proof could come with the kiosk's dated word that it had seen nothing newer. That was not built. It would not help a hamlet, and no such sale was left in the last 961.
+For a village with a kiosk, an old proof could come with the kiosk's dated word that it had seen nothing newer. That was not built. It would not help a hamlet, and only one sale in 1,909 was such.
 
 ## A loss that she never had
 After a lost disk, a claim of a rejected payment counts in full against her limit. Counting only what it moved cured both expected failures, and broke eight of the other 11 tests in `losses.rs`:

@@ -138,3 +138,15 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(5449078041564, "long after the faults ended");
 }
+
+/// B28: a stand-in has forgotten a final payment, and its lattice, which counts as level, has that as provisional.
+#[test]
+fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
+    replay_open(44700257, "as final, and starts without that");
+}
+
+/// B15: after a flipped bit, a stand-in holds its owner's block under an aggregate, without the other signer's enrolment.
+#[test]
+fn a_damaged_stand_in_can_pass_on_its_owners_block() {
+    replay_open(44800456, "is held in a form that no full node takes");
+}
