@@ -8,19 +8,21 @@ was "Not paid yet". A second customer's payment of the same code was never shown
 
 ## How a note travels
 Sizes are worked out from the format: a note is about 310 bytes and its words, and a receipt about 260. Each has its signer's 128-byte key, so that a relay which knows neither party can check it.
-Only the last option was built.
+Only the last two options were built.
 
 | Option | Outcome |
 |---|---|
 | The name inside the send | Eight bytes that cannot be compressed, in every bundle and archive for good. That would about double a payment's share of a road. |
 | Inside `Keep` | It reaches only a payee that is the payer's witness. A phone dials three neighbours, so two that stand side by side often have no link. |
 | Beside the payment's evidence | It needs storage on every full node, and a change to gossip, queries, reports and offers. |
-| A message of its own, flooded only if the payee is no neighbour | Chosen. In range it costs 2 messages. It crosses 8 relays within 4 s of virtual time. For an absent payee it is flooded 12 times, and never again. |
+| A message of its own, flooded only if the payee is no neighbour | Chosen at first. In range it costs 2 messages. It crosses 8 relays within 4 s of virtual time. For an absent payee it is flooded 12 times, and never again. |
+| A flooded search of 46 bytes, and then the note along one path, sealed with HPKE | Chosen now. The answer to the search brings the key to seal it for. In the village below it costs 125 messages and 10 KB, and sending it down every path from the first try cost 17 KB. |
 
-In a village of 24 wallets and 50 links, all sent a note at once to a payee four relays away. Every note arrived within 2 s of virtual time, and cost 115 messages and 34 KB, which is 680 bytes a link.
+With the flood, in a village of 24 wallets and 50 links, all sent a note at once to a payee four relays away. Every note arrived within 2 s of virtual time, and cost 115 messages and 34 KB, which is 680 bytes a link.
 We had guessed at most 100 messages, forgetting that the first flood stops after three relays, so that such a payee takes two. A larger village has not been measured.
-The flood reaches the first few links of a road too. If that matters, flood a short search for the payee,
-and send the note along the path that answers. That would also show the words to fewer phones.
+
+Sending the note with the payer's query was weighed again, and not built. Payer and payee may be served by different full nodes, or by none, so gossip and offers would have to carry it too.
+A flood got past any relay that dropped it, and a few paths may not. From the third try on the note goes down each that is found, and from the fifth try on, every other search avoids a random third of all relays. A relay that drops notes can therefore delay one by minutes, or until the two phones link.
 
 ## What a note does not prove
 A cheat can sign a new note for an old send. So the device's test of newness stays (`device/src/requests.rs`), and so does `maybe-claimed`. The first note for a send stands, and the request that a

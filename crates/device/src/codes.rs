@@ -24,7 +24,7 @@ impl<D: Disk> Device<D> {
     /// The note of one of her payments, as it goes to a payee in range.
     pub fn note_for_payee(&self, id: &BlockId) -> Option<NoteMessage> {
         let signed = SignedNote::sign(self.network(), &self.cx.identity.key, self.note(id)?.clone());
-        Some(NoteMessage::Note { relays_left: 0, signed: Box::new(signed) })
+        Some(NoteMessage::Note(Box::new(signed)))
     }
 
     /// Begins a link to the author of a code, and hears its messages. The answers leave with the next flush.

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use kestrel_device::{Message, NoteMessage};
+use kestrel_device::{Message, NoteMessage, NoteStep};
 use kestrel_store::MemoryDisk;
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
+use kestrel_wallet::sealed_note::SealedNote;
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -133,6 +134,7 @@ fn every_note_arrives_when_a_whole_village_pays_across_relays_at_once() {
     mesh.wait(10);
     let bytes: u64 = (1..WALLETS + 2).filter_map(|node| mesh[node].heard().get("notes").copied()).sum();
     println!("{} messages and {bytes} bytes for {WALLETS} notes", messages.get());
+    assert!(bytes / WALLETS as u64 <= 12_000);
     // Each payee is four relays away, so it takes the second flood. A flood crosses a link at most once each way.
     assert!(messages.get() <= WALLETS * 2 * 2 * mesh.links().len());
 }
@@ -142,21 +144,57 @@ fn relay_can_neither_alter_a_note_nor_end_its_delivery() {
     let mut mesh = Mesh::new("LGFl");
     mesh.chain(&[PAYER, GATEWAY, STALL]);
     let (network, liar) = (mesh.town.fixture.network.clone(), mesh.town.keys[GATEWAY].clone());
+    let (note, payee) = (pay_with_note(&mut mesh), mesh.town.keys[STALL].public());
+    let other = Note { request: Some(RequestName::of_key(b"second")), ..note.clone() };
+    let mut altered = SignedNote::sign(&network, &mesh.town.keys[PAYER], note.clone());
+    altered.note = other.clone();
+    let forgeries = [altered, SignedNote::sign(&network, &liar, other)];
     mesh.meddle(move |from, _, message| match message {
-        Message::Note(NoteMessage::Note { mut signed, .. }) if from == GATEWAY => {
-            signed.note.request = Some(RequestName::of_key(b"second"));
-            let signed_again = Box::new(SignedNote::sign(&network, &liar, signed.note.clone()));
-            [signed, signed_again].map(|signed| Message::Note(NoteMessage::Note { relays_left: 0, signed })).into()
+        Message::Note(NoteMessage::Relayed(tag, NoteStep::Sealed(_))) if from == GATEWAY => {
+            let sealed = forgeries.iter().map(|it| NoteStep::Sealed(SealedNote::seal(it, &liar, &payee).unwrap()));
+            let plain = forgeries.iter().map(|it| NoteMessage::Note(Box::new(it.clone())));
+            sealed.map(|step| NoteMessage::Relayed(tag, step)).chain(plain).map(Message::Note).collect()
         }
         message => vec![message],
     });
-    let note = pay_with_note(&mut mesh);
     mesh.throughout(5, |mesh| mesh[STALL].note(&note.send).is_none());
 
     let receipt = NoteMessage::Receipt(Box::new(NoteReceipt::sign(&mesh.town.keys[GATEWAY], note.send)));
     show(&mut mesh, GATEWAY, PAYER, receipt);
     mesh.stop_meddling();
     mesh.within(10, |mesh| has_arrived(mesh, &note));
+}
+
+#[test]
+fn relay_cannot_read_a_note_even_if_it_answers_the_search_with_its_own_key() {
+    let mut mesh = Mesh::new("LGFl");
+    mesh.chain(&[PAYER, GATEWAY, STALL]);
+    let (liar, is_lying) = (mesh.town.keys[GATEWAY].clone(), Cell::new(true));
+    mesh.meddle(move |from, _, mut message| {
+        assert!(!message.encode().windows(4).any(|bytes| bytes == b"2 kg"));
+        match &mut message {
+            Message::Note(NoteMessage::Relayed(_, NoteStep::Sealed(sealed))) => assert_eq!(sealed.open(&liar), None),
+            Message::Note(NoteMessage::Relayed(_, NoteStep::Found(key))) if from == GATEWAY && is_lying.take() => {
+                **key = liar.public();
+            }
+            _ => {}
+        }
+        vec![message]
+    });
+    let note = pay_with_note(&mut mesh);
+    mesh.within(3, |mesh| has_arrived(mesh, &note));
+}
+
+#[test]
+fn note_goes_round_a_relay_on_the_shortest_path_that_drops_it() {
+    let mut mesh = Mesh::new("LGFlll");
+    mesh.chain(&[PAYER, GATEWAY, STALL, 4, 5, PAYER]);
+    mesh.meddle(|from, _, message| match message {
+        Message::Note(NoteMessage::Relayed(_, NoteStep::Sealed(_))) if from == GATEWAY => Vec::new(),
+        message => vec![message],
+    });
+    let note = pay_with_note(&mut mesh);
+    mesh.within(4, |mesh| has_arrived(mesh, &note));
 }
 
 #[test]
@@ -260,7 +298,7 @@ fn old_rejected_payment_answers_no_new_request_after_an_old_disk() {
 
 fn show_note(mesh: &mut Mesh, note: Note) {
     let signed = Box::new(SignedNote::sign(&mesh.town.fixture.network, &mesh.town.keys[PAYER], note));
-    show(mesh, PAYER, STALL, NoteMessage::Note { relays_left: 0, signed });
+    show(mesh, PAYER, STALL, NoteMessage::Note(signed));
 }
 
 fn show(mesh: &mut Mesh, from: usize, to: usize, message: NoteMessage) {

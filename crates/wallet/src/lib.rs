@@ -34,6 +34,7 @@ mod owner;
 pub mod page;
 pub mod provenance;
 mod readiness;
+pub mod sealed_note;
 mod view;
 mod witness;
 

@@ -1,7 +1,7 @@
 //! Bringing a payment's note to its payee.
 //!
 //! A payer who has scanned a code stands beside the payee, though their phones need not have a link. So a note goes
-//! straight to the payee if it can, and is otherwise flooded across a few relays. The payer's device keeps it on disk, and
+//! straight to the payee if it can, and otherwise crosses a few relays, sealed. The payer's device keeps it on disk, and
 //! tries again until the payee's signed receipt comes back. Notes cross no circuit and no uplink.
 
 mod book;
@@ -14,34 +14,32 @@ use kestrel_lattice::{Address, BlockId, Network};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
+use kestrel_wallet::sealed_note::SealedNote;
 use serde::{Deserialize, Serialize};
 
 use self::book::{Delivery, NoteBook};
 use self::relay::RelayedNotes;
+pub use self::relay::{NoteStep, NoteTag};
 use crate::{Context, Message};
 
-/// How many relays a note may cross on its first try, and on later ones.
-const FIRST_RELAYS: u8 = 3;
-const MOST_RELAYS: u8 = 8;
 /// These take about six minutes.
-const MOST_TRIES: u32 = 12;
+const MOST_TRIES: u8 = 12;
+/// After so many, the note goes down every path that a search finds.
+const SINGLE_PATH_TRIES: u8 = 2;
 /// Only so many of the owner's latest undelivered notes are sent.
 const MOST_OUTGOING: usize = 32;
-/// A neighbour may bring so many notes and receipts at once, and then one in each [`Timer::NoteRefill`].
+/// A neighbour may bring so many messages about notes at once, and then one in each [`Timer::NoteRefill`].
 const BURST: u32 = 128;
 
 /// What devices say about notes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteMessage {
-    /// Keep this if you are its payee, and otherwise pass it on.
-    Note {
-        /// How many more devices may pass it on.
-        relays_left: u8,
-        /// The note.
-        signed: Box<SignedNote>,
-    },
-    /// The payee has it. This goes back the way that the note came.
+    /// From a payer to her neighbour, who is the payee.
+    Note(Box<SignedNote>),
+    /// The payee has it.
     Receipt(Box<NoteReceipt>),
+    /// About a note between two devices that are not neighbours.
+    Relayed(NoteTag, NoteStep),
 }
 
 pub(crate) struct Notes<F> {
@@ -49,15 +47,17 @@ pub(crate) struct Notes<F> {
     book: NoteBook<F>,
     /// Oldest first.
     outgoing: VecDeque<Outgoing>,
-    /// The notes to answer with a receipt once they are durable, and the links that they came by.
-    unanswered: Vec<(Peer, BlockId)>,
+    /// The notes to answer with a receipt once they are durable, and the ways that they came by.
+    unanswered: Vec<(Peer, Option<NoteTag>, BlockId)>,
     relayed: RelayedNotes,
     budgets: Meter,
 }
 
 struct Outgoing {
     send: BlockId,
-    tries: u32,
+    tries: u8,
+    /// Whether the note has gone down a path since the last try began.
+    has_path: bool,
     next_try: Duration,
     /// The link to the payee on which it last went.
     link: Option<Peer>,
@@ -111,25 +111,33 @@ impl<F: File> Notes<F> {
             return;
         }
         match message {
-            NoteMessage::Note { signed, .. } if signed.note.send.account == self.owner => {}
-            NoteMessage::Note { signed, .. } if signed.note.payee == self.owner => self.keep(network, peer, signed),
-            NoteMessage::Note { relays_left, signed } => {
-                let relays_left = relays_left.min(MOST_RELAYS);
-                let is_wanted =
-                    relays_left > 0 && !self.relayed.is_duplicate(&cx.clock, &signed.note.send, relays_left);
-                if is_wanted && signed.is_authentic(network) {
-                    self.relayed.insert(&cx.clock, &signed.note, peer, relays_left);
-                    forward(cx, network, &signed, cx.address_of(peer), relays_left - 1);
+            NoteMessage::Note(signed) => self.keep(network, peer, None, *signed),
+            NoteMessage::Receipt(receipt) => self.take_receipt(&receipt),
+            NoteMessage::Relayed(tag, step) => self.hear_relayed(cx, network, peer, tag, step),
+        }
+    }
+
+    fn hear_relayed<D>(&mut self, cx: &mut Context<D>, network: &Network, peer: Peer, tag: NoteTag, step: NoteStep) {
+        let own = self.outgoing.iter_mut().find(|outgoing| outgoing.tag(cx).note == tag.note);
+        match (own, step) {
+            (Some(outgoing), NoteStep::Found(key)) if !outgoing.has_path || outgoing.tries > SINGLE_PATH_TRIES => {
+                let signed = self.book.note(&outgoing.send).filter(|signed| signed.note.payee == key.address());
+                if let Some(sealed) = signed.and_then(|signed| SealedNote::seal(signed, &cx.identity.key, &key)) {
+                    outgoing.has_path = true;
+                    tag.send(cx, peer, NoteStep::Sealed(sealed));
                 }
             }
-            NoteMessage::Receipt(receipt) if receipt.send.account == self.owner => self.take_receipt(&receipt),
-            NoteMessage::Receipt(receipt) => {
-                if let Some(back) = self.relayed.take_way_back(&receipt)
-                    && cx.neighbours.contains_key(&back)
-                {
-                    cx.send(back, Message::Note(NoteMessage::Receipt(receipt)));
+            (Some(_), NoteStep::Receipt(receipt)) => self.take_receipt(&receipt),
+            (Some(_), _) => {}
+            (None, NoteStep::Search { payee, .. }) if payee == self.owner => {
+                tag.send(cx, peer, NoteStep::Found(Box::new(cx.identity.key.public())));
+            }
+            (None, NoteStep::Sealed(sealed)) if !self.relayed.has_path(tag) => {
+                if let Some(signed) = sealed.open(&cx.identity.key) {
+                    self.keep(network, peer, Some(tag), signed);
                 }
             }
+            (None, step) => self.relayed.hear(cx, network, peer, tag, step),
         }
     }
 
@@ -145,10 +153,13 @@ impl<F: File> Notes<F> {
         }
         let committed = self.book.commit(&mut cx.disk, is_held);
         cx.note_sync(committed);
-        for (peer, send) in std::mem::take(&mut self.unanswered) {
+        for (peer, tag, send) in std::mem::take(&mut self.unanswered) {
             if self.book.is_durable() && cx.neighbours.contains_key(&peer) {
-                let receipt = NoteReceipt::sign(&cx.identity.key, send);
-                cx.send(peer, Message::Note(NoteMessage::Receipt(Box::new(receipt))));
+                let receipt = Box::new(NoteReceipt::sign(&cx.identity.key, send));
+                match tag {
+                    Some(tag) => tag.send(cx, peer, NoteStep::Receipt(receipt)),
+                    None => cx.send(peer, Message::Note(NoteMessage::Receipt(receipt))),
+                }
             }
         }
     }
@@ -160,19 +171,20 @@ impl<F: File> Notes<F> {
         if self.outgoing.len() == MOST_OUTGOING {
             self.outgoing.pop_front();
         }
-        self.outgoing.push_back(Outgoing { send, tries: 0, next_try: Duration::ZERO, link: None });
+        self.outgoing.push_back(Outgoing { send, tries: 0, has_path: false, next_try: Duration::ZERO, link: None });
     }
 
     /// The first note for a payment stands, so that its payer cannot move it to another request.
-    fn keep(&mut self, network: &Network, peer: Peer, signed: Box<SignedNote>) {
-        if !signed.is_authentic(network) {
+    fn keep(&mut self, network: &Network, peer: Peer, tag: Option<NoteTag>, signed: SignedNote) {
+        let is_hers = signed.note.payee == self.owner && signed.note.send.account != self.owner;
+        if !is_hers || !signed.is_authentic(network) {
             return;
         }
         let send = signed.note.send;
         if self.get(&send).is_none() {
-            self.book.edit(send).signed = Some(signed);
+            self.book.edit(send).signed = Some(Box::new(signed));
         }
-        self.unanswered.push((peer, send));
+        self.unanswered.push((peer, tag, send));
     }
 
     fn take_receipt(&mut self, receipt: &NoteReceipt) {
@@ -185,6 +197,12 @@ impl<F: File> Notes<F> {
 }
 
 impl Outgoing {
+    /// That of its next try.
+    fn tag<D>(&self, cx: &Context<D>) -> NoteTag {
+        let hash = blake3::derive_key("kestrel 2027 note tag", &[cx.identity.key.seed(), self.send.hash.0].concat());
+        NoteTag { note: *hash.first_chunk().expect("a hash has 32 bytes"), attempt: self.tries }
+    }
+
     fn poll<D: Disk>(&mut self, cx: &mut Context<D>, network: &Network, book: &mut NoteBook<D::File>) {
         let Some(signed) = book.note(&self.send) else { return };
         let is_trying = book.get(&self.send).is_some_and(|entry| entry.delivery == Delivery::Trying);
@@ -194,10 +212,13 @@ impl Outgoing {
         if !is_new_link && !is_due {
             return;
         }
-        forward(cx, network, signed, self.send.account, if self.tries == 0 { FIRST_RELAYS } else { MOST_RELAYS });
-        self.link = link;
-        self.next_try = cx.clock.now() + Timer::NoteRetry.backoff(Timer::LongestNoteRetry, self.tries.min(MOST_TRIES));
-        self.tries += 1;
+        match link {
+            Some(link) => cx.send(link, Message::Note(NoteMessage::Note(Box::new(signed.clone())))),
+            None => relay::search(cx, network, self.tag(cx), signed.note.payee),
+        }
+        (self.link, self.has_path) = (link, false);
+        self.next_try = cx.clock.now() + Timer::NoteRetry.backoff(Timer::LongestNoteRetry, self.tries.into());
+        self.tries = self.tries.saturating_add(1);
         if self.tries == MOST_TRIES {
             book.edit(self.send).delivery = Delivery::OnContact;
         } else if is_trying {
@@ -209,23 +230,4 @@ impl Outgoing {
 /// The newest link to a device. An older one may be dead.
 fn link_to<D>(cx: &Context<D>, address: &Address) -> Option<Peer> {
     cx.neighbours.iter().rfind(|(peer, it)| it.address == *address && !peer.is_circuit()).map(|(peer, _)| *peer)
-}
-
-/// Sends a note to its payee if that is a neighbour, and otherwise to each neighbour but the one that it is `from`.
-fn forward<D>(cx: &mut Context<D>, network: &Network, signed: &SignedNote, from: Address, relays_left: u8) {
-    let message = |relays_left| Message::Note(NoteMessage::Note { relays_left, signed: Box::new(signed.clone()) });
-    if let Some(link) = link_to(cx, &signed.note.payee) {
-        return cx.send(link, message(0));
-    }
-    if relays_left == 0 {
-        return;
-    }
-    let skipped = [from, signed.note.send.account, network.ledger().address()];
-    let mut messages = Vec::new();
-    for (&peer, neighbour) in &cx.neighbours {
-        if !skipped.contains(&neighbour.address) && link_to(cx, &neighbour.address) == Some(peer) {
-            messages.push((peer, message(relays_left)));
-        }
-    }
-    cx.send_all(messages);
 }

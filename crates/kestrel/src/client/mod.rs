@@ -104,7 +104,7 @@ pub struct Pay {
     /// How much, in whole cents: 1250 pays 12.50. A request may say so itself
     #[arg(value_parser = cents)]
     cents: Option<Amount>,
-    /// One line of at most 100 characters for the payee. Phones that relay it can read it
+    /// One line of at most 100 characters for the payee
     #[arg(long, value_name = "TEXT")]
     note: Option<String>,
     /// Any text that names this payment. Running the command again with it never pays twice
