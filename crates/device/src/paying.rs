@@ -235,8 +235,16 @@ impl<D: Disk> Device<D> {
         let Some(wallet) = self.role.wallet() else { return in_lattice };
         match wallet.view().payment(id) {
             Some(payment) if !in_lattice.is_some_and(|it| it.is_final) => Some(payment.judgement),
-            _ => in_lattice.filter(|it| it.is_final || self.is_level()),
+            _ => in_lattice.filter(|it| it.is_final || self.is_level() && !self.may_have_been_final(wallet, id)),
         }
+    }
+
+    /// Whether a stand-in that is ahead of its lattice may have shown this payment as final, and forgotten it since.
+    fn may_have_been_final(&self, stand_in: &LightWallet, send: &BlockId) -> bool {
+        let is_ahead = stand_in.held().last_root() > self.lattice().last_checkpoint().0;
+        is_ahead
+            && self.payment_behind_stand_in(send).is_some()
+            && stand_in.entries().count() < stand_in.view().next_number() as usize
     }
 
     /// For such a send, how far it has been made good if it is rejected, and the send that it repays if it is a repayment.

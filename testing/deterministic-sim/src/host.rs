@@ -176,7 +176,12 @@ impl World {
         if let Some(lattice) = device.lattice_if_full() {
             self.check_proofs_at_start(host, lattice)?;
             let is_final = |id: &&BlockId| lattice.find(id).is_some_and(|at| lattice.status(at).is_final);
-            let is_taken_back = |id: &&BlockId| !device.payment(id).is_some_and(|it| it.is_final);
+            let is_taken_back = |id: &&BlockId| match (device.payment(id), device.owners_wallet()) {
+                (Some(judgement), _) => !judgement.is_final,
+                // A full history forgets, and a client is then told to ask again (seed 44700257).
+                (None, Some(stand_in)) => !self.may_have_left(stand_in, host, id),
+                (None, None) => true,
+            };
             // A stand-in that a new ledger key has made judge again is held to her page by `check_history`, as a light wallet is.
             let is_rejudging = device.has_stand_in() && device.network().handover().is_some();
             let mut hers = self.hosts[host].shown_final_by_stand_in.iter().filter(|_| !is_rejudging);

@@ -139,10 +139,10 @@ fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(5449078041564, "long after the faults ended");
 }
 
-/// B28: a stand-in has forgotten a final payment, and its lattice, which counts as level, has that as provisional.
+/// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.
 #[test]
 fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
-    replay_open(44700257, "as final, and starts without that");
+    replay(44700257);
 }
 
 /// B15: after a flipped bit, a stand-in holds its owner's block under an aggregate, without the other signer's enrolment.
