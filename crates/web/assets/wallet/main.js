@@ -12,12 +12,13 @@ import { overrule } from "./overrule.js";
 import { to } from "./parts.js";
 import { amount, choosePayee, confirm } from "./pay.js";
 import { payment } from "./payment.js";
+import { pin } from "./pin.js";
 import { limit, request } from "./request.js";
 import { code, reply, scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
 import { arrival, sale, till } from "./till.js";
 
-const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule };
+const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule, pin };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();
