@@ -98,10 +98,15 @@ export class Node {
   }
 
   async start(peers = []) {
-    const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
-    this.process = this.rig.spawn(`${this.command} --data ${this.data} --listen ${this.at} --api ${this.at}${dial}`);
+    this.spawn(peers);
     this.address = (await until(() => this.call("status"))).address;
     return this;
+  }
+
+  /** Starts it, and does not wait. */
+  spawn(peers) {
+    const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
+    this.process = this.rig.spawn(`${this.command} --data ${this.data} --listen ${this.at} --api ${this.at}${dial}`);
   }
 
   stop(signal = "SIGTERM") {

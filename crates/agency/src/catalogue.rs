@@ -6,24 +6,23 @@
 use std::collections::BTreeMap;
 
 use kestrel_wallet::names::{Series, SeriesTotal};
-use serde::{Deserialize, Serialize};
 
 use crate::grants::{Kind, Name};
 
 /// All the names that one data folder knows.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default)]
 pub struct Catalogue {
-    entries: Vec<Entry>,
+    pub(crate) entries: Vec<Entry>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct Entry {
-    kind: Kind,
-    name: String,
+#[derive(Debug, Clone)]
+pub(crate) struct Entry {
+    pub kind: Kind,
+    pub name: String,
     /// In seconds since 1970.
-    created: u64,
+    pub created: u64,
     /// A person's word on whether it began after the last version that did not name its payments.
-    began_after_upgrade: Option<bool>,
+    pub began_after_upgrade: Option<bool>,
 }
 
 /// A programme or a mint, for a list.
@@ -98,6 +97,11 @@ impl Catalogue {
         list.sort_by_key(|summary| (summary.total.payments == 0, summary.total.last_seq));
         list.reverse();
         list
+    }
+
+    /// The name of a series, if it is known.
+    pub fn name_of(&self, series: &Series) -> Option<String> {
+        self.entries.iter().find(|entry| entry.name().series() == *series).map(|entry| entry.name.clone())
     }
 
     fn position(&self, name: &Name) -> Option<usize> {

@@ -1,8 +1,11 @@
-//! What the agency needs to know and to prove. No sockets, files or clocks.
+//! What the agency needs to know and to prove. No sockets or clocks, and only the books are a file.
 //!
 //! | Module | Idea |
 //! |---|---|
+//! | [`books`] | households, kiosks and rounds, in SQLite |
+//! | [`Allowance`] | how many more a kiosk may enrol |
 //! | [`grants`] | reading a file of grants, and finding which are due |
+//! | [`PaidGrant`], [`spreadsheet`] | what has become of each grant, and writing reports |
 //! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
 //! | [`LossSearch`] | the rejected payments, and who owes what for them |
@@ -13,23 +16,29 @@
 //!
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
+mod allowance;
 pub mod audit;
+pub mod books;
 mod caps;
 pub mod catalogue;
 pub mod compensation;
 mod decisions;
 mod evidence;
 mod forfeits;
+mod grant_states;
 pub mod grants;
 mod losses;
 mod money;
 mod postings;
 mod shortfalls;
+pub mod spreadsheet;
 
+pub use allowance::{Allowance, Exhausted};
 pub use caps::{CapSearch, Caps};
 pub use decisions::Decision;
 pub use evidence::Evidence;
 pub use forfeits::{Forfeit, forfeits_csv};
+pub use grant_states::{PaidGrant, RowState, round_report};
 pub use losses::{Debtor, DoubleSpend, Loss, LossSearch, Losses, losses_csv};
 pub use money::{Money, sure_reserve};
 pub use postings::Postings;

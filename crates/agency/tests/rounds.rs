@@ -57,7 +57,15 @@ impl Agency {
         let payees = file.grants.iter().map(|grant| (grant.to, grant.line)).collect();
         let address = |number: usize| self.town.heads[number].account;
         let closings = self.ordered.iter().map(|(account, heir)| (address(*account), address(*heir))).collect();
-        let round = Round { programme, confirmed, payees, unnamed_from: Some(self.first_seq), closings, minute: 0 };
+        let round = Round {
+            programme,
+            confirmed,
+            payees,
+            held_back: Default::default(),
+            unnamed_from: Some(self.first_seq),
+            closings,
+            minute: 0,
+        };
         let record = self.record();
         let mut outcomes =
             Vec::from_iter(file.grants.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows)));
@@ -66,7 +74,7 @@ impl Agency {
         let (mut run, mut orders) = (Run { faults: file.faults, ..Run::default() }, Vec::new());
         for (row, outcome) in outcomes {
             match outcome {
-                Outcome::Paid => run.paid.push(row.line),
+                Outcome::Paid(_) => run.paid.push(row.line),
                 Outcome::Fault(fault) => run.faults.push((row.line, fault)),
                 Outcome::Due(order) => {
                     run.due.push(row.line);
@@ -161,7 +169,7 @@ fn a_second_household_on_one_phone_is_paid_once_when_confirmed() {
     assert_eq!(agency.pay(corrected, "4"), run(&[], &[4], &[(2, held), (3, Fault::PaidBefore(100))]));
     agency.lose_disk();
     assert_eq!(agency.pay(corrected, "4"), run(&[], &[2, 3, 4], &[]));
-    assert_eq!(agency.pay("{2},50,H0 {2},50,H2 {2},50,H3", "4").due, []);
+    assert_eq!(agency.pay("{2},50,H0 {2},50,H2 {2},50,H3", "4").due, Vec::<u64>::new());
 }
 
 #[test]
@@ -173,8 +181,8 @@ fn an_interrupted_run_goes_on_unasked_only_up_to_the_approved_rows() {
         if loses_disk {
             agency.lose_disk();
         }
-        assert_eq!(agency.pay(&format!("{file} {{1}},40,d"), "").due, []);
-        assert_eq!(agency.pay("{1},20,b {1},30,c", "").due, []);
+        assert_eq!(agency.pay(&format!("{file} {{1}},40,d"), "").due, Vec::<u64>::new());
+        assert_eq!(agency.pay("{1},20,b {1},30,c", "").due, Vec::<u64>::new());
         assert_eq!(agency.pay("{1},30,c {1},10,a {1},20,b", ""), run(&[2, 4], &[3], &[]));
         assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
     }
@@ -227,7 +235,7 @@ fn only_the_losers_whose_names_the_winning_branch_lacks_are_signed_again() {
     assert_eq!(repeated, [20, 30, 31]);
     assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4, 5], &[]));
     agency.lose_disk();
-    assert_eq!(agency.repeat_lost(), []);
+    assert_eq!(agency.repeat_lost(), Vec::<u64>::new());
 }
 
 #[test]
@@ -259,7 +267,7 @@ fn a_loser_without_the_agencys_signature_is_not_signed_again() {
     agency.town.anchor();
     agency.town.lattice.insert(&agency.town.fixture.network.id(&forged), &forged, None);
     agency.town.lattice.update();
-    assert_eq!(agency.repeat_lost(), []);
+    assert_eq!(agency.repeat_lost(), Vec::<u64>::new());
 }
 
 #[test]
@@ -320,7 +328,7 @@ fn branches_that_number_an_accounts_rows_differently_pay_each_row_once() {
         assert_eq!(repeated, missing);
         assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
         agency.lose_disk();
-        assert_eq!(agency.repeat_lost(), []);
+        assert_eq!(agency.repeat_lost(), Vec::<u64>::new());
         assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4], &[]));
     }
 }

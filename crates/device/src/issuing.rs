@@ -106,6 +106,11 @@ impl<D: Disk> Device<D> {
         outcome.map(|()| last)
     }
 
+    /// Enrols others under a renewed certificate from now on. The caller has checked that this is the owner's voucher.
+    pub fn renew_enrolment(&mut self, enrolment: Option<Enrolment>) {
+        self.cx.identity.enrolment = enrolment;
+    }
+
     /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.
     pub fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> {
         if self.is_owner_closed() {

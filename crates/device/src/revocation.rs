@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::Address;
+use kestrel_lattice::{Address, Lattice};
 use kestrel_light::Message as LightMessage;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
@@ -67,8 +67,10 @@ pub(crate) fn signer_of(message: &LightMessage) -> Option<Address> {
 
 impl<D: Disk> Device<D> {
     /// Whether this device knows an account to be closed, from its blocks or from a standing. Either carries the agency's order.
+    /// A full node treats a key that was enrolled beyond its kiosk's quota in the same way.
     pub fn is_closed(&self, account: &Address) -> bool {
-        self.standings().is_closed(account) || self.lattice_if_full().is_some_and(|lattice| lattice.is_closed(account))
+        let is_stopped = |lattice: &Lattice<_>| lattice.is_closed(account) || lattice.is_beyond_quota(account);
+        self.standings().is_closed(account) || self.lattice_if_full().is_some_and(is_stopped)
     }
 
     /// The same for its owner's account. It then signs nothing, and enrols nobody.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Amount, BlockId, ClosingOrder, Hash, PublicKey, Signature};
+use crate::{Address, Amount, BlockId, Certificate, ClosingOrder, Hash, PublicKey, Signature};
 
 /// One link in an account's chain. It carries no balance and no signature.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,18 +136,10 @@ pub struct Enrolment {
     /// The account's key.
     pub key: PublicKey,
     /// Who vouched, unless the agency did.
+    #[serde(with = "crate::registrar::encoded")]
     pub registrar: Option<Certificate>,
     /// Their signature on the account's address.
     pub voucher: Signature,
-}
-
-/// The agency's word that a kiosk may enrol people.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
-    /// The registrar's key.
-    pub key: PublicKey,
-    /// The agency's signature on its address.
-    pub signature: Signature,
 }
 
 impl Block {

@@ -20,13 +20,14 @@ mod keys;
 mod network;
 pub mod plain;
 mod posting;
+mod registrar;
 mod rule;
 mod run;
 mod store;
 pub mod town;
 
 pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
-pub use block::{Block, Body, Certificate, Enrolment, Purpose};
+pub use block::{Block, Body, Enrolment, Purpose};
 pub use certified::NodeCertificate;
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;
@@ -36,6 +37,7 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
+pub use registrar::{Certificate, KioskTerms};
 pub use rule::{
     BlockStatus, Dispute, EstateProposal, Estates, FAR_SEQ, Forcing, Lattice, Outcome, PostingHistory, Proposal,
     RECENTLY_ANCHORED, ResolvedCheckpoint, Unclosable, Verdict, Winners, second_receive_among,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, PublicKey, Purpose, SecretKey,
-    Signature, Successor,
+    Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, KioskTerms, PublicKey, Purpose,
+    SecretKey, Signature, Successor,
 };
 
 /// Why a block may not be held, whoever signed it.
@@ -210,8 +210,9 @@ impl Network {
     pub fn enrols_address(&self, address: &Address, registrar: Option<&Certificate>, voucher: &Signature) -> bool {
         let signer = match registrar {
             None => &self.agency,
-            Some(Certificate { key, signature }) => {
-                if !key.is_sound() || !self.agency.signed(Domain::Certificate, &self.about(key), signature) {
+            Some(Certificate { key, signature, terms }) => {
+                if !key.is_sound() || !self.agency.signed(Domain::Certificate, &self.certified(key, *terms), signature)
+                {
                     return false;
                 }
                 key
@@ -225,9 +226,20 @@ impl Network {
         Enrolment { key, registrar, voucher: signer.sign(Domain::Voucher, &self.about(&key)) }
     }
 
-    /// Lets the holder of `key` enrol people.
+    /// Lets the holder of `key` enrol people, within these terms.
+    pub fn certify_within(&self, agency: &SecretKey, key: PublicKey, terms: KioskTerms) -> Certificate {
+        let terms = Some(terms);
+        Certificate { key, signature: agency.sign(Domain::Certificate, &self.certified(&key, terms)), terms }
+    }
+
+    /// The same with no terms, as earlier versions did.
     pub fn certify(&self, agency: &SecretKey, key: PublicKey) -> Certificate {
-        Certificate { key, signature: agency.sign(Domain::Certificate, &self.about(&key)) }
+        Certificate { key, signature: agency.sign(Domain::Certificate, &self.certified(&key, None)), terms: None }
+    }
+
+    fn certified(&self, key: &PublicKey, terms: Option<KioskTerms>) -> Hash {
+        let Some(KioskTerms { quota, ends }) = terms else { return self.about(key) };
+        self.subject(&[&key.address().0[..], &quota.to_le_bytes(), &ends.to_le_bytes()].concat())
     }
 
     fn about(&self, key: &PublicKey) -> Hash {
@@ -258,7 +270,13 @@ mod tests {
 
         let certificate = network.certify(&ours.key(0), kiosk.public());
         assert_eq!(admits(network.enrol(&kiosk, Some(certificate.clone()), resident)), Ok(()));
+        let limited = network.certify_within(&ours.key(0), kiosk.public(), KioskTerms { quota: 5, ends: 9 });
+        assert_eq!(admits(network.enrol(&kiosk, Some(limited.clone()), resident)), Ok(()));
+        let with_terms = |terms| network.enrol(&kiosk, Some(Certificate { terms, ..limited.clone() }), resident);
         for bad in [
+            with_terms(None),
+            with_terms(Some(KioskTerms { quota: 6, ends: 9 })),
+            with_terms(Some(KioskTerms { quota: 5, ends: 10 })),
             network.enrol(&kiosk, None, resident),
             network.enrol(&kiosk, Some(network.certify(&kiosk, kiosk.public())), resident),
             network.enrol(&ours.key(3), Some(certificate), resident),

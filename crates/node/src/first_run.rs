@@ -4,6 +4,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub struct FirstRun {
     key_file: PathBuf,
     peers: Vec<String>,
     stage: Mutex<Stage>,
+    has_ended: AtomicBool,
     joined: Notify,
 }
 
@@ -54,7 +56,14 @@ impl FirstRun {
     /// `applicant` is what the key file holds, if it exists. `peers` may have a restored key's voucher.
     pub fn new(network: Network, key_file: &Path, applicant: Option<Applicant>, peers: Vec<String>) -> Arc<Self> {
         let stage = Mutex::new(applicant.map_or(Stage::NoKey(None), |it| Stage::HasKey(it.into())));
-        Arc::new(Self { network, key_file: key_file.into(), peers, stage, joined: Notify::new() })
+        Arc::new(Self {
+            network,
+            key_file: key_file.into(),
+            peers,
+            stage,
+            has_ended: AtomicBool::new(false),
+            joined: Notify::new(),
+        })
     }
 
     /// Serves `site` until the key has its voucher. It calls `is_up` once clients can connect.
@@ -119,15 +128,13 @@ impl FirstRun {
     /// Stores a kiosk's voucher, or the agency's certificates. With a voucher, the first run ends.
     pub fn accept(&self, answer: EnrolmentText) -> Result<(), StepError> {
         let Stage::HasKey(applicant) = &mut *self.stage() else { return Err(StepError::OtherStep) };
-        let _lock = files::lock(&self.key_file)?;
-        let mut file = KeyFile::read(&self.key_file)?;
-        // The node may have started by now, and its key file is then no longer ours.
-        if file.enrolment.is_none() {
+        // The node may have started by now, and must not have its key file changed under it.
+        if !self.has_ended.load(Ordering::SeqCst) {
             applicant.accept(&self.network, answer)?;
-            (file.enrolment, file.node_certificate) = (applicant.identity().enrolment.clone(), applicant.certificate());
-            unused_key::rewrite(&self.key_file, &file)?;
+            store_answers(&self.key_file, applicant)?;
         }
-        if file.enrolment.is_some() {
+        if applicant.identity().enrolment.is_some() {
+            self.has_ended.store(true, Ordering::SeqCst);
             self.joined.notify_one();
         }
         Ok(())
@@ -161,4 +168,12 @@ impl FirstRun {
     fn stage(&self) -> MutexGuard<'_, Stage> {
         self.stage.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Writes a key's voucher and its node certificate into its file.
+pub fn store_answers(key_file: &Path, applicant: &Applicant) -> Result<(), BadFile> {
+    let _lock = files::lock(key_file)?;
+    let mut file = KeyFile::read(key_file)?;
+    (file.enrolment, file.node_certificate) = (applicant.identity().enrolment.clone(), applicant.certificate());
+    unused_key::rewrite(key_file, &file)
 }

@@ -52,7 +52,7 @@ impl FromStr for EnrolmentText {
         let read = match text.split_once(':') {
             Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
-            Some(("kestrel-certificate", rest)) => decode(rest).map(Self::Certificate),
+            Some(("kestrel-certificate", rest)) => decode(rest).or_else(|| decode_earlier(rest)).map(Self::Certificate),
             Some(("kestrel-node-certificate", rest)) => decode(rest).map(Self::NodeCertificate),
             Some(("kestrel-kiosk", rest)) => decode(rest).map(|(registrar, node)| Self::Kiosk(registrar, node)),
             _ => None,
@@ -70,6 +70,11 @@ fn decode<T: DeserializeOwned>(text: &str) -> Option<T> {
     let bytes = hex::decode(text).ok()?;
     let (bytes, check) = bytes.split_last_chunk::<CHECK>()?;
     blake3::hash(bytes).as_bytes().starts_with(check).then(|| postcard::from_bytes(bytes).ok())?
+}
+
+/// A certificate that an earlier version has printed.
+fn decode_earlier(text: &str) -> Option<Certificate> {
+    decode(text).map(|(key, signature)| Certificate { key, signature, terms: None })
 }
 
 #[cfg(test)]

@@ -60,8 +60,16 @@ pub enum Fault {
     #[error("that account is not known here: it is not enrolled, or its kiosk has not reached the ledger since")]
     UnknownPayee,
     /// A thief of a kiosk's key may have enrolled its payee.
-    #[error("that account became known only after its kiosk was closed: enrol its owner again, with a new key")]
+    #[error(
+        "that account became known only after its kiosk was closed, or had used up its quota: enrol its owner again, with a new key"
+    )]
     VoidVoucher,
+    /// The register has its payee as a possible duplicate.
+    #[error("that household may be enrolled twice: decide about it on the console's Households page")]
+    DoubtfulHousehold,
+    /// A person has decided against its payee.
+    #[error("the register excludes that household from grants")]
+    ExcludedHousehold,
     /// Its amount was edited after it was paid.
     #[error("this programme has already paid that account a different amount")]
     Changed,
@@ -107,6 +115,8 @@ impl Fault {
             Self::Duplicate(_) => "duplicate",
             Self::UnknownPayee => "unknown-payee",
             Self::VoidVoucher => "void-voucher",
+            Self::DoubtfulHousehold => "doubtful-household",
+            Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",
             Self::Rejected => "rejected",
             Self::Unfunded => "unfunded",

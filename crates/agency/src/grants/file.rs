@@ -184,7 +184,7 @@ impl<'a> OfficeReader<'a> {
         let beside_amount = figure.map_or("", |figure| figure.currency);
         self.check_currency(self.columns.currency.map_or(beside_amount, |column| row.cell(column)), row.line)?;
         let reference = self.columns.reference.map_or("", |column| row.cells[column].trim_ascii());
-        Ok(Grant { line: row.line, to, amount, keys: self.programme.keys(&to, reference) })
+        Ok(Grant::new(&self.programme, row.line, to, amount, reference))
     }
 
     /// Empty cells at the end of the header or of a row do no harm, unless they come from an amount such as `12,50`.

@@ -23,8 +23,10 @@ mod warnings;
 
 use kestrel_lattice::{Address, Amount};
 
+pub(crate) use self::amounts::ascii_digit;
 pub use self::fault::{BadFile, Fault};
 pub use self::file::{GrantFile, Layout};
+pub(crate) use self::names::bare_words;
 pub use self::names::{Kind, Name, RequestKeys};
 pub use self::round::{ConfirmedLines, Outcome, Round};
 pub use self::succession::OrderedClosings;
@@ -39,6 +41,15 @@ pub struct Grant {
     pub to: Address,
     /// How much.
     pub amount: Amount,
+    /// The office's own reference, which may be empty.
+    pub reference: String,
     /// What identifies it in the agency's wallet log.
     pub keys: RequestKeys,
+}
+
+impl Grant {
+    /// A row of this programme's file.
+    pub fn new(programme: &Name, line: u64, to: Address, amount: Amount, reference: &str) -> Self {
+        Self { line, to, amount, reference: reference.to_owned(), keys: programme.keys(&to, reference) }
+    }
 }

@@ -5,7 +5,6 @@
 
 use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_wallet::names::Series;
-use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
@@ -20,8 +19,7 @@ const LOOK_ALIKE_BYTES: usize = 9;
 const SHORTEST_MISTYPED_WORD: usize = 4;
 
 /// What a name is the name of. The number is the first byte of the name on the chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     /// A round of grants, which pays each account once.
     Programme = 1,
@@ -150,7 +148,7 @@ impl Name {
 }
 
 /// A name's words and numbers, without capitals, accents, punctuation or leading zeros.
-fn bare_words(name: &str) -> Vec<String> {
+pub(crate) fn bare_words(name: &str) -> Vec<String> {
     let bare = Vec::from_iter(fold_case(name).nfd().filter(|next| !is_combining_mark(*next)).map(ascii_digit));
     let runs = bare.chunk_by(|a, b| a.is_alphabetic() == b.is_alphabetic() && a.is_numeric() == b.is_numeric());
     let mut words = Vec::new();

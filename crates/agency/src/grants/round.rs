@@ -28,6 +28,8 @@ pub struct Round {
     pub confirmed: ConfirmedLines,
     /// Every account in the file, with one of its lines.
     pub payees: BTreeMap<Address, u64>,
+    /// The accounts that the register gives no grant, and why.
+    pub held_back: BTreeMap<Address, Fault>,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
     /// They count as if they were carried out.
@@ -40,7 +42,7 @@ pub struct Round {
 #[derive(Debug, Clone, Copy)]
 pub enum Outcome {
     /// Nothing: it has been paid.
-    Paid,
+    Paid(AgencyPayment),
     /// Sign this.
     Due(NamedOrder),
     /// Report this.
@@ -75,6 +77,7 @@ impl Round {
                 _ if has_send_arrived => outcomes.push((row, Outcome::Fault(Fault::SendArrived))),
                 _ if !is_enrolled => outcomes.push((row, Outcome::Fault(Fault::UnknownPayee))),
                 _ if has_void_voucher => outcomes.push((row, Outcome::Fault(Fault::VoidVoucher))),
+                _ if self.held_back.contains_key(&to) => outcomes.push((row, Outcome::Fault(self.held_back[&to]))),
                 Some(fault) if !self.confirmed.contains(row.line) => outcomes.push((row, Outcome::Fault(fault))),
                 _ => due.push(row),
             }
@@ -230,7 +233,7 @@ impl<'a> Matching<'a> {
         } else {
             Some(Fault::Changed)
         };
-        self.outcomes.push((row, fault.map_or(Outcome::Paid, Outcome::Fault)));
+        self.outcomes.push((row, fault.map_or(Outcome::Paid(payment), Outcome::Fault)));
     }
 }
 

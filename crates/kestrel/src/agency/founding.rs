@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_lattice::{Network, NodeCertificate, SecretKey};
+use kestrel_lattice::{KioskTerms, Network, NodeCertificate, SecretKey};
 use kestrel_ledger::Postgres;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_phone::enrolment::EnrolmentText;
@@ -34,7 +34,7 @@ pub struct Create {
 }
 
 #[derive(clap::Args)]
-pub struct Certify {
+pub struct Request {
     /// What `kestrel key public` printed for the key to certify, or a file that holds it
     #[arg(value_name = "PUBLIC_KEY", value_parser = key::enrolment_text)]
     applicant: EnrolmentText,
@@ -43,15 +43,24 @@ pub struct Certify {
     network: PathBuf,
     #[command(flatten)]
     agency: key::Args,
+    /// How long the certificate lasts. It should outlast the longest partition
+    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=36_500))]
+    days: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Certify {
+    #[command(flatten)]
+    request: Request,
+    /// How many keys the kiosk may enrol in all, those under its earlier certificates included
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    quota: u32,
 }
 
 #[derive(clap::Args)]
 pub struct CertifyNode {
     #[command(flatten)]
-    request: Certify,
-    /// How long the certificate lasts. It should outlast the longest partition
-    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=36_500))]
-    days: u32,
+    request: Request,
 }
 
 pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Result<()> {
@@ -87,17 +96,22 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
     Ok(())
 }
 
-pub fn certify(request: &Certify) -> Result<()> {
+pub fn certify(Certify { request, quota }: &Certify) -> Result<()> {
     let EnrolmentText::Key(kiosk) = request.applicant else {
         bail!("give what `kestrel key public` prints at the kiosk")
     };
     let (network, agency) = request.open_agency()?;
-    eprintln!("{} may now enrol phones. It takes this certificate with `kestrel key accept`.", kiosk.address());
-    println!("{}", EnrolmentText::Certificate(network.certify(&agency, kiosk)));
+    let (address, days) = (kiosk.address(), request.days);
+    let terms = KioskTerms::new(*quota, kestrel_node::api::minute(), days).context("those terms are out of range")?;
+    eprintln!(
+        "{address} may enrol {quota} phones within {days} days. It takes this certificate with `kestrel key accept`."
+    );
+    println!("{}", EnrolmentText::Certificate(network.certify_within(&agency, kiosk, terms)));
     Ok(())
 }
 
-pub fn certify_node(CertifyNode { request, days }: &CertifyNode) -> Result<()> {
+pub fn certify_node(CertifyNode { request }: &CertifyNode) -> Result<()> {
+    let days = request.days;
     let EnrolmentText::Key(key) = request.applicant else { bail!("give what `kestrel key public` prints at the node") };
     let (network, agency) = request.open_agency()?;
     let (node, expires) = (key.address(), kestrel_node::api::minute().saturating_add(days * MINUTES_A_DAY));
@@ -106,7 +120,7 @@ pub fn certify_node(CertifyNode { request, days }: &CertifyNode) -> Result<()> {
     Ok(())
 }
 
-impl Certify {
+impl Request {
     fn open_agency(&self) -> Result<(Network, SecretKey)> {
         let (network, agency) = (files::read_network(&self.network)?, self.agency.open()?.key);
         ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");

@@ -1,5 +1,6 @@
 //! The commands of the agency and its kiosks. See `docs/operators-guide.md`.
 
+pub mod books;
 mod closing;
 mod compensate;
 mod export;

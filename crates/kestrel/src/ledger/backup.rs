@@ -8,6 +8,7 @@ use kestrel_ledger::{Note, Sqlite};
 use kestrel_store::Folder;
 
 use super::{Place, read};
+use crate::agency::books;
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -35,6 +36,9 @@ pub struct Restore {
 }
 
 pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
+    if let Some(data) = place.data.as_deref().filter(|data| books::is_agency(data)) {
+        return books::back_up(data, to);
+    }
     let mut database = read(place.data.as_deref(), place.database.as_deref())?;
     // A folder that a ledger runs in is locked, and so is never taken for a backup's.
     let _lock = Folder::create(to).with_context(|| to.display().to_string())?;
@@ -44,6 +48,11 @@ pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
 }
 
 pub fn restore(Restore { from, place, gateway, no_new_gateways }: &Restore) -> Result<()> {
+    if let (Some(from), Some(data)) = (from, &place.data)
+        && books::is_backup(from)
+    {
+        return books::restore(from, data);
+    }
     let mut backup = from.as_deref().map(Sqlite::in_folder).transpose()?;
     let lock = |dir: &PathBuf| Folder::create(dir).with_context(|| dir.display().to_string());
     let _lock = place.data.as_ref().map(lock).transpose()?;

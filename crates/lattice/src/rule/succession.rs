@@ -1,13 +1,13 @@
 //! What the lattice keeps for [debts](crate::debts): who is whose heir, what the agency has paid for an account, and the
 //! write-off.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::Lattice;
 use crate::debts::{WriteOff, debtor_prefix};
-use crate::{Acct, BlockStore, LocalBody, Record, Ref};
+use crate::{Acct, Address, BlockStore, LocalBody, Record, Ref};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Succession {
@@ -17,8 +17,11 @@ pub(super) struct Succession {
     closes: BTreeSet<(Acct, Acct)>,
     /// The agency's repayments and payouts of forfeits, each after the address prefix of the account that it pays for.
     agency_payments: BTreeSet<(u64, Ref)>,
-    /// The accounts whose `open` was anchored after their registrar's `close`.
+    /// The accounts whose `open` was anchored after their registrar's `close`, or beyond its quota.
     void_vouchers: BTreeSet<Acct>,
+    beyond_quota: BTreeSet<Acct>,
+    /// For each registrar, how many anchored `open`s count against its quota.
+    enrolled: BTreeMap<Address, u32>,
 }
 
 impl<S: BlockStore> Lattice<S> {
@@ -34,7 +37,7 @@ impl<S: BlockStore> Lattice<S> {
         self.succession.agency_payments.range((prefix, Ref(0))..=(prefix, Ref(u32::MAX))).map(|(_, at)| *at)
     }
 
-    /// The accounts that a registrar's key has enrolled, and that reached the ledger only after that key was closed. A voucher has no
+    /// The accounts that a registrar's key has enrolled, and that reached the ledger only after that key was closed or had used up its quota. A voucher has no
     /// date, so a thief may have signed theirs. Their blocks count like any others, but the agency gives them nothing.
     pub fn void_vouchers(&self) -> impl ExactSizeIterator<Item = Acct> {
         self.succession.void_vouchers.iter().copied()
@@ -59,6 +62,40 @@ impl<S: BlockStore> Lattice<S> {
         if self.is_registrar_closed(account) {
             self.succession.void_vouchers.insert(account);
         }
+        let Some((registrar, quota)) = self.quota_for(account) else { return };
+        let enrolled = self.succession.enrolled.entry(registrar).or_default();
+        // An account beyond the quota counts too, so that a renewal cannot hide it.
+        *enrolled = enrolled.saturating_add(1);
+        if *enrolled > quota {
+            self.succession.void_vouchers.insert(account);
+            self.succession.beyond_quota.insert(account);
+        }
+    }
+
+    /// Whether an account reached the ledger after its registrar's quota was used up. Full nodes do not hear its key.
+    pub fn is_beyond_quota(&self, address: &Address) -> bool {
+        let beyond = &self.succession.beyond_quota;
+        !beyond.is_empty() && self.account(address).is_some_and(|account| beyond.contains(&account))
+    }
+
+    /// How many anchored accounts count against a registrar's quota.
+    pub fn anchored_by_registrar(&self, registrar: &Address) -> u32 {
+        self.succession.enrolled.get(registrar).copied().unwrap_or(0)
+    }
+
+    /// The same with the accounts that are not anchored yet.
+    pub fn enrolled_by(&self, registrar: &Address) -> u32 {
+        let new = self.unanchored.iter().filter(|account| self.anchored(**account) == 0);
+        let counted = new.filter_map(|account| self.quota_for(*account)).filter(|(other, _)| other == registrar);
+        self.anchored_by_registrar(registrar).saturating_add(counted.count() as u32)
+    }
+
+    /// The registrar whose quota an account counts against, and that quota. A registrar's own account does not count.
+    fn quota_for(&self, account: Acct) -> Option<(Address, u32)> {
+        let enrolment = self.enrolment(account)?;
+        let certificate = enrolment.registrar.filter(|certificate| certificate.key != enrolment.key)?;
+        let quota = certificate.terms?.quota;
+        Some((certificate.key.address(), quota))
     }
 
     /// The rejections that are no debts.

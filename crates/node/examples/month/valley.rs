@@ -44,7 +44,8 @@ pub fn enrol<T, S: BlockStore>(
 ) {
     let (mut dice, agency) = (StdRng::seed_from_u64(0), Acct(accounts));
     for account in 0..=accounts {
-        let registrar = Some(Certificate { key: *fixture.network.agency(), signature: Signature([1; 64]) });
+        let registrar =
+            Some(Certificate { key: *fixture.network.agency(), signature: Signature([1; 64]), terms: None });
         let mut enrolment = Enrolment { voucher: Signature([1; 64]), registrar, ..Enrolment::default() };
         dice.fill(&mut enrolment.key.0);
         let open = match account {

@@ -1,7 +1,7 @@
 //! The accounts that a bundle mentions, and how they are written.
 
 use kestrel_coder::{Bit, Coder, Number};
-use kestrel_lattice::{Address, Certificate, Enrolment};
+use kestrel_lattice::{Address, Certificate, Enrolment, KioskTerms, PublicKey};
 
 use super::format::{Budget, bytes};
 use super::{Error, heap};
@@ -117,6 +117,24 @@ impl Registrars {
     /// Past this many the rest are written each time, so that a search is short.
     const MOST: usize = 256;
 
+    /// A key of zeros, which is not sound, says that terms and the real key follow. So a certificate with no terms has the
+    /// same bytes as in a bundle that an earlier version has stored.
+    fn code_certificate(coder: &mut impl Coder, certificate: &mut Certificate) {
+        let mut first = if certificate.terms.is_some() { PublicKey::default() } else { certificate.key };
+        bytes(coder, &mut first.0);
+        if first == PublicKey::default() {
+            let KioskTerms { quota, ends } = certificate.terms.unwrap_or_default();
+            let mut terms = [quota, ends].map(u32::to_le_bytes);
+            bytes(coder, terms.as_flattened_mut());
+            let [quota, ends] = terms.map(u32::from_le_bytes);
+            certificate.terms = Some(KioskTerms { quota, ends });
+            bytes(coder, &mut certificate.key.0);
+        } else {
+            certificate.key = first;
+        }
+        bytes(coder, &mut certificate.signature.0);
+    }
+
     fn code(&mut self, coder: &mut impl Coder, registrar: &mut Option<Certificate>) {
         if !self.has_one.code(coder, registrar.is_some()) {
             return;
@@ -124,8 +142,7 @@ impl Registrars {
         let index = registrar.as_ref().and_then(|given| self.seen.iter().position(|seen| seen == given));
         if self.seen.is_empty() || self.is_new.code(coder, index.is_none()) {
             let certificate = registrar.get_or_insert_default();
-            bytes(coder, &mut certificate.key.0);
-            bytes(coder, &mut certificate.signature.0);
+            Self::code_certificate(coder, certificate);
             self.seen.extend((self.seen.len() < Self::MOST).then(|| certificate.clone()));
         } else {
             let index = coder.below(self.seen.len() as u64, index.unwrap_or(0) as u64);

@@ -47,9 +47,9 @@ export class Problem extends Error {
   }
 }
 
-/** Calls `/v1/PATH` and returns the `Response`. A `body` of bytes goes as it is, and any other as JSON. */
+/** Calls `/v1/PATH` and returns the `Response`. A `body` of bytes, or a file, goes as it is, and any other as JSON. */
 export async function request(path, { method, body, headers, signal } = {}) {
-  const isJson = body !== undefined && !ArrayBuffer.isView(body);
+  const isJson = body !== undefined && !ArrayBuffer.isView(body) && !(body instanceof Blob);
   const response = await withToken((token) => fetch(`/v1/${path}`, {
     method: method ?? (body === undefined ? "GET" : "POST"),
     headers: {

@@ -60,6 +60,9 @@ export function when(seconds) {
   return time.toLocaleString(locale, { ...(!isToday && { day: "numeric", month: "short" }), hour: "numeric", minute: "2-digit" });
 }
 
+/** Seconds since 1970, as a date with its year. */
+export const day = (seconds) => new Date(seconds * 1000).toLocaleDateString(locale, { dateStyle: "medium" });
+
 /** Seconds since 1970, as "3 days ago". */
 export function ago(seconds) {
   const minutes = Math.max(1, (Date.now() / 1000 - seconds) / 60);

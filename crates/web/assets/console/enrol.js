@@ -1,45 +1,111 @@
-// A kiosk enrols a phone: its public key comes in, and a voucher goes back.
+// A kiosk enrols a phone: its key and its household come in, and a voucher goes back.
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { t } from "../common/text.js";
-import { attempt, card, download, field, person } from "./parts.js";
+import { count, day, t, when } from "../common/text.js";
+import { detailFields } from "./details.js";
+import { attempt, card, field, person, save, state, table, today } from "./parts.js";
+import { codeField, codeToGive } from "./swap.js";
 
-export function enrol() {
-  const key = h("textarea.code", { rows: 6, required: true, spellcheck: "false", placeholder: "kestrel-key:…" });
+/** @typedef {{address: string, voucher: string, new: boolean, twin: ?string}} Enrolled */
+/** @typedef {{enrolled: number, unsent: number, latest: {address: string, time: number}[]}} Desk */
+/** @typedef {{desk: Desk, allowance: ?{quota: number, used: number, ends: number}, key: string}} Enrolments */
+
+const WARN_OF_END_S = 30 * 86_400;
+
+/**
+ * @param {string[]} _parts
+ * @param {(draw: () => unknown) => void} watch
+ */
+export function enrol(_parts, watch) {
   const outcome = h("div.stack", { role: "status" });
-  const onchange = async ({ target }) => {
-    key.value = (await target.files[0]?.slice(0, 4096).text()) ?? "";
-    target.value = "";
-    show(outcome);
-  };
-  // The second of two quick clicks shows the first one's answer again, since the key is no longer new by then.
+  const enrolling = card("enrol", t("enrol-title"), h("p", {}, t("enrol-means")), enrolForm(outcome));
+  return h("div.pair", {}, enrolling, h("div.screen", {}, outcome, state.node.role === "registrar" && kioskCards(watch)));
+}
+
+/** @param {Element} outcome */
+function enrolForm(outcome) {
+  const [[keyField, key], [fields, read]] = [codeField(t("public-key"), "kestrel-key"), detailFields({})];
+  const reason = h("select", {}, ["new", "lost", "restored"].map((value) => h("option", { value }, t(`reason-${value}`))));
+  /**
+   * The second of two quick clicks shows the first one's answer again, since the key is no longer new by then.
+   * @type {?{asked: string, answer: Enrolled}}
+   */
   let last = null;
   const oninput = () => {
     last = null;
+    fields.hidden = fields.disabled = reason.value === "restored";
     show(outcome);
   };
+  const next = () => {
+    form.reset();
+    oninput();
+    form.scrollIntoView();
+  };
   const onsubmit = attempt(outcome, async () => {
-    const asked = key.value;
-    if (last?.asked !== asked) last = { asked, answer: await call("enrolments", { body: { key: asked } }) };
-    return key.value === asked && voucher(last.answer);
+    const [asked, household] = [key.value, fields.disabled ? null : { ...read(), lost_phone: reason.value === "lost" }];
+    if (last?.asked !== asked) last = { asked, answer: await call("enrolments", { body: { key: asked, household } }) };
+    setTimeout(() => outcome.scrollIntoView({ block: "nearest" }));
+    return key.value === asked && voucher(last.answer, reason.value, next);
   });
-  const open = h("label.button", {}, t("open-file"), h("input.unseen", { type: "file", onchange }));
-  const form = h("form.stack", { onsubmit, oninput }, field(t("public-key"), key, t("public-key-means")), h("div.row", {}, h("button.main.grow", {}, t("enrol")), open));
-  return h("div.pair", {}, card("enrol", t("enrol-title"), h("p", {}, t("enrol-means")), form), outcome);
+  const form = h("form.stack", { onsubmit, oninput }, keyField, field(t("reason"), reason), fields, h("button.main", {}, t("enrol")));
+  return form;
 }
 
-function voucher({ address, voucher, new: isNew }) {
-  const text = h("textarea.code", { rows: 7, readonly: true, onfocus: ({ target }) => target.select() }, voucher);
-  const save = () => download("voucher.txt", new Blob([voucher, "\n"]));
+/**
+ * @param {Enrolled} enrolled
+ * @param {string} reason
+ * @param {() => void} next
+ */
+function voucher({ address, voucher, new: isNew, twin }, reason, next) {
   return card(
     "voucher",
     t("voucher-title"),
     isNew ? note("good", "yes", t("enrolled")) : note("care", "warning", t("enrolled-before")),
+    reason === "lost" ? note("care", "phone", t("enrolled-for-lost")) : twin && note("care", "warning", t("enrolled-twin")),
+    reason === "restored" && isNew && note("care", "warning", t("enrolled-unknown")),
     person(address),
-    h("p.code.soft", {}, address),
-    field(t("voucher"), text, t("voucher-means")),
-    h("button", { onclick: save }, icon("in"), t("save-voucher")),
+    codeToGive(t("voucher"), voucher, "voucher.txt"),
+    h("button", { onclick: next }, t("next-person")),
   );
+}
+
+/** @param {(draw: () => unknown) => void} watch */
+function kioskCards(watch) {
+  const [summary, terms, renewal, outcome] = [h("div.stack"), h("div.stack"), h("div.stack"), h("div.stack", { role: "status" })];
+  watch(async () => {
+    const { desk, allowance, key } = /** @type {Enrolments} */ (await call("enrolments"));
+    show(
+      summary,
+      desk.unsent > 0 ? note("care", "sending", t("list-unsent", { count: count(desk.unsent) })) : h("p.soft", {}, t("list-sent")),
+      desk.latest.length > 0 && table(["account", "date"], desk.latest.map(({ address, time }) => [person(address), when(time)])),
+    );
+    show(terms, allowance ? allowanceNote(allowance) : h("p.soft", {}, t("terms-none")));
+    if (!renewal.firstChild) show(renewal, renewalForm(key));
+  });
+  const onclick = attempt(outcome, async () => {
+    await save(`households-${state.node.address.slice(4, 12)}-${today()}.kestrel`, "enrolments/list", { method: "POST" });
+    return note("good", "yes", t("list-saved"));
+  });
+  return [
+    card("list", t("list-title"), h("p.soft", {}, t("list-means")), summary, h("button", { onclick }, icon("in"), t("list-save")), outcome),
+    card("terms", t("terms-title"), terms, h("details", {}, h("summary", {}, t("renew-title")), renewal)),
+  ];
+}
+
+/** @param {{quota: number, used: number, ends: number}} allowance */
+function allowanceNote({ quota, used, ends }) {
+  const isRunningOut = used >= 0.9 * quota || ends - state.node.now < WARN_OF_END_S;
+  return note(isRunningOut ? "care" : "plain", isRunningOut ? "warning" : "yes", t("terms", { used: count(used), quota: count(quota), ends: day(ends) }));
+}
+
+/** @param {string} key */
+function renewalForm(key) {
+  const [[answerField, answer], outcome] = [codeField(t("renew-answer"), "kestrel-kiosk"), h("div.stack", { role: "status" })];
+  const onsubmit = attempt(outcome, async () => {
+    await call("enrolments/certificate", { method: "PUT", body: { certificate: answer.value } });
+    return note("good", "yes", t("renewed"));
+  });
+  return h("form.stack", { onsubmit }, codeToGive(t("renew-key"), key, "kiosk-key.txt"), answerField, h("button", {}, t("renew")), outcome);
 }

@@ -3,9 +3,9 @@
 import { request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, money, t } from "../common/text.js";
+import { count, explain, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
-import { attempt, card, field, table } from "./parts.js";
+import { attempt, card, field, table, tile } from "./parts.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
@@ -25,20 +25,34 @@ export function grants(_, watch) {
 /** @param {HTMLSelectElement} programme */
 function grantsForm(programme) {
   const file = h("input", { type: "file", accept: ".csv,.tsv,.txt,text/csv", required: true });
+  const source = h("select", {}, ["file", "register"].map((value) => h("option", { value }, t(`source-${value}`))));
+  const [each, perMember] = [0, 1].map(() => h("input", { inputmode: "decimal", placeholder: "0.00", dir: "ltr" }));
+  const place = h("input", { dir: "auto" });
+  const fromFile = h("fieldset", {}, field(t("file"), file, t("file-means")));
+  const fromRegister = h("fieldset.fields", { hidden: true }, field(t("each"), each), field(t("per-member"), perMember), field(t("only-place"), place));
   const outcome = h("div.stack", { role: "status" });
+  const oninput = () => {
+    fromRegister.hidden = source.value === "file";
+    fromFile.hidden = fromFile.disabled = !fromRegister.hidden;
+    show(outcome);
+  };
   const onsubmit = attempt(outcome, async () => {
+    show(outcome, h("progress"));
     let body;
-    try {
-      body = new Uint8Array(await file.files[0].arrayBuffer());
-    } catch {
+    if (source.value === "register") {
+      const cents = [each, perMember].map((input) => toCents(input.value || "0"));
+      if (cents.includes(null) || !cents.some(Boolean)) return note("bad", "warning", t("problem-bad-amount"));
+      body = await (await request(`export/grants.csv?${new URLSearchParams({ each: cents[0], per_member: cents[1], place: place.value })}`)).arrayBuffer();
+    } else {
       // A browser does not read a file that has changed since it was chosen.
-      file.value = "";
-      return note("care", "warning", t("file-changed"));
+      body = await file.files[0].arrayBuffer().catch(() => null);
     }
-    return dryRun({ programme: programme.value, body, confirmed: [] }, outcome);
+    if (body) return dryRun({ programme: programme.value, body: new Uint8Array(body), confirmed: [] }, outcome);
+    file.value = "";
+    return note("care", "warning", t("file-changed"));
   });
-  const fields = [field(t("programme"), programme, t("programme-means")), field(t("file"), file, t("file-means"))];
-  return [h("form.stack", { onsubmit, oninput: () => show(outcome) }, fields, h("button", {}, t("check"))), outcome];
+  const fields = [field(t("programme"), programme, t("programme-means")), field(t("source"), source), fromFile, fromRegister];
+  return [h("form.stack", { onsubmit, oninput }, fields, h("button", {}, t("check"))), outcome];
 }
 
 /**
@@ -62,9 +76,8 @@ async function dryRun(round, outcome) {
     if (faults.length) return note("bad", "warning", t("nothing-payable"));
     return paid.grants ? note("good", "yes", t("nothing-due")) : note("care", "warning", t("nothing-due"));
   };
-  const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("b", {}, t(name)), h("output", {}, count(figure)), h("span.soft", {}, below));
   return [
-    h("div.tiles", {}, tile("unclaimed", "due", due.grants, money(due.cents)), tile("settled", "paid-before", paid.grants, money(paid.cents)), tile("faults", "faults", faults.length, t("faults-means"))),
+    h("div.tiles", {}, tile("unclaimed", "due", count(due.grants), money(due.cents)), tile("settled", "paid-before", count(paid.grants), money(paid.cents)), tile("faults", "faults", count(faults.length), t("faults-means"))),
     summary(plan),
     faults.length > 0 && faultList(faults, round, outcome),
     verdict(),

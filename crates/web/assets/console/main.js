@@ -7,25 +7,30 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
+import { books } from "./books.js";
 import { closings } from "./closings.js";
 import { compensation } from "./compensation.js";
 import { enrol } from "./enrol.js";
 import { grants } from "./grants.js";
+import { household } from "./household.js";
+import { households } from "./households.js";
+import { kiosks } from "./kiosks.js";
 import { overview } from "./overview.js";
 import { state } from "./parts.js";
 import { spend } from "./spend.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, compensation, enrol };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "closings", "compensation", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "kiosks", "closings", "compensation", "books", "enrol"] };
+const PARENTS = { spend: "overview", household: "households" };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));
-let watchers = [];
+let [watchers, leaving] = [[], new AbortController()];
 
 function open() {
   const [asked, ...parts] = location.hash.slice(2).split("/");
   const name = Object.hasOwn(SCREENS, asked) ? asked : "overview";
-  const current = name === "spend" ? "overview" : name;
+  const current = PARENTS[name] ?? name;
   const tab = (to) => h("a", { href: `#/${to}`, "aria-current": to === current && "page" }, t(`tab-${to}`));
   show(
     header,
@@ -33,7 +38,9 @@ function open() {
     h("nav.grow", {}, TABS[state.node.role].map(tab)),
     languageButtons(),
   );
-  watchers = [];
+  leaving.abort();
+  [watchers, leaving] = [[], new AbortController()];
+  state.left = leaving.signal;
   main.replaceChildren(h("div.screen", {}, SCREENS[name](parts, (draw) => watchers.push(draw))));
   main.focus({ preventScroll: true });
   scrollTo(0, 0);

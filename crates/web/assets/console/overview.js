@@ -1,10 +1,10 @@
 // The first screen: the money, the gateways, the double spends, the forfeits, and the files to take away.
 
-import { call, request } from "../common/api.js";
+import { call } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
-import { attempt, card, download, finality, person, state, table } from "./parts.js";
+import { attempt, card, finality, person, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
 
 const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", reserve: "agency" };
@@ -77,7 +77,7 @@ function forfeitList({ count: all, forfeits }) {
 function exports() {
   const outcome = h("div.stack", { role: "alert" });
   const button = (name) => {
-    const onclick = attempt(outcome, async () => download(`${name}.csv`, await (await request(`export/${name}.csv`)).blob()));
+    const onclick = attempt(outcome, () => save(`${name}.csv`, `export/${name}.csv`, {}, outcome));
     return h("button.small", { onclick }, icon("in"), t(`export-${name}`));
   };
   return card("exports", t("export"), h("div.row", {}, button("postings"), button("losses"), button("forfeits"), h("p.soft.grow", {}, t("export-means"))), outcome);

@@ -1,15 +1,15 @@
 // Pieces that several screens use.
 
-import { call } from "../common/api.js";
+import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
 import { explain, t } from "../common/text.js";
 
 /**
- * `node` is the last answer of `/v1/console`.
- * @type {{node: any}}
+ * `node` is the last answer of `/v1/console`. `left` is aborted when the screen changes.
+ * @type {{node: any, left: AbortSignal}}
  */
-export const state = { node: null };
+export const state = { node: null, left: new AbortController().signal };
 
 export const stage = (name, text = t(`stage-${name}`)) => h(`span.stage.${name}`, {}, icon(name), text);
 
@@ -30,6 +30,9 @@ export function table(columns, rows) {
   const body = rows.map((row) => h("tr", {}, row.map(cell("td"))));
   return h("div.table", {}, h("table", {}, h("thead", {}, h("tr", {}, titles.map(cell("th")))), h("tbody", {}, body)));
 }
+
+/** A figure with its name, in the colour of `kind`. */
+export const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("b", {}, t(name)), h("output", {}, figure), h("span.soft", {}, below));
 
 export const field = (label, control, hint) => h("label.field", {}, h("b", {}, label), control, hint && h("span.soft", {}, hint));
 
@@ -75,3 +78,12 @@ export function download(name, blob) {
   h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
+
+/** Fetches `/v1/PATH` as a file to keep. Meanwhile `progress`, if it is given, shows that something is happening. */
+export async function save(name, path, options, progress) {
+  if (progress) show(progress, h("progress"));
+  download(name, await (await request(path, options)).blob());
+}
+
+/** The date, for a file's name. */
+export const today = () => new Date().toISOString().slice(0, 10);

@@ -1,51 +1,125 @@
-//! A kiosk enrols a phone. It needs no link, and never sees the phone's secret.
+//! A kiosk enrols a phone, and records whose it is. It needs no link, and never sees the phone's secret.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use kestrel_agency::books::{Desk, Details, KioskList, Registration};
+use kestrel_agency::{Allowance, Exhausted};
+use kestrel_lattice::PublicKey;
+use kestrel_node::Device;
 use kestrel_node::api::Problem;
 use kestrel_phone::enrolment::EnrolmentText;
+use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Console;
+use super::books::BYTES;
+use super::{Console, Role, now, refuse};
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct Applicant {
-    /// `kestrel-key:...`, as `kestrel key public` prints it on the phone.
+    /// `kestrel-key:...`, as the phone shows it.
     key: String,
+    /// Whose it is. Without this, the agency's register does not list the account.
+    household: Option<Details>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Enrolled {
     address: String,
-    /// `kestrel-voucher:...`, for `kestrel key accept` on the phone.
+    /// `kestrel-voucher:...`, for the phone.
     voucher: String,
     /// False if this node knew the account already. The voucher is good all the same.
     new: bool,
+    /// Another account that this node has recorded for what looks like the same household. The agency will decide.
+    twin: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Enrolments {
+    desk: Desk,
+    /// Missing if this node's certificate has no terms.
+    allowance: Option<Allowance>,
+    /// `kestrel-key:...` of this node, to show the agency for a renewal.
+    key: String,
 }
 
 /// Enrol a phone's key
 #[utoipa::path(post, path = "/v1/enrolments", responses(
     (status = 200, description = "Its account is open", body = Enrolled),
-    (status = 403, description = "The agency has not certified this node's key"),
-    (status = 422, description = "That is no key"),
+    (status = 403, description = "The agency has not certified this node's key, or its quota or its time is used up"),
+    (status = 422, description = "That is no key, or the details cannot be recorded"),
+    (status = 507, description = "The books cannot be written"),
 ))]
 pub(super) async fn enrol(
     State(console): State<Arc<Console>>,
     Json(applicant): Json<Applicant>,
 ) -> Result<Json<Enrolled>, Problem> {
-    let Ok(EnrolmentText::Key(key)) = applicant.key.parse() else {
-        let advice = "that is not a whole kestrel-key: copy all that `kestrel key public` prints on the phone";
-        return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, advice).code("bad-key"));
-    };
-    let enrolled = console.handle.with(move |device| {
-        let before = device.lattice().len();
-        let voucher = EnrolmentText::Voucher(device.enrol(key)?.into()).to_string();
-        Some(Enrolled { address: key.address().to_string(), voucher, new: device.lattice().len() > before })
+    let (key, details) = (parse_key(&applicant.key)?, applicant.household);
+    let (address, is_agency) = (key.address(), console.role == Role::Agency);
+    let details = console.office.books(|_, _| details.map(Details::checked).transpose()).await?;
+    let (voucher, new) = console.handle.with(move |device| vouch(device, key)).await??;
+    // The phone gets no voucher until its record is durable.
+    let twin = console.office.books(move |books, office| match details {
+        Some(details) if is_agency => {
+            let registrations = vec![Registration { address, time: now(), details }];
+            books.import(
+                &KioskList { kiosk: office.identity.address(), time: now(), ends: None, registrations },
+                false,
+            )?;
+            Ok(books.household(&address)?.and_then(|household| household.twin))
+        }
+        details => books.record_enrolment(&office.network, &office.identity.key, (address, now()), details),
     });
-    let advice = "this node's key is not a registrar's, or has been closed: the agency must certify a key, with `kestrel certify`";
-    enrolled.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, advice))
+    Ok(Json(Enrolled { address: address.to_string(), voucher: voucher.to_string(), new, twin: twin.await? }))
+}
+
+/// Whom this kiosk has enrolled, and how many more it may
+#[utoipa::path(get, path = "/v1/enrolments", operation_id = "enrolments", responses(
+    (status = 200, description = "As of now", body = Enrolments),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Enrolments>, Problem> {
+    let desk = console.office.books(|books, _| books.desk()).await?;
+    let key = EnrolmentText::Key(console.office.identity.key.public()).to_string();
+    Ok(Json(Enrolments { desk, allowance: console.handle.with(|device| allowance(device)).await?, key }))
+}
+
+/// This kiosk's list of households, which only the agency can read
+#[utoipa::path(post, path = "/v1/enrolments/list", operation_id = "kiosk_list", responses(
+    (status = 200, description = "For `POST /v1/households` at the agency", body = Vec<u8>, content_type = "application/octet-stream"),
+    (status = 422, description = "This node is not a kiosk"),
+))]
+pub(super) async fn kiosk_list(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    // Its certificate may have been renewed since the start.
+    let kiosk = console.handle.with(|device| device.identity().clone()).await?;
+    Ok((BYTES, console.office.books(move |books, office| books.kiosk_list(&office.network, &kiosk, now())).await?))
+}
+
+pub(super) fn parse_key(text: &str) -> Result<PublicKey, Problem> {
+    let Ok(EnrolmentText::Key(key)) = text.parse() else {
+        return Err(refuse(
+            "that is not a whole kestrel-key: copy all that `kestrel key public` prints on the phone",
+            "bad-key",
+        ));
+    };
+    Ok(key)
+}
+
+/// A key that is known already uses no quota. Returns its voucher, and whether it is new.
+fn vouch(device: &mut Device<Folder>, key: PublicKey) -> Result<(EnrolmentText, bool), Problem> {
+    let is_new = device.lattice().enrolled(&key.address()).is_none();
+    if is_new && let Some(Err(why)) = allowance(device).map(|allowance| allowance.check(now())) {
+        let code = if why == Exhausted::Quota { "quota-used" } else { "certificate-ended" };
+        return Err(Problem::new(StatusCode::FORBIDDEN, why).code(code));
+    }
+    let advice = "this node's key is not a registrar's, or has been closed: the agency must certify a key";
+    let voucher = device.enrol(key).ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, advice).code("not-a-kiosk"))?;
+    Ok((EnrolmentText::Voucher(voucher.into()), is_new))
+}
+
+fn allowance(device: &Device<Folder>) -> Option<Allowance> {
+    Allowance::of(device.lattice(), device.identity().enrolment.as_ref()?.registrar.as_ref()?)
 }

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::Console;
 
-const CSV: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "text/csv")];
+pub(super) const CSV: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "text/csv")];
 const PART: usize = 256 << 10;
 /// An export of evidence pauses compaction, so it is broken off if it takes longer than this.
 const LONGEST_EXPORT: Duration = Duration::from_secs(6 * 3600);

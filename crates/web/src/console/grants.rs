@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan::Plan;
+use super::programmes::is_new;
 use super::{Console, refuse};
 
 /// A million rows, with names.
@@ -106,7 +107,7 @@ struct BadRow {
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
-    /// `unknown-payee`, `void-voucher`, `changed`, `rejected`, `unfunded` and `send-arrived`.
+    /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,
     /// For `duplicate` and `currency`, the earlier line. For `heir-listed`, the heir's line.
@@ -180,7 +181,7 @@ pub(super) async fn pay(
     Query(terms): Query<Terms>,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
-    let plan = Plan::of(&console, &terms, file).await?;
+    let plan = Plan::of(&console, &terms, file.clone()).await?;
     if !plan.faults.is_empty() && !terms.skip_faults {
         return Err(refuse(
             "some rows have faults, so nothing was paid: correct them, or choose to skip them",
@@ -192,11 +193,17 @@ pub(super) async fn pay(
     if total(plan.due_amounts()).cents > reserve {
         return Err(Refusal::TooLittle { balance: reserve }.into());
     }
-    if let Some(programme) = &plan.programme {
-        let mut catalogue = console.catalogue.lock().await;
+    if let Some(programme) = plan.programme {
+        let naming = console.naming.lock().await;
         // Somebody else may have started a programme with nearly this name in the meantime.
-        catalogue.is_new(programme, &console.chain_totals().await?)?;
-        catalogue.add(programme).await?;
+        let catalogue = console.catalogue().await?;
+        is_new(&catalogue, &programme, &console.chain_totals().await?)?;
+        console.add_name(catalogue, &programme).await?;
+        drop(naming);
+        let recorded = console.office.books(move |books, _| {
+            books.record_round(&programme, (blake3::hash(&file).into(), &terms.confirm), plan.rows, super::now())
+        });
+        recorded.await?;
     }
     let run = Run {
         handle: console.handle.clone(),

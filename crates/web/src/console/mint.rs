@@ -11,7 +11,7 @@ use kestrel_wallet::{Order, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::programmes::{parse_name, record};
+use super::programmes::{is_new, parse_name, record};
 use super::{Console, refuse};
 
 #[derive(Deserialize, ToSchema)]
@@ -49,9 +49,10 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     let (to, amount) = (console.agency, mint.amount.try_into()?);
     let (name, forged_blocks) = (parse_name(Kind::Mint, &mint.name)?, console.forged_blocks);
     let (keys, series) = (name.keys(&to, ""), name.series());
-    let mut catalogue = console.catalogue.lock().await;
+    let naming = console.naming.lock().await;
+    let catalogue = console.catalogue().await?;
     if !mint.even_if_doubtful {
-        catalogue.is_new(&name, &console.chain_totals().await?)?;
+        is_new(&catalogue, &name, &console.chain_totals().await?)?;
     }
     let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
@@ -84,8 +85,8 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
         Ok((id.ok_or(Refusal::NotReady)?, true))
     });
     let (id, new) = signed.await??;
-    catalogue.add(&name).await?;
-    drop(catalogue);
+    console.add_name(catalogue, &name).await?;
+    drop(naming);
     if new {
         await_witness(saved, id).await;
     }

@@ -1,5 +1,6 @@
 //! The console of the agency, the ledger and a kiosk, and the calls behind it.
 
+mod books;
 mod closings;
 mod compensation;
 mod enrol;
@@ -7,11 +8,15 @@ mod exports;
 mod forfeits;
 mod gateways;
 mod grants;
+mod households;
+mod kiosks;
 mod mint;
 mod plan;
 mod programmes;
+mod rounds;
 mod spends;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -48,17 +53,33 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         agency: config.network.agency().address(),
         forged_blocks,
         gateways,
-        catalogue: Mutex::new(programmes::CatalogueFile::open(config.data.join("programmes.json"))),
+        office: books::Office::new(config),
+        key_file: config.key_file.clone(),
+        naming: Mutex::default(),
+        recorded_closings: Mutex::default(),
         spends: Mutex::default(),
     };
     let calls = OpenApiRouter::new()
         .routes(routes!(grants::check))
         .routes(routes!(grants::pay))
+        .routes(routes!(households::list, households::import))
         .layer(DefaultBodyLimit::max(grants::LARGEST_FILE))
         .routes(routes!(overview))
         .routes(routes!(programmes::list_programmes, programmes::create))
         .routes(routes!(programmes::list_mints, mint::mint))
-        .routes(routes!(enrol::enrol))
+        .routes(routes!(enrol::list, enrol::enrol))
+        .routes(routes!(enrol::kiosk_list))
+        .routes(routes!(households::one, households::correct))
+        .routes(routes!(households::decide))
+        .routes(routes!(households::grants_file))
+        .routes(routes!(kiosks::list, kiosks::certify))
+        .routes(routes!(kiosks::name))
+        .routes(routes!(kiosks::renew))
+        .routes(routes!(rounds::list))
+        .routes(routes!(rounds::report))
+        .routes(routes!(books::settings, books::change_settings))
+        .routes(routes!(books::back_up))
+        .routes(routes!(books::restore))
         .routes(routes!(closings::list, closings::close))
         .routes(routes!(closings::one))
         .routes(routes!(compensation::debtors))
@@ -80,7 +101,12 @@ struct Console {
     agency: Address,
     forged_blocks: u32,
     gateways: gateways::Watch,
-    catalogue: Mutex<programmes::CatalogueFile>,
+    office: Arc<books::Office>,
+    key_file: Option<PathBuf>,
+    /// Held from the check that a name is new until it is in the books.
+    naming: Mutex<()>,
+    /// How many of the chain's closings the register is known to reflect.
+    recorded_closings: Mutex<usize>,
     spends: Mutex<Option<spends::Kept>>,
 }
 

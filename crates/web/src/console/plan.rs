@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
+use kestrel_agency::books::RoundRow;
 use kestrel_agency::grants::{Concern, Fault, Grant, GrantFile, Kind, Layout, Name, Outcome, Round, Warnings};
-use kestrel_lattice::Amount;
+use kestrel_lattice::{Amount, Lattice};
 use kestrel_node::api::{Problem, minute};
+use kestrel_store::{Disk, Folder, Log};
 use kestrel_wallet::names::NamedOrder;
 
 use super::grants::Terms;
-use super::programmes::{parse_name, record};
+use super::programmes::{is_new, parse_name, record};
 use super::{Console, SLICE, refuse};
 
 /// So many rows are compared with other programmes' payments.
 const SAMPLE: usize = 100;
+
+type NodeLattice = Lattice<Log<<Folder as Disk>::File>>;
 
 /// What paying a file would do, as of the moment when it was checked.
 pub(super) struct Plan {
@@ -24,6 +28,8 @@ pub(super) struct Plan {
     pub paid: Vec<Amount>,
     /// By line.
     pub faults: Vec<(u64, Fault)>,
+    /// Every row, for the books.
+    pub rows: Vec<RoundRow>,
     pub warnings: Warnings,
     pub layout: Option<Layout>,
     /// How many payments earlier versions had made. If a peer brings back more, any of them may be one of these rows.
@@ -34,41 +40,28 @@ impl Plan {
     pub async fn of(console: &Console, terms: &Terms, file: Bytes) -> Result<Self, Problem> {
         console.require_agency()?;
         let programme = parse_name(Kind::Programme, &terms.programme)?;
-        let confirmed = terms.confirm.parse().map_err(|why| refuse(why, "bad-lines"))?;
-        let start =
-            console.handle.with(|device| record(device).map(|it| (it.lattice.network().clone(), it.unnamed_count())));
-        let (network, unnamed_payments) = start.await??;
+        let unnamed_payments = console.handle.with(|device| record(device).map(|it| it.unnamed_count())).await??;
 
-        let name = terms.programme.clone();
+        let (network, name) = (console.office.network.clone(), terms.programme.clone());
         let file = super::aside(move || GrantFile::read(&network, &name, &file)).await?;
-        let GrantFile { mut grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
+        let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
         let mut plan = Self {
             programme: None,
             is_new_programme: false,
             due: Vec::new(),
             paid: Vec::new(),
+            rows: faults.iter().map(|(line, fault)| RoundRow::unread(*line, *fault)).collect(),
             faults,
             warnings,
             layout,
             unnamed_payments,
         };
-
         if !grants.is_empty() {
-            let catalogue = console.catalogue.lock().await;
-            plan.is_new_programme = catalogue.is_new(&programme, &console.chain_totals().await?)?;
-            let is_all_named = terms.even_if_doubtful || catalogue.began_after_upgrade(&programme);
-            drop(catalogue);
+            plan.is_new_programme = is_new(&console.catalogue().await?, &programme, &console.chain_totals().await?)?;
             plan.programme = Some(programme.clone());
-            let unnamed_from = if is_all_named { None } else { Some(console.forged_blocks) };
-            let by_account = super::aside(move || {
-                grants.sort_unstable_by_key(|grant| (grant.to, grant.line));
-                (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
-            });
-            let (payees, grants) = by_account.await?;
-            let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
-            let round = Round { programme, confirmed, payees, unnamed_from, closings, minute: minute() };
-            plan.add(console, round, grants).await?;
         }
+        let judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
+        plan.add(console, judge).await?;
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
     }
@@ -77,22 +70,16 @@ impl Plan {
         self.due.iter().map(|due| due.order.amount)
     }
 
-    /// Judges a programme's rows, which are sorted by account, a slice of its accounts in each turn.
-    async fn add(&mut self, console: &Console, round: Round, mut grants: Vec<Grant>) -> Result<(), Problem> {
-        let (round, mut due) = (Arc::new(round), Vec::new());
-        while let Some(first) = grants.get(grants.len().saturating_sub(SLICE)).map(|grant| grant.to) {
-            let (slice, round) = (grants.split_off(grants.partition_point(|grant| grant.to < first)), round.clone());
-            let turn = console.handle.with(move |device| {
-                let record = record(device)?;
-                let outcomes = slice.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows));
-                Ok::<_, Problem>(Vec::from_iter(outcomes.map(|(row, outcome)| (row.line, row.amount, outcome))))
-            });
-            for (line, amount, outcome) in turn.await?? {
+    async fn add(&mut self, console: &Console, mut judge: Judge) -> Result<(), Problem> {
+        let mut due = Vec::new();
+        while let Some(slice) = judge.next_slice(console, |_, outcome| outcome).await? {
+            for (grant, outcome) in slice {
                 match outcome {
-                    Outcome::Paid => self.paid.push(amount),
-                    Outcome::Due(order) => due.push((line, order)),
-                    Outcome::Fault(fault) => self.faults.push((line, fault)),
+                    Outcome::Paid(_) => self.paid.push(grant.amount),
+                    Outcome::Due(order) => due.push((grant.line, order)),
+                    Outcome::Fault(fault) => self.faults.push((grant.line, fault)),
                 }
+                self.rows.push(RoundRow::judged(grant, outcome));
             }
         }
         // Grants with the same name go together, since a bundle then codes that name once.
@@ -100,13 +87,62 @@ impl Plan {
         self.due = due.into_iter().map(|(_, due)| due).collect();
 
         let sample = Vec::from_iter(self.due.iter().step_by(1 + self.due.len() / SAMPLE).copied());
-        if console
-            .handle
-            .with(move |device| record(device).map(|record| round.repeats_another(&record, &sample)))
-            .await??
-        {
+        let repeats = move |device: &mut _| record(device).map(|record| judge.round.repeats_another(&record, &sample));
+        if console.handle.with(repeats).await?? {
             self.warnings.add(Concern::Repeat, None);
         }
         Ok(())
+    }
+}
+
+/// Judges a programme's rows, a slice of its accounts in each turn on the device's thread.
+pub(super) struct Judge {
+    round: Arc<Round>,
+    /// Those that are left, by account.
+    grants: Vec<Grant>,
+}
+
+impl Judge {
+    /// For `confirm` and `even_if_doubtful`, see [`Terms`].
+    pub async fn new(
+        console: &Console,
+        programme: Name,
+        (confirm, even_if_doubtful): (&str, bool),
+        mut grants: Vec<Grant>,
+    ) -> Result<Self, Problem> {
+        let confirmed = confirm.parse().map_err(|why| refuse(why, "bad-lines"))?;
+        console.record_closings().await?;
+        let (catalogue, held_back) =
+            console.office.books(|books, _| Ok((books.catalogue()?, books.held_back()?))).await?;
+        let is_all_named = even_if_doubtful || catalogue.began_after_upgrade(&programme);
+        let unnamed_from = if is_all_named { None } else { Some(console.forged_blocks) };
+        let by_account = super::aside(move || {
+            grants.sort_unstable_by_key(|grant| (grant.to, grant.line));
+            (grants.iter().map(|grant| (grant.to, grant.line)).collect(), grants)
+        });
+        let (payees, grants) = by_account.await?;
+        let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
+        let round = Round { programme, confirmed, payees, held_back, unnamed_from, closings, minute: minute() };
+        Ok(Self { round: Arc::new(round), grants })
+    }
+
+    /// The next rows, each with what `read` makes of its outcome.
+    pub async fn next_slice<T: Send + 'static>(
+        &mut self,
+        console: &Console,
+        read: fn(&NodeLattice, Outcome) -> T,
+    ) -> Result<Option<Vec<(Grant, T)>>, Problem> {
+        let Some(first) = self.grants.get(self.grants.len().saturating_sub(SLICE)).map(|grant| grant.to) else {
+            return Ok(None);
+        };
+        let slice = self.grants.split_off(self.grants.partition_point(|grant| grant.to < first));
+        let round = self.round.clone();
+        let turn = console.handle.with(move |device| {
+            super::has_history(device)?;
+            let record = device.agency_record()?;
+            let outcomes = slice.chunk_by(|a, b| a.to == b.to).flat_map(|rows| round.judge(&record, rows));
+            Ok(Some(outcomes.map(|(row, outcome)| (row.clone(), read(record.lattice, outcome))).collect()))
+        });
+        turn.await?
     }
 }

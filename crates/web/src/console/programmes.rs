@@ -1,7 +1,6 @@
 //! Creating programmes, and listing them and the mints.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Json;
@@ -9,14 +8,14 @@ use axum::extract::State;
 use kestrel_agency::catalogue::{Catalogue, LookAlike, Summary};
 use kestrel_agency::grants::{Kind, Name};
 use kestrel_lattice::BlockStore;
+use kestrel_node::Device;
 use kestrel_node::api::Problem;
-use kestrel_node::{Device, files};
 use kestrel_store::Folder;
 use kestrel_wallet::names::{AgencyRecord, Series, SeriesTotal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Console, StatusCode, refuse};
+use super::{Console, refuse};
 
 /// In characters.
 const LONGEST_NAME: usize = 1000;
@@ -105,68 +104,46 @@ pub(super) async fn create(
 ) -> Result<Json<CreatedProgramme>, Problem> {
     console.require_agency()?;
     let name = parse_name(Kind::Programme, &programme.name)?;
-    let mut file = console.catalogue.lock().await;
-    let new = match file.is_new(&name, &console.chain_totals().await?) {
+    let _naming = console.naming.lock().await;
+    let mut catalogue = console.catalogue().await?;
+    let new = match is_new(&catalogue, &name, &console.chain_totals().await?) {
         Err(_) if programme.even_if_similar => true,
         is_new => is_new?,
     };
-    let mut catalogue = file.catalogue.clone();
     // A programme that exists may be an old one that somebody has gone on paying, so creating it again ends no hold.
     let began_after_upgrade = !programme.began_before_upgrade && (new || catalogue.began_after_upgrade(&name));
     let name = catalogue.create(&name, began_after_upgrade, super::now()).to_owned();
-    file.save(catalogue).await?;
+    console.office.books(move |books, _| books.save_catalogue(&catalogue)).await?;
     Ok(Json(CreatedProgramme { name, new }))
 }
 
-/// The catalogue, and where it is kept.
-pub(super) struct CatalogueFile {
-    path: PathBuf,
-    catalogue: Catalogue,
-}
-
-impl CatalogueFile {
-    /// A damaged file costs only the names, since the chain says what has been paid. It is set aside for a person to read.
-    pub fn open(path: PathBuf) -> Self {
-        let catalogue = std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        if catalogue.is_none() {
-            _ = std::fs::rename(&path, path.with_extension("damaged"));
-        }
-        Self { path, catalogue: catalogue.unwrap_or_default() }
-    }
-
-    /// See [`Catalogue::is_new`].
-    pub fn is_new(&self, name: &Name, chain: &BTreeMap<Series, SeriesTotal>) -> Result<bool, Problem> {
-        self.catalogue.is_new(name, chain).map_err(|LookAlike(earlier)| {
-            let earlier = earlier.map_or("an earlier one that differs in its accents or punctuation".into(), |name| {
-                format!("the earlier {name:?}")
-            });
-            refuse(format!("that name is new, but looks like {earlier}"), "similar-name")
-        })
-    }
-
-    pub fn began_after_upgrade(&self, name: &Name) -> bool {
-        self.catalogue.began_after_upgrade(name)
-    }
-
-    pub async fn add(&mut self, name: &Name) -> Result<(), Problem> {
-        let mut catalogue = self.catalogue.clone();
-        if catalogue.add(name, super::now()) { self.save(catalogue).await } else { Ok(()) }
-    }
-
-    async fn save(&mut self, catalogue: Catalogue) -> Result<(), Problem> {
-        let (path, bytes) =
-            (self.path.clone(), serde_json::to_vec_pretty(&catalogue).expect("plain data always serialises"));
-        let written = super::aside(move || files::replace(&path, 0o600, &bytes)).await?;
-        written.map_err(|error| {
-            let why = format!("the name could not be saved: {error}. It is safe to try again");
-            Problem::new(StatusCode::INSUFFICIENT_STORAGE, why)
-        })?;
-        self.catalogue = catalogue;
-        Ok(())
-    }
+/// See [`Catalogue::is_new`].
+pub(super) fn is_new(
+    catalogue: &Catalogue,
+    name: &Name,
+    chain: &BTreeMap<Series, SeriesTotal>,
+) -> Result<bool, Problem> {
+    catalogue.is_new(name, chain).map_err(|LookAlike(earlier)| {
+        let earlier = earlier.map_or("an earlier one that differs in its accents or punctuation".into(), |name| {
+            format!("the earlier {name:?}")
+        });
+        refuse(format!("that name is new, but looks like {earlier}"), "similar-name")
+    })
 }
 
 impl Console {
+    pub(super) async fn catalogue(&self) -> Result<Catalogue, Problem> {
+        self.office.books(|books, _| books.catalogue()).await
+    }
+
+    /// Enters a name in the books, unless it is there. The caller holds `naming`, and read `catalogue` under it.
+    pub(super) async fn add_name(&self, mut catalogue: Catalogue, name: &Name) -> Result<(), Problem> {
+        if catalogue.add(name, super::now()) {
+            self.office.books(move |books, _| books.save_catalogue(&catalogue)).await?;
+        }
+        Ok(())
+    }
+
     /// What the agency's chain has of each programme and mint.
     pub(super) async fn chain_totals(&self) -> Result<BTreeMap<Series, SeriesTotal>, Problem> {
         self.handle.with(|device| Ok(record(device)?.totals())).await?
@@ -177,7 +154,7 @@ impl Console {
         let chain = self.chain_totals().await?;
         let listed =
             |Summary { name, total, time }| Listed { name, payments: total.payments, cents: total.cents, time };
-        Ok(self.catalogue.lock().await.catalogue.list(kind, chain).into_iter().map(listed).collect())
+        Ok(self.catalogue().await?.list(kind, chain).into_iter().map(listed).collect())
     }
 
     async fn unnamed_mints(&self) -> Result<Vec<Listed>, Problem> {

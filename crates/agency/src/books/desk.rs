@@ -1,0 +1,155 @@
+//! A kiosk's record of whom it has enrolled.
+//!
+//! Details are encrypted to the agency as they are typed, so a kiosk that is stolen gives away no names. The whole record goes
+//! to the agency as one signed file, by any means. It can be sent as often as one likes.
+
+use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
+use kestrel_wallet::Identity;
+use rayon::prelude::*;
+use rusqlite::{OptionalExtension, params};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::sealing::{self, UNREADABLE};
+use super::{Books, Details, Error, Result, details};
+
+const MAGIC: &[u8] = b"kestrel households 1\n";
+const RECORD: &str = "household";
+const LATEST: usize = 10;
+
+/// A household, as a kiosk has recorded it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Registration {
+    /// Its account.
+    pub address: Address,
+    /// By the kiosk's clock, in seconds since 1970.
+    pub time: u64,
+    /// What it said.
+    pub details: Details,
+}
+
+/// What a kiosk has done so far.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Desk {
+    /// How many keys it has enrolled.
+    pub enrolled: u32,
+    /// How many of their records have been in no list yet.
+    pub unsent: u32,
+    /// The last ten.
+    pub latest: Vec<Enrolled>,
+}
+
+/// One of those keys.
+#[derive(Debug, Serialize, ToSchema)]
+#[schema(as = EnrolledKey)]
+pub struct Enrolled {
+    /// Its account.
+    pub address: String,
+    /// In seconds since 1970.
+    pub time: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedList {
+    kiosk: Enrolment,
+    time: u64,
+    records: Vec<Vec<u8>>,
+}
+
+/// A kiosk's list, checked and decrypted.
+pub struct KioskList {
+    /// Who signed it.
+    pub kiosk: Address,
+    /// When, by its own clock.
+    pub time: u64,
+    /// When its certificate ends, if it does.
+    pub ends: Option<u64>,
+    /// In the order of their enrolment.
+    pub registrations: Vec<Registration>,
+}
+
+impl Books {
+    /// Records an enrolment at this kiosk. A key keeps the first details that it was given.
+    ///
+    /// Returns the other account that this kiosk has enrolled with the same ID number, if there is one.
+    pub fn record_enrolment(
+        &mut self,
+        network: &Network,
+        kiosk: &SecretKey,
+        (address, time): (Address, u64),
+        details: Option<Details>,
+    ) -> Result<Option<String>> {
+        let (mut sealed, mut identity) = (None, None);
+        if let Some(details) = details {
+            let details = details.checked()?;
+            identity = details::id_key(&details.id_number).map(|key| identity_hash(kiosk, &key));
+            let record = postcard::to_stdvec(&Registration { address, time, details });
+            sealing::seal(network, RECORD, &record.expect("plain data always serialises")[..], sealed.insert(vec![]))?;
+        }
+        // A new `id` marks the record as unsent.
+        self.db.execute(
+            "INSERT INTO enrolments (address, time, identity_hash, sealed) VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+             SET id = (SELECT max(id) + 1 FROM enrolments), identity_hash = ?3, sealed = ?4
+             WHERE sealed IS NULL AND ?4 IS NOT NULL",
+            params![address.to_string(), time, identity, sealed],
+        )?;
+        let twin = "SELECT address FROM enrolments WHERE identity_hash = ? AND address != ?";
+        Ok(self.db.query_row(twin, params![identity, address.to_string()], |row| row.get(0)).optional()?)
+    }
+
+    /// What this kiosk has done so far.
+    pub fn desk(&self) -> Result<Desk> {
+        let sent = self.setting("sent")?.unwrap_or_default();
+        let counts =
+            "SELECT count(*), count(*) FILTER (sealed IS NOT NULL AND id > CAST(? AS INTEGER)) FROM enrolments";
+        let (enrolled, unsent) = self.db.query_row(counts, [sent], |row| row.try_into())?;
+        let latest = self.list("SELECT address, time FROM enrolments ORDER BY id DESC LIMIT ?", [LATEST], |row| {
+            Ok(Enrolled { address: row.get(0)?, time: row.get(1)? })
+        })?;
+        Ok(Desk { enrolled, unsent, latest })
+    }
+
+    /// The file for the agency. It has every record, so a list that is lost on its way needs no remedy.
+    pub fn kiosk_list(&self, network: &Network, kiosk: &Identity, time: u64) -> Result<Vec<u8>> {
+        let enrolment = kiosk.enrolment.clone().filter(|_| kiosk.is_registrar(network));
+        let enrolment = enrolment.ok_or(Error::Refused("not-a-kiosk", "this node is not a kiosk"))?;
+        let rows = self.list("SELECT id, sealed FROM enrolments WHERE sealed IS NOT NULL ORDER BY id", [], |row| {
+            <(u64, Vec<u8>)>::try_from(row)
+        })?;
+        self.set("sent", &rows.last().map_or(0, |(id, _)| *id).to_string())?;
+        let list = SignedList { kiosk: enrolment, time, records: rows.into_iter().map(|(_, sealed)| sealed).collect() };
+        let mut file = postcard::to_extend(&list, MAGIC.to_vec()).expect("plain data always serialises");
+        file.extend(kiosk.key.sign(Domain::Books, &sealing::subject(network, &file[..])?).0);
+        Ok(file)
+    }
+}
+
+impl KioskList {
+    /// Reads a file that one of this agency's kiosks has signed.
+    pub fn open(network: &Network, agency: &SecretKey, file: &[u8]) -> Result<Self> {
+        let (signed, signature) = file.split_last_chunk().ok_or(UNREADABLE)?;
+        let SignedList { kiosk, time, records } =
+            postcard::from_bytes(signed.strip_prefix(MAGIC).ok_or(UNREADABLE)?).map_err(|_| UNREADABLE)?;
+        let is_registrar = kiosk.registrar.as_ref().is_some_and(|it| it.key == kiosk.key) && network.enrols(&kiosk);
+        if !is_registrar
+            || !kiosk.key.signed(Domain::Books, &sealing::subject(network, signed)?, &Signature(*signature))
+        {
+            return Err(UNREADABLE);
+        }
+        let open = |sealed: &Vec<u8>| {
+            let mut record = Vec::new();
+            sealing::open(network, agency, RECORD, &sealed[..], &mut record)?;
+            let registration: Registration = postcard::from_bytes(&record).map_err(|_| UNREADABLE)?;
+            Ok(Registration { details: registration.details.checked()?, ..registration })
+        };
+        let registrations = records.par_iter().map(open).collect::<Result<_>>()?;
+        let ends = kiosk.registrar.and_then(|certificate| certificate.terms).map(|terms| u64::from(terms.ends) * 60);
+        Ok(Self { kiosk: kiosk.key.address(), time, ends, registrations })
+    }
+}
+
+/// A thief of the kiosk's key can test whether a number was enrolled there, and learns no more.
+fn identity_hash(kiosk: &SecretKey, id_key: &str) -> i64 {
+    let hash = blake3::keyed_hash(&blake3::derive_key("kestrel 2027 ID numbers", &kiosk.seed()), id_key.as_bytes());
+    i64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}

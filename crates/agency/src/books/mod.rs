@@ -1,0 +1,167 @@
+//! The office's books, in SQLite: what the agency and its kiosks know that is in no block.
+//!
+//! The chain alone says what has been paid. So books that are lost or old cost names and details, and never a second payment.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `details` | what a kiosk asks of a household, and how two answers are compared |
+//! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
+//! | `households` | the agency's register, its duplicates, and searching it |
+//! | `kiosks` | the kiosks' names |
+//! | `rounds` | the names of programmes and mints, and each file that has been paid |
+//! | `backup`, `sealing` | copies and lists that only the agency's key opens |
+
+mod backup;
+mod desk;
+mod details;
+mod households;
+mod kiosks;
+mod rounds;
+mod sealing;
+
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+
+pub use self::desk::{Desk, Enrolled, KioskList, Registration};
+pub use self::details::Details;
+pub use self::households::{GrantScale, Household, Imported, Status, Tally};
+pub use self::kiosks::Kiosk;
+pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
+
+/// The books' file in a data folder.
+pub const FILE: &str = "books.sqlite";
+
+/// Each brings the books to the next version. Never edit one that has been released: add another.
+const MIGRATIONS: &[&str] = &[include_str!("schema/1-books.sql")];
+/// A write waits this long for another to end. Reads never wait.
+const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
+
+/// One connection to the books. It is cheap to open, so each job has its own.
+pub struct Books {
+    db: Connection,
+}
+
+/// Why the books did not do something. Nothing has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// SQLite cannot read the file.
+    #[error("{FILE} is damaged: restore a backup of the books")]
+    Damaged,
+    /// A later version has migrated it.
+    #[error("a newer version of Kestrel has written these books: update this one")]
+    Newer,
+    /// SQLite failed in another way, as on a full disk.
+    #[error("the books cannot be used: {0}")]
+    Database(rusqlite::Error),
+    /// So did a file.
+    #[error("the books cannot be used: {0}")]
+    Io(#[from] io::Error),
+    /// The request cannot be met. It has a code for programs, and words for a person.
+    #[error("{1}")]
+    Refused(&'static str, &'static str),
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::Damaged,
+            _ => Self::Database(error),
+        }
+    }
+}
+
+type Result<T> = std::result::Result<T, Error>;
+
+impl Books {
+    /// Opens the books in this file, which it creates or migrates if need be.
+    pub fn open(path: &Path) -> Result<Self> {
+        // Closing a descriptor would drop this process's locks on the file, so one that exists is left to SQLite.
+        match fs::File::options().write(true).create_new(true).mode(0o600).open(path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {}
+        }
+        let mut db = Connection::open(path)?;
+        db.busy_timeout(WAIT_FOR_WRITER)?;
+        db.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536")?;
+        db.set_transaction_behavior(TransactionBehavior::Immediate);
+        migrate(&mut db, MIGRATIONS)?;
+        Ok(Self { db })
+    }
+
+    /// The code of the currency that reports name, such as `KES`. It is empty until it is set.
+    pub fn currency(&self) -> Result<String> {
+        Ok(self.setting("currency")?.unwrap_or_default())
+    }
+
+    /// Sets it. Nothing is converted.
+    pub fn set_currency(&self, code: &str) -> Result<()> {
+        let code = code.trim().to_ascii_uppercase();
+        if code.len() != 3 || !code.bytes().all(|letter| letter.is_ascii_uppercase()) {
+            return Err(Error::Refused("bad-currency", "a currency's code has three letters, such as KES"));
+        }
+        self.set("currency", &code)
+    }
+
+    /// Until the result is dropped, all reads see the books as of one moment, and are faster.
+    pub(crate) fn one_moment(&self) -> Result<rusqlite::Transaction<'_>> {
+        Ok(rusqlite::Transaction::new_unchecked(&self.db, TransactionBehavior::Deferred)?)
+    }
+
+    fn setting(&self, name: &str) -> Result<Option<String>> {
+        Ok(self.db.query_row("SELECT value FROM settings WHERE name = ?", [name], |row| row.get(0)).optional()?)
+    }
+
+    fn set(&self, name: &str, value: &str) -> Result<()> {
+        self.db.execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [name, value])?;
+        Ok(())
+    }
+
+    fn list<T>(
+        &self,
+        query: &str,
+        values: impl rusqlite::Params,
+        read: impl FnMut(&rusqlite::Row) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>> {
+        Ok(self.db.prepare_cached(query)?.query_map(values, read)?.collect::<rusqlite::Result<_>>()?)
+    }
+}
+
+/// Applies the migrations that the file lacks, all or none.
+fn migrate(db: &mut Connection, migrations: &[&str]) -> Result<()> {
+    let version = |db: &Connection| db.pragma_query_value(None, "user_version", |row| row.get::<_, usize>(0));
+    if version(db)? == migrations.len() {
+        return Ok(());
+    }
+    db.pragma_update(None, "journal_mode", "WAL")?;
+    let transaction = db.transaction()?;
+    for migration in migrations.get(version(&transaction)?..).ok_or(Error::Newer)? {
+        transaction.execute_batch(migration)?;
+    }
+    transaction.pragma_update(None, "user_version", migrations.len())?;
+    Ok(transaction.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn books_of_every_earlier_version_are_migrated_whole_or_not_at_all() {
+        for version in 1..=MIGRATIONS.len() {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join(FILE);
+            let mut db = Connection::open(&path).unwrap();
+            migrate(&mut db, &MIGRATIONS[..version]).unwrap();
+            db.execute("INSERT INTO settings VALUES ('currency', 'KES')", []).unwrap();
+            assert!(migrate(&mut db, &[MIGRATIONS, &["DELETE FROM settings; nonsense"]].concat()).is_err());
+            assert_eq!(Books::open(&path).unwrap().currency().unwrap(), "KES");
+
+            migrate(&mut db, &[MIGRATIONS, &["CREATE TABLE later (x)"]].concat()).unwrap();
+            assert!(matches!(Books::open(&path), Err(Error::Newer)));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The names of programmes and mints, and the files that programmes have been asked to pay.
+
+use kestrel_lattice::{Address, Amount};
+use kestrel_wallet::names::Series;
+use rusqlite::{OptionalExtension, Row, params};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Books, Error, Result};
+use crate::catalogue::{Catalogue, Entry};
+use crate::grants::{Fault, Grant, Kind, Name, Outcome};
+
+const MOST_LISTED: usize = 100;
+const COLUMNS: &str = "id, programme, time, row_count, cents, confirmed";
+
+/// One file that a programme has been asked to pay.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+#[schema(as = Round)]
+pub struct RoundSummary {
+    /// Its number in the books.
+    pub id: u64,
+    /// Its programme's name.
+    pub programme: String,
+    /// When it was first paid, in seconds since 1970.
+    pub time: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// What they ask for, whether it was paid or not.
+    pub cents: u64,
+    /// The held-back lines that a person has confirmed.
+    pub confirmed: String,
+}
+
+/// One row of such a file.
+#[derive(Debug, Clone)]
+pub struct RoundRow {
+    /// Where it starts, from 1.
+    pub line: u64,
+    /// None if the row could not be read.
+    pub grant: Option<(Address, Amount)>,
+    /// The office's own reference.
+    pub reference: String,
+    /// The code of the fault for which it was left out.
+    pub fault: Option<String>,
+}
+
+/// A row that was left out when its file was last paid.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct LeftOut {
+    /// The programme's name.
+    pub programme: String,
+    /// When its file was first paid, in seconds since 1970.
+    pub time: u64,
+    /// The row's line.
+    pub line: u64,
+    /// What it asked for.
+    pub cents: u64,
+    /// Its code, as in a dry run.
+    pub fault: String,
+}
+
+impl RoundRow {
+    /// A row that could not be read.
+    pub fn unread(line: u64, fault: Fault) -> Self {
+        Self { line, grant: None, reference: String::new(), fault: Some(fault.code().into()) }
+    }
+
+    /// A sound row, and what is to be done with it.
+    pub fn judged(Grant { line, to, amount, reference, .. }: Grant, outcome: Outcome) -> Self {
+        let fault = if let Outcome::Fault(fault) = outcome { Some(fault.code().into()) } else { None };
+        Self { line, grant: Some((to, amount)), reference, fault }
+    }
+}
+
+impl LeftOut {
+    /// Its programme on the chain.
+    pub fn series(&self) -> Series {
+        Name::new(Kind::Programme, &self.programme).series()
+    }
+}
+
+impl Books {
+    /// The names of the programmes and mints.
+    pub fn catalogue(&self) -> Result<Catalogue> {
+        let entries =
+            self.list("SELECT kind = 'mint', name, time, began_after_upgrade FROM names ORDER BY id", [], |row| {
+                let (is_mint, name, created, began_after_upgrade) = row.try_into()?;
+                Ok(Entry {
+                    kind: if is_mint { Kind::Mint } else { Kind::Programme },
+                    name,
+                    created,
+                    began_after_upgrade,
+                })
+            })?;
+        Ok(Catalogue { entries })
+    }
+
+    /// Writes what has been added to or changed in those.
+    pub fn save_catalogue(&mut self, catalogue: &Catalogue) -> Result<()> {
+        let db = self.db.transaction()?;
+        for Entry { kind, name, created, began_after_upgrade } in &catalogue.entries {
+            db.execute(
+                "INSERT INTO names (kind, name, time, began_after_upgrade) VALUES (?1, ?2, ?3, ?4)
+                 ON CONFLICT DO UPDATE SET began_after_upgrade = ?4",
+                params![if *kind == Kind::Mint { "mint" } else { "programme" }, name, created, began_after_upgrade],
+            )?;
+        }
+        Ok(db.commit()?)
+    }
+
+    /// Records a file before any of it is signed. Paying the same file again updates its round.
+    pub fn record_round(
+        &mut self,
+        programme: &Name,
+        (file_hash, confirmed): ([u8; 32], &str),
+        mut rows: Vec<RoundRow>,
+        time: u64,
+    ) -> Result<()> {
+        rows.sort_unstable_by_key(|row| row.line);
+        let db = self.db.transaction()?;
+        let cents = crate::sum(rows.iter().filter_map(|row| Some(row.grant?.1.cents()))).min(i64::MAX as u64);
+        let round: u64 = db.query_row(
+            "INSERT INTO rounds (series, programme, file_hash, time, confirmed, row_count, cents)
+             VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+             ON CONFLICT DO UPDATE SET confirmed = iif(?5 = '', confirmed, ?5) RETURNING id",
+            params![programme.series().0, programme.text(), file_hash, time, confirmed, rows.len(), cents],
+            |row| row.get(0),
+        )?;
+        let mut upsert = db.prepare(
+            "INSERT INTO round_rows VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE SET fault = ?6 WHERE fault IS NOT ?6",
+        )?;
+        for RoundRow { line, grant, reference, fault } in rows {
+            let (address, cents) = grant.map(|(address, amount)| (address.0, amount.cents())).unzip();
+            upsert.execute(params![round, line, address, cents, reference, fault])?;
+        }
+        drop(upsert);
+        Ok(db.commit()?)
+    }
+
+    /// The last hundred rounds, the latest first.
+    pub fn rounds(&self) -> Result<Vec<RoundSummary>> {
+        self.list(&format!("SELECT {COLUMNS} FROM rounds ORDER BY id DESC LIMIT {MOST_LISTED}"), [], summary)
+    }
+
+    /// One round, with its rows by line.
+    pub fn round(&self, id: u32) -> Result<(RoundSummary, Vec<RoundRow>)> {
+        let round =
+            self.db.query_row(&format!("SELECT {COLUMNS} FROM rounds WHERE id = ?"), [id], summary).optional()?;
+        let query = "SELECT line, address, cents, reference, fault FROM round_rows WHERE round = ? ORDER BY line";
+        let rows = self.list(query, [id], |row| {
+            let (line, address, cents, reference, fault): (_, Option<[u8; 32]>, Option<u64>, _, _) = row.try_into()?;
+            let grant = address.map(Address).zip(cents.and_then(|cents| cents.try_into().ok()));
+            Ok(RoundRow { line, grant, reference, fault })
+        })?;
+        Ok((round.ok_or(Error::Refused("no-round", "the books have no such round"))?, rows))
+    }
+
+    /// The last hundred rows for this account that were left out, the latest first.
+    pub fn left_out(&self, address: &Address) -> Result<Vec<LeftOut>> {
+        let query = "SELECT programme, time, line, round_rows.cents, fault FROM round_rows JOIN rounds ON round = id
+                     WHERE address = ? AND fault IS NOT NULL ORDER BY round DESC, line LIMIT ?";
+        self.list(query, params![address.0, MOST_LISTED], |row| {
+            let (programme, time, line, cents, fault) = row.try_into()?;
+            Ok(LeftOut { programme, time, line, cents, fault })
+        })
+    }
+}
+
+fn summary(row: &Row) -> rusqlite::Result<RoundSummary> {
+    let (id, programme, time, rows, cents, confirmed) = row.try_into()?;
+    Ok(RoundSummary { id, programme, time, rows, cents, confirmed })
+}

@@ -1,0 +1,91 @@
+//! What has become of a grant, and a round as a file with each row's payment, date and state.
+
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Lattice};
+use kestrel_wallet::names::{AgencyPayment, AgencyRecord, Series};
+
+use crate::books::{Books, Error, RoundRow};
+use crate::grants::{Fault, Kind};
+use crate::spreadsheet::{self, Spreadsheet};
+
+/// A grant on the agency's winning chain.
+#[derive(Debug, Clone, Copy)]
+pub struct PaidGrant {
+    /// Its send.
+    pub id: BlockId,
+    /// How much.
+    pub amount: Amount,
+    /// The agency's clock, in seconds since 1970.
+    pub time: u64,
+    /// `sent` until it is final, then `uncollected` until the payee's phone claims it, and then `collected`. `forwarded` if the
+    /// ledger has passed it to a closed account's heir, and `unfunded` or `rejected` if it has failed.
+    pub state: &'static str,
+}
+
+impl PaidGrant {
+    /// How this payment stands.
+    pub fn of(lattice: &Lattice<impl BlockStore>, payment: &AgencyPayment) -> Self {
+        let status = lattice.status(payment.at);
+        let state = match (Fault::of_verdict(status.verdict), lattice.claim(payment.at)) {
+            (Some(fault), _) => fault.code(),
+            (None, Some(claim)) if lattice.is_past_close(claim) => "forwarded",
+            (None, Some(_)) => "collected",
+            (None, None) if status.is_final => "uncollected",
+            (None, None) => "sent",
+        };
+        let time = u64::from(payment.minute.unwrap_or(0)) * 60;
+        Self { id: lattice.id(payment.at), amount: payment.amount, time, state }
+    }
+
+    /// All that programmes have paid one account, the latest first.
+    pub fn all_to(record: &AgencyRecord<impl BlockStore>, payee: &Address) -> Vec<(Series, Self)> {
+        let mut grants = Vec::new();
+        for series in record.totals().into_keys().filter(|series| Kind::Programme.includes(series)) {
+            let payments = record.payments(&series, payee);
+            grants.extend(payments.values().map(|payment| (series, Self::of(record.lattice, payment))));
+        }
+        grants.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
+        grants
+    }
+}
+
+/// What has become of a row: its grant, or the fault for which it has none, or neither if it is simply still due.
+pub type RowState = Result<PaidGrant, Option<Fault>>;
+
+/// The file of a round. `state_of` gives the state of the row on a line.
+pub fn round_report(
+    books: &Books,
+    programme: &str,
+    rows: &[RoundRow],
+    state_of: impl Fn(u64) -> RowState,
+) -> Result<Vec<u8>, Error> {
+    let mut sheet = Spreadsheet::new(&[
+        ("programme", "#activity+name"),
+        ("line", "#meta+line"),
+        ("reference", "#meta+id"),
+        ("household", "#beneficiary+name"),
+        ("place", "#loc+name"),
+        ("address", "#beneficiary+code"),
+        ("amount", "#value"),
+        ("currency", "#currency+code"),
+        ("state", "#status"),
+        ("reason", "#status+reason"),
+        ("date", "#date"),
+        ("payment", "#meta+payment"),
+    ]);
+    let (currency, _reading) = (books.currency()?, books.one_moment()?);
+    for RoundRow { line, grant, reference, fault } in rows {
+        let household = grant.map(|(address, _)| books.household(&address)).transpose()?.flatten();
+        let details = household.map(|household| household.details).unwrap_or_default();
+        let (address, amount) = grant.map(|(to, amount)| (to.to_string(), spreadsheet::amount(amount.cents()))).unzip();
+        let (state, reason, date, id) = match state_of(*line) {
+            Ok(paid) => (paid.state, "", spreadsheet::date(paid.time), paid.id.to_string()),
+            Err(now) => {
+                ("not-paid", now.map(Fault::code).or(fault.as_deref()).unwrap_or(""), String::new(), String::new())
+            }
+        };
+        let (line, address, amount) = (line.to_string(), address.unwrap_or_default(), amount.unwrap_or_default());
+        let household = [programme, &line, reference, &details.name, &details.place, &address];
+        sheet.row(household.into_iter().chain([&amount, &currency, state, reason, &date, &id]));
+    }
+    Ok(sheet.take())
+}

@@ -1,0 +1,67 @@
+//! CSV for people: it opens in a spreadsheet in any script, has a row of HXL tags, and runs no formula.
+
+use std::borrow::Cow;
+
+/// A file that is being written.
+pub struct Spreadsheet(csv::Writer<Vec<u8>>);
+
+impl Spreadsheet {
+    /// Starts one with these titles and tags.
+    pub fn new(columns: &[(&str, &str)]) -> Self {
+        // Without a byte-order mark, Excel reads UTF-8 as the machine's own encoding.
+        let mut sheet = Self(csv::Writer::from_writer("\u{feff}".into()));
+        sheet.row(columns.iter().map(|(title, _)| title));
+        sheet.row(columns.iter().map(|(_, tag)| tag));
+        sheet
+    }
+
+    /// Adds a row. A cell that a spreadsheet would take for a formula, or strip of its zeros, gets a `'` before it.
+    pub fn row(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>) {
+        for cell in cells {
+            self.0.write_field(as_text(cell.as_ref()).as_bytes()).expect("memory takes any field");
+        }
+        self.0.write_record(None::<&[u8]>).expect("each row has every column");
+    }
+
+    /// What has been written since the last call.
+    pub fn take(&mut self) -> Vec<u8> {
+        std::mem::replace(&mut self.0, csv::Writer::from_writer(Vec::new())).into_inner().expect("memory takes it all")
+    }
+}
+
+fn as_text(cell: &str) -> Cow<'_, str> {
+    let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@']) || cell.starts_with(['\t', '\r']);
+    let is_digits = cell.len() > 1 && cell.bytes().all(|byte| byte.is_ascii_digit());
+    // A spreadsheet keeps 15 digits of a number.
+    if is_formula || is_digits && (cell.starts_with('0') || cell.len() > 15) {
+        format!("'{cell}").into()
+    } else {
+        cell.into()
+    }
+}
+
+/// 1250 as `12.50`.
+pub fn amount(cents: u64) -> String {
+    format!("{}.{:02}", cents / 100, cents % 100)
+}
+
+/// Seconds since 1970, as `2027-05-01T09:30:00Z`.
+pub fn date(seconds: u64) -> String {
+    let time = i64::try_from(seconds).ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    time.map(|time| time.to_string()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_stays_text() {
+        let mut sheet = Spreadsheet::new(&[("a", "#x"), ("b", "#y")]);
+        sheet.row(["=1+1", "00101"]);
+        sheet.row([" @SUM(A1)", "أمل, \"x\""]);
+        sheet.row([amount(5), date(1_800_000_000)]);
+        let text = "\u{feff}a,b\n#x,#y\n'=1+1,'00101\n' @SUM(A1),\"أمل, \"\"x\"\"\"\n0.05,2027-01-15T08:00:00Z\n";
+        assert_eq!(String::from_utf8(sheet.take()).unwrap(), text);
+    }
+}

@@ -1,0 +1,63 @@
+// Reports on rounds, and keeping the books safe.
+
+import { call, request } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon, note } from "../common/icons.js";
+import { count, money, t, when } from "../common/text.js";
+import { attempt, card, field, save, table, today } from "./parts.js";
+
+/** @typedef {{id: number, programme: string, time: number, rows: number, cents: number}} Round */
+
+/**
+ * @param {string[]} _parts
+ * @param {(draw: () => unknown) => void} watch
+ */
+export function books(_parts, watch) {
+  return [roundsCard(watch), h("div.pair", {}, backupCard(), currencyCard(watch))];
+}
+
+/** @param {(draw: () => unknown) => void} watch */
+function roundsCard(watch) {
+  const [list, outcome] = [h("div.stack"), h("div.stack", { role: "status" })];
+  /** @param {Round} round */
+  const row = ({ id, programme, time, rows, cents }) => {
+    const onclick = attempt(outcome, () => save(`round-${id}-${today()}.csv`, `rounds/${id}/report.csv`, {}, outcome));
+    return [h("bdi", {}, programme), when(time), count(rows), money(cents), h("button.small", { onclick }, icon("in"), t("round-report"))];
+  };
+  watch(async () => {
+    const rows = (await call("rounds")).map(row);
+    show(list, rows.length ? table(["programme", "date", "rows#", "amount#", "actions"], rows) : h("p.soft", {}, t("no-rounds")));
+  });
+  return card("rounds", t("rounds"), h("p.soft", {}, t("rounds-mean")), list, outcome);
+}
+
+function backupCard() {
+  const [file, outcome] = [h("input", { type: "file", required: true }), h("div.stack", { role: "status" })];
+  const onclick = attempt(outcome, () => save(`books-${today()}.backup`, "books/backup", {}, outcome));
+  const onsubmit = attempt(outcome, async () => {
+    if (!confirm(t("restore-confirm"))) return null;
+    show(outcome, h("progress"));
+    await request("books/restore", { body: file.files[0] });
+    return note("good", "yes", t("restored"));
+  });
+  return card(
+    "backup",
+    t("backup-title"),
+    h("p.soft", {}, t("backup-means")),
+    h("button.main", { onclick }, icon("in"), t("backup")),
+    h("form.stack", { onsubmit }, field(t("restore-file"), file), h("button", {}, t("restore"))),
+    outcome,
+  );
+}
+
+/** @param {(draw: () => unknown) => void} watch */
+function currencyCard(watch) {
+  const [code, outcome] = [h("input", { required: true, maxlength: 3, dir: "ltr" }), h("div.stack", { role: "status" })];
+  // A field shows its default until somebody types in it.
+  watch(async () => (code.defaultValue = (await call("books")).currency));
+  const onsubmit = attempt(outcome, async () => {
+    await call("books", { method: "PUT", body: { currency: code.value } });
+    return note("good", "yes", t("saved"));
+  });
+  return card("currency", t("currency"), h("form.stack", { onsubmit }, field(t("currency-code"), code, t("currency-means")), h("button", {}, t("save")), outcome));
+}

@@ -1,0 +1,98 @@
+// One account: whose it is, what it has been paid and why not, and what the agency can do about it.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { money, t, when } from "../common/text.js";
+import { close } from "./closings.js";
+import { detailFields, detailList } from "./details.js";
+import { attempt, card, field, listed, nameOf, person, stage, table } from "./parts.js";
+
+/** @typedef {import("./details.js").Household} Household */
+/** @typedef {{programme: ?string, id: string, cents: number, time: number, state: string}} Grant */
+/** @typedef {{programme: string, time: number, line: number, cents: number, fault: string}} LeftOut */
+/** @typedef {{household: ?Household, account: string, balance: number, heir: ?string, replaces: string[], grants: Grant[], left_out: LeftOut[]}} Report */
+
+/** @type {Record<string, string>} */
+const STAGES = { collected: "final", forwarded: "final", uncollected: "provisional", sent: "sending" };
+
+/** @param {string} address */
+const accountLink = (address) => h("a", { href: `#/household/${address}` }, person(address));
+
+/**
+ * @param {string[]} parts
+ * @param {(draw: () => unknown) => void} watch
+ */
+export function household([address = ""], watch) {
+  const [who, paid, editing, outcome] = [h("div.stack"), h("div.stack"), h("div.stack"), h("div.stack", { role: "status" })];
+  const path = `households/${encodeURIComponent(address)}`;
+  const draw = async () => {
+    const report = /** @type {?Report} */ (await listed(path));
+    if (!report) return;
+    /** @param {boolean} pay */
+    const decide = (pay) => h("button.small", { onclick: attempt(outcome, () => call(`${path}/decision`, { body: { pay } }).then(draw)) }, t(pay ? "choice-pay" : "choice-exclude"));
+    const status = report.household?.status;
+    show(who, summary(address, report), status && status !== "replaced" && h("div.row.choices", {}, decide(status !== "ok")));
+    show(paid, grantList(report));
+    if (!editing.firstChild) show(editing, editForm(path, report.household, draw));
+  };
+  watch(draw);
+  return [
+    h("div.pair", {}, card("who", t("household"), who, outcome), card("paid", t("household-grants"), paid)),
+    h("div.pair", {}, card("edit", t("edit-title"), editing), card("stop", t("stop-title"), stopForm(address))),
+  ];
+}
+
+/**
+ * @param {string} address
+ * @param {Report} report
+ */
+function summary(address, { household, account, balance, heir, replaces }) {
+  return [
+    household ? detailList(household) : [person(address), note("care", "unknown", t("not-in-register"))],
+    h("p.code.soft", {}, address),
+    household && household.status !== "ok" && note("care", "warning", t(`status-${household.status}`)),
+    account === "open" ? h("p", {}, t("account-balance", { amount: money(balance) })) : note("care", "warning", t(`account-${account}`)),
+    heir && h("div.row", {}, t("column-heir"), accountLink(heir)),
+    replaces.map((old) => h("div.row", {}, t("replaces"), accountLink(old))),
+  ];
+}
+
+/** @param {Report} report */
+function grantList({ grants, left_out: leftOut }) {
+  /** @param {Grant} grant */
+  const row = ({ programme, cents, time, state }) => [nameOf({ name: programme }), when(time), money(cents), stage(STAGES[state] ?? "rejected", t(`grant-${state}`))];
+  /** @param {LeftOut} row */
+  const why = ({ programme, line, cents, fault }) => {
+    // The books keep the fault's code, and not its figures.
+    const reason = ["paid-other-account", "heir-listed"].includes(fault) ? t("left-out-other-account") : t(`fault-${fault}`, { line: 0, amount: "" });
+    return note("care", "warning", `${t("left-out", { programme, line, amount: money(cents) })} ${reason}`);
+  };
+  return [
+    leftOut.map(why),
+    grants.length ? table(["programme", "date", "amount#", "status"], grants.map(row)) : h("p.soft", {}, t("no-grants")),
+    grants.some(({ state }) => state === "uncollected") && h("p.soft", {}, t("uncollected-means")),
+  ];
+}
+
+/**
+ * @param {string} path
+ * @param {?Household} household
+ * @param {() => Promise<void>} draw
+ */
+function editForm(path, household, draw) {
+  const [[fields, read], outcome] = [detailFields(household?.details ?? {}), h("div.stack", { role: "status" })];
+  const onsubmit = attempt(outcome, async () => {
+    await call(path, { method: "PUT", body: { ...household?.details, ...read() } });
+    await draw();
+    return note("good", "yes", t("saved"));
+  });
+  return h("form.stack", { onsubmit, oninput: () => show(outcome) }, fields, h("button", {}, t("save")), outcome);
+}
+
+/** @param {string} address */
+function stopForm(address) {
+  const [heir, outcome] = [h("input.code", { dir: "ltr", placeholder: "kes1…", required: true }), h("div.stack", { role: "alert" })];
+  const onsubmit = attempt(outcome, () => close(address, heir.value));
+  return h("form.stack", { onsubmit }, h("p.soft", {}, t("stop-means")), field(t("close-heir"), heir, t("close-heir-means")), h("button", {}, t("close")), outcome);
+}

@@ -1,0 +1,144 @@
+//! Reaching the office's books, backing them up and restoring them.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::{TryStreamExt, stream};
+use kestrel_agency::books::{self, Books, Error};
+use kestrel_lattice::Network;
+use kestrel_node::Options;
+use kestrel_node::api::Problem;
+use kestrel_wallet::Identity;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Console, aside, now, refuse};
+
+pub(super) const BYTES: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/octet-stream")];
+const PART: u64 = 1 << 20;
+
+/// Where the books are, and the keys that seal and sign what leaves them.
+pub(super) struct Office {
+    pub network: Network,
+    pub identity: Identity,
+    folder: PathBuf,
+    /// Every job reads this, and a restore writes it.
+    in_use: RwLock<()>,
+}
+
+impl Office {
+    /// It opens nothing yet, so that damaged books never keep a gateway from starting.
+    pub fn new(config: &Options) -> Arc<Self> {
+        let Options { network, identity, data, .. } = config.clone();
+        Arc::new(Self { network, identity, folder: data, in_use: RwLock::default() })
+    }
+
+    /// Runs a job on a connection and a thread of its own.
+    pub async fn books<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&mut Books, &Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let office = self.clone();
+        let done = aside(move || {
+            let _in_use = office.in_use.read().unwrap_or_else(PoisonError::into_inner);
+            job(&mut Books::open(&office.folder.join(books::FILE))?, &office)
+        });
+        done.await?.map_err(problem)
+    }
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(super) struct BookSettings {
+    /// The three letters that reports name, such as `KES`. Nothing is converted.
+    currency: String,
+}
+
+/// The settings in the books
+#[utoipa::path(get, path = "/v1/books", responses(
+    (status = 200, description = "As of now", body = BookSettings),
+    (status = 507, description = "The books cannot be used"),
+))]
+pub(super) async fn settings(State(console): State<Arc<Console>>) -> Result<Json<BookSettings>, Problem> {
+    console.require_agency()?;
+    Ok(Json(BookSettings { currency: console.office.books(|books, _| books.currency()).await? }))
+}
+
+/// Change those
+#[utoipa::path(put, path = "/v1/books", responses(
+    (status = 200, description = "They are saved", body = BookSettings),
+    (status = 422, description = "That is no currency's code"),
+))]
+pub(super) async fn change_settings(
+    State(console): State<Arc<Console>>,
+    Json(new): Json<BookSettings>,
+) -> Result<Json<BookSettings>, Problem> {
+    console.require_agency()?;
+    console.office.books(move |books, _| books.set_currency(&new.currency)).await?;
+    settings(State(console)).await
+}
+
+/// A backup of the books, which only the agency's key opens
+#[utoipa::path(get, path = "/v1/books/backup", responses(
+    (status = 200, description = "As of now", body = Vec<u8>, content_type = "application/octet-stream"),
+    (status = 403, description = "This is not the agency's node"),
+))]
+pub(super) async fn back_up(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    let backup =
+        console.office.books(|books, office| books.back_up(&office.network, &office.identity.key, &office.folder));
+    let parts = stream::try_unfold(backup.await?, |file: File| async move {
+        let read = tokio::task::spawn_blocking(move || {
+            let mut part = Vec::new();
+            let length = (&file).take(PART).read_to_end(&mut part)?;
+            std::io::Result::Ok(if length > 0 { Some((part, file)) } else { None })
+        });
+        read.await?
+    });
+    Ok((BYTES, Body::from_stream(parts)))
+}
+
+/// Replace the books with a backup
+///
+/// The earlier books stay in the data folder, under another name.
+#[utoipa::path(post, path = "/v1/books/restore", operation_id = "restore_books",
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "They are restored", body = BookSettings),
+        (status = 403, description = "This is not the agency's node"),
+        (status = 422, description = "That is no whole backup of this agency's books"),
+    ),
+)]
+pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> Result<Json<BookSettings>, Problem> {
+    console.require_agency()?;
+    let (office, mut parts) = (console.office.clone(), body.into_data_stream());
+    let mut backup = tempfile::tempfile_in(&office.folder).map_err(|error| problem(error.into()))?;
+    while let Some(part) = parts.try_next().await.map_err(|error| refuse(error, "bad-file"))? {
+        backup =
+            aside(move || backup.write_all(&part).map(|()| backup)).await?.map_err(|error| problem(error.into()))?;
+    }
+    let restored = aside(move || {
+        let _in_use = office.in_use.write().unwrap_or_else(PoisonError::into_inner);
+        Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())
+    });
+    restored.await?.map_err(problem)?;
+    *console.recorded_closings.lock().await = 0;
+    settings(State(console)).await
+}
+
+fn problem(error: Error) -> Problem {
+    match error {
+        Error::Refused(code @ ("no-household" | "no-round"), _) => {
+            Problem::new(StatusCode::NOT_FOUND, error).code(code)
+        }
+        Error::Refused(code, _) => refuse(error, code),
+        Error::Damaged => Problem::new(StatusCode::INSUFFICIENT_STORAGE, error).code("books-damaged"),
+        Error::Newer | Error::Database(_) | Error::Io(_) => Problem::new(StatusCode::INSUFFICIENT_STORAGE, error),
+    }
+}

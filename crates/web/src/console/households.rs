@@ -1,0 +1,249 @@
+//! The agency's register: reading kiosks' lists, deciding about duplicates, and looking a household up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::response::IntoResponse;
+use kestrel_agency::PaidGrant;
+use kestrel_agency::books::{Details, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
+use kestrel_lattice::Address;
+use kestrel_node::api::Problem;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Console;
+use super::exports::CSV;
+use super::programmes::record;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Search {
+    /// An address, an ID number, a phone number, or the starts of words of a name and a place. If blank, the latest are listed.
+    #[serde(default)]
+    find: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Households {
+    tally: Tally,
+    /// Up to 50 that match.
+    found: Vec<Household>,
+    /// Up to 50 that wait for a decision.
+    doubtful: Vec<Doubtful>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Doubtful {
+    household: Household,
+    /// The earlier one that it looks like.
+    twin: Option<Household>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct HouseholdReport {
+    /// Missing if the register lacks the account.
+    household: Option<Household>,
+    /// `open`, `closed`, `void-voucher`, or `unknown` if its kiosk has not reached the ledger since.
+    account: &'static str,
+    /// In cents, as far as this node knows.
+    balance: u64,
+    /// If it is closed.
+    heir: Option<String>,
+    /// The closed accounts whose heir it is.
+    replaces: Vec<String>,
+    /// The latest first.
+    grants: Vec<ListedGrant>,
+    /// Its rows that were left out of programmes which have paid it nothing.
+    left_out: Vec<LeftOut>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ListedGrant {
+    /// Missing if the books lack its name.
+    programme: Option<String>,
+    id: String,
+    cents: u64,
+    /// In seconds since 1970.
+    time: u64,
+    /// `sent`, `uncollected`, `collected`, `forwarded`, `unfunded` or `rejected`.
+    state: &'static str,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct HouseholdDecision {
+    /// Whether it is to get grants.
+    pay: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Scale {
+    /// Cents for each household.
+    #[serde(default)]
+    each: u64,
+    /// Further cents for each member.
+    #[serde(default)]
+    per_member: u64,
+    /// Only the households of this place.
+    #[serde(default)]
+    place: String,
+}
+
+/// Search the register, and list its duplicates
+#[utoipa::path(get, path = "/v1/households", operation_id = "households", params(Search), responses(
+    (status = 200, description = "As of now", body = Households),
+    (status = 403, description = "This is not the agency's node"),
+))]
+pub(super) async fn list(
+    State(console): State<Arc<Console>>,
+    Query(search): Query<Search>,
+) -> Result<Json<Households>, Problem> {
+    console.record_closings().await?;
+    let households = console.office.books(move |books, _| {
+        let doubtful = books.doubtful()?.into_iter().map(|(household, twin)| Doubtful { household, twin }).collect();
+        Ok(Households { tally: books.tally()?, found: books.find(&search.find)?, doubtful })
+    });
+    Ok(Json(households.await?))
+}
+
+/// Read a kiosk's list into the register. Reading one again changes nothing
+#[utoipa::path(post, path = "/v1/households", operation_id = "import_households",
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "It is read", body = Imported),
+        (status = 403, description = "This is not the agency's node"),
+        (status = 422, description = "That is no whole list from one of this agency's kiosks"),
+        (status = 503, description = "This node has not caught up"),
+    ),
+)]
+pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> Result<Json<Imported>, Problem> {
+    console.require_agency()?;
+    let list =
+        console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
+    let kiosk = list.kiosk;
+    let is_closed =
+        console.handle.with(move |device| super::has_history(device).map(|()| device.closing(&kiosk).is_some()));
+    let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
+    let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
+    *console.recorded_closings.lock().await = 0;
+    Ok(Json(imported))
+}
+
+/// Look an account up: whose it is, what it has been paid, and why not
+#[utoipa::path(get, path = "/v1/households/{address}", operation_id = "household", responses(
+    (status = 200, description = "As of now", body = HouseholdReport),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "That is no address"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn one(
+    State(console): State<Arc<Console>>,
+    Path(address): Path<String>,
+) -> Result<Json<HouseholdReport>, Problem> {
+    let address: Address = address.parse()?;
+    console.record_closings().await?;
+    let in_books = console
+        .office
+        .books(move |books, _| Ok((books.household(&address)?, books.left_out(&address)?, books.catalogue()?)));
+    let (household, mut left_out, catalogue) = in_books.await?;
+    let report = console.handle.with(move |device| {
+        let record = record(device)?;
+        let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));
+        let (account, text) = (lattice.enrolled(&address), |account| lattice.address(account).to_string());
+        left_out.retain(|row| paid.iter().all(|(series, _)| *series != row.series()));
+        let grant = |(series, PaidGrant { id, amount, time, state })| ListedGrant {
+            programme: catalogue.name_of(&series),
+            id: id.to_string(),
+            cents: amount.cents(),
+            time,
+            state,
+        };
+        Ok::<_, Problem>(HouseholdReport {
+            household,
+            account: match account {
+                None => "unknown",
+                Some(account) if lattice.heir(account).is_some() => "closed",
+                Some(account) if lattice.has_void_voucher(account) => "void-voucher",
+                Some(_) => "open",
+            },
+            balance: account.map_or(0, |account| lattice.balance(account)),
+            heir: account.and_then(|account| lattice.heir(account)).map(text),
+            replaces: account.into_iter().flat_map(|heir| lattice.closed_to(heir)).take(100).map(text).collect(),
+            grants: paid.into_iter().map(grant).collect(),
+            left_out,
+        })
+    });
+    Ok(Json(report.await??))
+}
+
+/// Correct a household's details, or add an account that no kiosk has recorded
+#[utoipa::path(put, path = "/v1/households/{address}", operation_id = "correct_household", responses(
+    (status = 200, description = "They are saved", body = HouseholdReport),
+    (status = 422, description = "The details cannot be recorded"),
+))]
+pub(super) async fn correct(
+    State(console): State<Arc<Console>>,
+    Path(text): Path<String>,
+    Json(details): Json<Details>,
+) -> Result<Json<HouseholdReport>, Problem> {
+    console.require_agency()?;
+    let (address, agency) = (text.parse()?, console.agency);
+    console.office.books(move |books, _| books.correct(&address, details, (agency, super::now()))).await?;
+    one(State(console), Path(text)).await
+}
+
+/// Decide whether a household gets grants
+#[utoipa::path(post, path = "/v1/households/{address}/decision", operation_id = "decide_household", responses(
+    (status = 200, description = "It is saved", body = HouseholdReport),
+    (status = 404, description = "The register lacks that account, or it has been replaced"),
+))]
+pub(super) async fn decide(
+    State(console): State<Arc<Console>>,
+    Path(text): Path<String>,
+    Json(decision): Json<HouseholdDecision>,
+) -> Result<Json<HouseholdReport>, Problem> {
+    console.require_agency()?;
+    let address = text.parse()?;
+    console.office.books(move |books, _| books.decide(&address, decision.pay)).await?;
+    one(State(console), Path(text)).await
+}
+
+/// A file of grants for the register's households
+#[utoipa::path(get, path = "/v1/export/grants.csv", operation_id = "grants_file", params(Scale), responses(
+    (status = 200, description = "For `POST /v1/grants`", body = String, content_type = "text/csv"),
+    (status = 403, description = "This is not the agency's node"),
+))]
+pub(super) async fn grants_file(
+    State(console): State<Arc<Console>>,
+    Query(Scale { each, per_member, place }): Query<Scale>,
+) -> Result<impl IntoResponse, Problem> {
+    console.record_closings().await?;
+    Ok((CSV, console.office.books(move |books, _| books.grants_file(&GrantScale { each, per_member, place })).await?))
+}
+
+impl Console {
+    /// Brings the register up to date with the closings on the chain.
+    pub(super) async fn record_closings(&self) -> Result<(), Problem> {
+        self.require_agency()?;
+        let mut recorded = self.recorded_closings.lock().await;
+        let (known, agency) = (*recorded, self.agency);
+        let closings = self.handle.with(move |device| {
+            let lattice = device.lattice();
+            let closes =
+                BTreeSet::from_iter(lattice.closed_accounts().map(|account| (lattice.close(account), account)));
+            let heir = |account| lattice.heir(account).map(|heir| lattice.address(heir)).filter(|heir| *heir != agency);
+            let news = closes.iter().skip(known).map(|(_, account)| (lattice.address(*account), heir(*account)));
+            (closes.len(), Vec::from_iter(news))
+        });
+        let (all, news) = closings.await?;
+        if !news.is_empty() {
+            self.office.books(move |books, _| books.record_closings(&news)).await?;
+        }
+        // A new ledger key may have voided some.
+        *recorded = if all < known { 0 } else { all };
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! The files that have been paid, and what has become of each row.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use kestrel_agency::books::RoundSummary;
+use kestrel_agency::grants::{Grant, Kind, Name, Outcome};
+use kestrel_agency::{PaidGrant, round_report};
+use kestrel_node::api::Problem;
+
+use super::exports::CSV;
+use super::plan::Judge;
+use super::{Console, aside};
+
+/// The last hundred files that programmes have been asked to pay
+#[utoipa::path(get, path = "/v1/rounds", operation_id = "rounds", responses(
+    (status = 200, description = "The latest first", body = Vec<RoundSummary>),
+    (status = 403, description = "This is not the agency's node"),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec<RoundSummary>>, Problem> {
+    console.require_agency()?;
+    Ok(Json(console.office.books(|books, _| books.rounds()).await?))
+}
+
+/// One of those, with each row's payment, date and state
+#[utoipa::path(get, path = "/v1/rounds/{id}/report.csv", operation_id = "round_report", responses(
+    (status = 200, description = "As of now", body = String, content_type = "text/csv"),
+    (status = 404, description = "The books have no such round"),
+    (status = 503, description = "The node may lack some of the agency's payments"),
+))]
+pub(super) async fn report(
+    State(console): State<Arc<Console>>,
+    Path(id): Path<u32>,
+) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    let (round, rows) = console.office.books(move |books, _| books.round(id)).await?;
+    let programme = Name::new(Kind::Programme, &round.programme);
+    let name = programme.clone();
+    let grants = aside(move || {
+        let grant = |line, (to, amount), reference: &String| Grant::new(&name, line, to, amount, reference);
+        (Vec::from_iter(rows.iter().filter_map(|row| Some(grant(row.line, row.grant?, &row.reference)))), rows)
+    });
+    let (grants, rows) = grants.await?;
+    let mut judge = Judge::new(&console, programme, (&round.confirmed, false), grants).await?;
+    let mut states = BTreeMap::new();
+    while let Some(slice) = judge
+        .next_slice(&console, |lattice, outcome| match outcome {
+            Outcome::Paid(payment) => Ok(PaidGrant::of(lattice, &payment)),
+            Outcome::Due(_) => Err(None),
+            Outcome::Fault(fault) => Err(Some(fault)),
+        })
+        .await?
+    {
+        states.extend(slice.into_iter().map(|(grant, state)| (grant.line, state)));
+    }
+    let state_of = move |line| states.get(&line).copied().unwrap_or(Err(None));
+    Ok((CSV, console.office.books(move |books, _| round_report(books, &round.programme, &rows, state_of)).await?))
+}
