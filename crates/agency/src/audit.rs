@@ -13,6 +13,7 @@ use kestrel_lattice::{
 };
 use rayon::prelude::*;
 
+use crate::cash_out::CashBook;
 use crate::evidence::{self, Piece};
 use crate::shortfalls::{Shortfalls, check_earlier_forfeits};
 use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
@@ -84,6 +85,9 @@ pub enum Finding {
     /// The ledger has closed an account against its order, or has not given its money to the heir.
     #[error("the ledger had no right to add block {0}: {1}")]
     Closing(BlockId, &'static str),
+    /// The agency's batch that starts at this block would pay out cash that nobody is owed.
+    #[error("cash-out batch {0} retires money that no stall has handed in, or retires it twice")]
+    Retirement(u32),
     /// A write-off would hide debts.
     #[error("the agency did not sign the evidence's write-off")]
     WriteOff,
@@ -107,6 +111,7 @@ pub struct Audit {
     pub lattice: Lattice<MemoryStore>,
     /// Both branches of each double spend are signed by the account's key, or anchored.
     pub losses: Losses,
+    cash: CashBook,
 }
 
 /// The figures of an export that has passed.
@@ -169,7 +174,9 @@ impl Audit {
         lattice.update();
         lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
         check_closings(&lattice)?;
-        Ok(Self { losses: LossSearch::whole(&lattice), lattice })
+        let cash = CashBook::whole(&lattice);
+        cash.first_unfounded(&lattice).map_or(Ok(()), |number| Err(Finding::Retirement(number)))?;
+        Ok(Self { losses: LossSearch::whole(&lattice), cash, lattice })
     }
 
     /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may
@@ -311,7 +318,7 @@ impl Audit {
             checkpoint: lattice.last_checkpoint(),
             uncounted: lattice.pending_checkpoints().count(),
             unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
-            money: Money::of(lattice),
+            money: self.cash.money(lattice),
         }
     }
 }

@@ -87,5 +87,5 @@ pub fn round_report(
         let household = [programme, &line, reference, &details.name, &details.place, &address];
         sheet.row(household.into_iter().chain([&amount, &currency, state, reason, &date, &id]));
     }
-    Ok(sheet.take())
+    Ok(sheet.finish())
 }

@@ -8,6 +8,8 @@
 //! | [`PaidGrant`], [`spreadsheet`] | what has become of each grant, and writing reports |
 //! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
+//! | [`cash_out`] | what stalls have handed back, and retiring it |
+//! | [`ending`] | closing balances, and uncollected grants |
 //! | [`LossSearch`] | the rejected payments, and who owes what for them |
 //! | [`Forfeit`] | what the lien took |
 //! | [`compensation`], [`CapSearch`] | what the agency pays for closed accounts and forfeits |
@@ -20,9 +22,11 @@ mod allowance;
 pub mod audit;
 pub mod books;
 mod caps;
+pub mod cash_out;
 pub mod catalogue;
 pub mod compensation;
 mod decisions;
+pub mod ending;
 mod evidence;
 mod forfeits;
 mod grant_states;

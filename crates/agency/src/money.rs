@@ -3,7 +3,7 @@
 use kestrel_lattice::{Acct, BlockStore, Lattice};
 use kestrel_wallet::names::sure_balance;
 
-/// In cents. The last five add up to the first.
+/// In cents. The six after the first add up to it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Money {
     /// All that the agency has minted.
@@ -18,10 +18,16 @@ pub struct Money {
     pub unclaimed: u64,
     /// Taken from payers by the lien, and in no account.
     pub forfeited: u64,
+    /// Cashed out, and retired.
+    pub redeemed: u64,
+    /// The part of the reserve that has been handed in, and is not retired yet.
+    pub owed: u64,
 }
 
 impl Money {
     /// Adds up the balances. It reads no final block but those that forfeited, so it can be done at one go and the parts always agree.
+    ///
+    /// Retired money counts as unclaimed here. [`crate::cash_out::CashBook::money`] tells the two apart.
     pub fn of(lattice: &Lattice<impl BlockStore>) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
         let reserve = agency.map_or(0, |agency| lattice.balance(agency));

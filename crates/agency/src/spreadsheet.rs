@@ -3,29 +3,42 @@
 use std::borrow::Cow;
 
 /// A file that is being written.
-pub struct Spreadsheet(csv::Writer<Vec<u8>>);
+pub struct Spreadsheet {
+    out: csv::Writer<Vec<u8>>,
+    is_for_machine: bool,
+}
 
 impl Spreadsheet {
     /// Starts one with these titles and tags.
     pub fn new(columns: &[(&str, &str)]) -> Self {
         // Without a byte-order mark, Excel reads UTF-8 as the machine's own encoding.
-        let mut sheet = Self(csv::Writer::from_writer("\u{feff}".into()));
+        let mut sheet = Self { out: csv::Writer::from_writer("\u{feff}".into()), is_for_machine: false };
         sheet.row(columns.iter().map(|(title, _)| title));
         sheet.row(columns.iter().map(|(_, tag)| tag));
+        sheet
+    }
+
+    /// Starts one for another program to read. It has only titles, and account numbers stay as they are.
+    pub fn for_machine(titles: &[&str]) -> Self {
+        let mut sheet = Self { out: csv::Writer::from_writer(Vec::new()), is_for_machine: true };
+        sheet.row(titles);
         sheet
     }
 
     /// Adds a row. A cell that a spreadsheet would take for a formula, or strip of its zeros, gets a `'` before it.
     pub fn row(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>) {
         for cell in cells {
-            self.0.write_field(as_text(cell.as_ref()).as_bytes()).expect("memory takes any field");
+            let cell = cell.as_ref();
+            let is_number = cell.strip_prefix('+').unwrap_or(cell).bytes().all(|byte| byte.is_ascii_digit());
+            let cell = if self.is_for_machine && is_number { cell.into() } else { as_text(cell) };
+            self.out.write_field(cell.as_bytes()).expect("memory takes any field");
         }
-        self.0.write_record(None::<&[u8]>).expect("each row has every column");
+        self.out.write_record(None::<&[u8]>).expect("each row has every column");
     }
 
-    /// What has been written since the last call.
-    pub fn take(&mut self) -> Vec<u8> {
-        std::mem::replace(&mut self.0, csv::Writer::from_writer(Vec::new())).into_inner().expect("memory takes it all")
+    /// The file.
+    pub fn finish(self) -> Vec<u8> {
+        self.out.into_inner().expect("memory takes it all")
     }
 }
 
@@ -62,6 +75,6 @@ mod tests {
         sheet.row([" @SUM(A1)", "أمل, \"x\""]);
         sheet.row([amount(5), date(1_800_000_000)]);
         let text = "\u{feff}a,b\n#x,#y\n'=1+1,'00101\n' @SUM(A1),\"أمل, \"\"x\"\"\"\n0.05,2027-01-15T08:00:00Z\n";
-        assert_eq!(String::from_utf8(sheet.take()).unwrap(), text);
+        assert_eq!(String::from_utf8(sheet.finish()).unwrap(), text);
     }
 }

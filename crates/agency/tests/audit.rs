@@ -132,7 +132,16 @@ fn the_parts_of_the_money_add_up() {
     town.sign(0, send(town.heads[4].account, 7));
     assert_eq!(
         Money::of(&town.lattice),
-        Money { issued: 1150, reserve: 993, settled: 120, provisional: 30, unclaimed: 7, forfeited: 0 }
+        Money {
+            issued: 1150,
+            reserve: 993,
+            settled: 120,
+            provisional: 30,
+            unclaimed: 7,
+            forfeited: 0,
+            redeemed: 0,
+            owed: 0
+        }
     );
 }
 

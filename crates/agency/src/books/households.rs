@@ -255,7 +255,7 @@ impl Books {
                 spreadsheet::amount(scale.each.saturating_add(scale.per_member.saturating_mul(members))),
             ]);
         }
-        Ok(sheet.take())
+        Ok(sheet.finish())
     }
 }
 

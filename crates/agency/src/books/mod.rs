@@ -9,9 +9,11 @@
 //! | `households` | the agency's register, its duplicates, and searching it |
 //! | `kiosks` | the kiosks' names |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
+//! | `bank` | the files for the bank, and which it has paid |
 //! | `backup`, `sealing` | copies and lists that only the agency's key opens |
 
 mod backup;
+mod bank;
 mod desk;
 mod details;
 mod households;
@@ -36,7 +38,7 @@ pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
 pub const FILE: &str = "books.sqlite";
 
 /// Each brings the books to the next version. Never edit one that has been released: add another.
-const MIGRATIONS: &[&str] = &[include_str!("schema/1-books.sql")];
+const MIGRATIONS: &[&str] = &[include_str!("schema/1-books.sql"), include_str!("schema/2-cash-out.sql")];
 /// A write waits this long for another to end. Reads never wait.
 const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 

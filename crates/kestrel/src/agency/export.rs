@@ -95,10 +95,13 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         "Passed: {number} checkpoints, {postings} postings, {} double spends.",
         audit.losses.double_spends.len()
     ))?;
-    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited];
-    for (name, cents) in ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited"].iter().zip(parts) {
+    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited, all.redeemed];
+    for (name, cents) in
+        ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited", "redeemed"].iter().zip(parts)
+    {
         print(&format!("{name:<12}{:>15}", money(cents)))?;
     }
+    print(&format!("Of the reserve, {} has been handed in, and is owed in cash.", money(all.owed)))?;
     for spend in &audit.losses.double_spends {
         print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.owed())))?;
     }

@@ -4,6 +4,7 @@ import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
+import { endingCard } from "./ending.js";
 import { attempt, card, field, save, table, today } from "./parts.js";
 
 /** @typedef {{id: number, programme: string, time: number, rows: number, cents: number}} Round */
@@ -13,7 +14,7 @@ import { attempt, card, field, save, table, today } from "./parts.js";
  * @param {(draw: () => unknown) => void} watch
  */
 export function books(_parts, watch) {
-  return [roundsCard(watch), h("div.pair", {}, backupCard(), currencyCard(watch))];
+  return [roundsCard(watch), h("div.pair", {}, h("div.screen", {}, backupCard(), currencyCard(watch)), endingCard())];
 }
 
 /** @param {(draw: () => unknown) => void} watch */

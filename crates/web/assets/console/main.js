@@ -8,6 +8,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
 import { books } from "./books.js";
+import { cash } from "./cash.js";
 import { closings } from "./closings.js";
 import { compensation } from "./compensation.js";
 import { enrol } from "./enrol.js";
@@ -20,8 +21,8 @@ import { state } from "./parts.js";
 import { spend } from "./spend.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "kiosks", "closings", "compensation", "books", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books, cash };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "cash", "kiosks", "closings", "compensation", "books", "enrol"] };
 const PARENTS = { spend: "overview", household: "households" };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));

@@ -7,7 +7,7 @@ import { count, money, t, when } from "../common/text.js";
 import { attempt, card, finality, person, save, state, table } from "./parts.js";
 import { standingsCard } from "./standings.js";
 
-const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", reserve: "agency" };
+const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", redeemed: "out", reserve: "agency" };
 
 export function overview([skip], watch) {
   const [totals, gateways, spends, forfeits] = [h("div.stack"), h("div.stack"), h("div.stack"), h("div.stack")];

@@ -42,7 +42,7 @@ export function home(_, { watch, left }) {
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch, left),
     kind,
-    h("nav.row", {}, h("a.button.small.grow", { href: to("pin") }, t("pin-title"))),
+    h("nav.row", {}, h("a.button.small.grow", { href: to("pin") }, t("pin-title")), h("a.button.small.grow", { href: to("cashout") }, t("cashout"))),
   ];
 }
 

@@ -6,6 +6,7 @@
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { explain, loadTexts, t } from "../common/text.js";
+import { cashout } from "./cashout.js";
 import { announceFlips } from "./flips.js";
 import { home } from "./home.js";
 import { overrule } from "./overrule.js";
@@ -18,7 +19,7 @@ import { code, reply, scan } from "./scan.js";
 import { connect, state, watch } from "./state.js";
 import { arrival, sale, till } from "./till.js";
 
-const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule, pin };
+const SCREENS = { pay: choosePayee, scan, code, reply, amount, confirm, payment, request, till, sale, arrival, limit, overrule, pin, cashout };
 
 const main = document.querySelector("main");
 let leaving = new AbortController();

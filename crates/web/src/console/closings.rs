@@ -122,7 +122,7 @@ impl Closing {
     }
 }
 
-fn problem(refusal: ClosingRefusal) -> Problem {
+pub(super) fn problem(refusal: ClosingRefusal) -> Problem {
     match refusal {
         ClosingRefusal::NotAllowed => refuse(refusal, "own-account"),
         ClosingRefusal::Unclosable(Unclosable::Closed | Unclosable::Lapsed) => refuse(refusal, "already-closed"),

@@ -51,7 +51,7 @@ pub(super) struct DryRun {
     due: Total,
     /// What this programme has paid of it already.
     paid: Total,
-    /// The agency's balance, in cents, less what it has received that is not final.
+    /// The agency's balance, in cents, less what it has received that is not final, and what it owes stalls.
     reserve: u64,
     /// The rows that would not be paid, by line.
     faults: Vec<BadRow>,

@@ -1,8 +1,10 @@
 //! The console of the agency, the ledger and a kiosk, and the calls behind it.
 
 mod books;
+mod cash_out;
 mod closings;
 mod compensation;
+mod ending;
 mod enrol;
 mod exports;
 mod forfeits;
@@ -55,6 +57,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         gateways,
         office: books::Office::new(config),
         key_file: config.key_file.clone(),
+        cash: Arc::default(),
         naming: Mutex::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
@@ -75,6 +78,12 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(kiosks::list, kiosks::certify))
         .routes(routes!(kiosks::name))
         .routes(routes!(kiosks::renew))
+        .routes(routes!(cash_out::list, cash_out::retire))
+        .routes(routes!(cash_out::file))
+        .routes(routes!(cash_out::mark_paid))
+        .routes(routes!(ending::balances))
+        .routes(routes!(ending::check))
+        .routes(routes!(ending::recall))
         .routes(routes!(rounds::list))
         .routes(routes!(rounds::report))
         .routes(routes!(books::settings, books::change_settings))
@@ -102,6 +111,7 @@ struct Console {
     forged_blocks: u32,
     gateways: gateways::Watch,
     office: Arc<books::Office>,
+    cash: Arc<cash_out::Cash>,
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,
@@ -148,7 +158,7 @@ struct Overview {
     now: u64,
 }
 
-/// In cents, as far as this node knows. The last five add up to the first.
+/// In cents, as far as this node knows. The six after the first add up to it.
 #[derive(Serialize, ToSchema)]
 struct Totals {
     issued: u64,
@@ -162,15 +172,19 @@ struct Totals {
     unclaimed: u64,
     /// Taken from payers by the lien, and in no account.
     forfeited: u64,
+    /// Cashed out, and retired.
+    redeemed: u64,
+    /// The part of `reserve` that has been handed in, and is not retired yet.
+    owed: u64,
 }
 
 /// Where the money is, and how the gateways are doing
 #[utoipa::path(get, path = "/v1/console", responses((status = 200, description = "As of now", body = Overview)))]
 async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>, Problem> {
     let (role, agency, gateways) = (console.role, console.agency.to_string(), console.gateways.list());
-    let overview = console.handle.with(move |device| {
+    let overview = console.with_cash(move |device, cash| {
         let lattice = device.lattice();
-        let Money { issued, reserve, settled, provisional, unclaimed, forfeited } = Money::of(lattice);
+        let Money { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed } = cash.money(lattice);
         Overview {
             role,
             address: device.identity().address().to_string(),
@@ -182,6 +196,8 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
                 provisional,
                 unclaimed,
                 forfeited,
+                redeemed,
+                owed,
             }),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
@@ -200,7 +216,8 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
 impl Console {
     /// What the agency can pay grants from, in cents.
     async fn reserve(&self) -> Result<u64, Problem> {
-        Ok(self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice())).await?)
+        let reserve = self.handle.with(|device| kestrel_agency::sure_reserve(device.lattice())).await?;
+        Ok(reserve.saturating_sub(self.owed_to_stalls().await?))
     }
 
     fn require_agency(&self) -> Result<(), Problem> {

@@ -458,3 +458,52 @@ problem-certificate-ended = انتهت شهادة هذا الكشك. تحقق م
 problem-not-a-kiosk = هذا ليس كشكًا، أو أوقفته الوكالة.
 problem-not-a-certificate = هذه ليست شهادة لهذا الكشك.
 problem-kiosk-closed = أُوقف هذا المفتاح. يحتاج الكشك إلى مفتاح جديد.
+
+## Cashing out
+
+tab-cash = الصرف النقدي
+held = لدى الناس
+held-means = في الحسابات أو في طريقه إليها
+owed = مستحق
+owed-means = سُلّم ولم يدخل في دفعة بعد
+redeemed = مصروف نقدًا
+redeemed-means = صُرف نقدًا وسُحب من التداول
+redeemed-unconfirmed = سُحب من التداول. لم يُعلَّم كمدفوع بعد: { $amount }
+reserve-less-owed = لم يُدفع وليس مستحقًا لأحد
+owed-title = المستحق للباعة
+nothing-owed = لا شيء مستحق.
+not-payable = لا حساب مصرفي، أو السجل غير سليم
+more-stalls = مجموع الباعة: { $all }.
+retire = أنشئ دفعة بمبلغ { $amount }
+retire-confirm = هل تسحب { $amount } من التداول نهائيًا؟ ستدين به الوكالة عبر مصرفها.
+batches = دفعات للمصرف
+batches-mean = أعطِ المصرف كل ملف مرة واحدة، وعلّمه حين يدفع. بعد إعادة تشغيل أو استعادة، اسأل المصرف قبل أن ترسل شيئًا.
+no-batches = لا توجد دفعة بعد.
+column-batch = الدفعة
+batch-retiring = بانتظار الدفتر
+batch-ready = جاهزة
+batch-sent = قد تكون لدى المصرف
+batch-paid = مدفوعة
+take-file = ملف المصرف
+file-taken = أعطِ هذا الملف للمصرف مرة واحدة.
+take-copy = نسخة
+copy-confirm = ربما وصل هذا الملف إلى المصرف. لا ترسله إلا إذا لم يكن لدى المصرف دفعة يبدأ مرجعها بـ { $prefix }
+mark-paid = علّمها كمدفوعة
+paid-confirm = هل دفع المصرف { $amount } كاملًا؟
+problem-maybe-sent = ربما وصل هذا الملف إلى المصرف.
+problem-owed-changed = تغيّر المستحق. انظر إلى القائمة من جديد.
+
+## Ending a programme
+
+ending-title = إنهاء برنامج
+balances-mean = امنح الناس وقتًا للإنفاق والباعة وقتًا للصرف. ثم احفظ ما بقي في كل حساب.
+balances = الأرصدة الختامية
+recall-days = عدد الأيام التي يجب أن تكون المنحة قد انتظرتها
+recall-means = لا يعيد منحه إلا حساب لم يُستخدم قط. ويُغلق نهائيًا.
+recall-check = ابحث عن المنح غير المستلمة
+recall-none = لا شيء لاسترداده.
+recall-found = الحسابات غير المستخدمة: { $count }. منحها: { $amount }. يغلق الدفتر 200 في اليوم، إلا إذا سمح مشغّله بأكثر.
+recall = استرد { $amount }
+recall-confirm = هل تغلق هذه الحسابات نهائيًا وتسترد { $amount }؟ الحسابات: { $count }. تأكد أن أيًا منها ليس في وادٍ ما زال منقطعًا.
+recalled = صدر أمر بإغلاق: { $count }. يعود { $amount } إلى الاحتياطي.
+problem-orders-wait = يجب أن يكون الدفتر متاحًا، وأن ينفذ أولًا الأوامر المنتظرة.

@@ -259,3 +259,10 @@ problem-wrong-pin = هذا ليس رقمك السري.
 problem-pin-wait = محاولات خاطئة كثيرة. ثواني الانتظار: { $number }
 problem-bad-pin = الرقم السري من 4 إلى 12 رقمًا.
 problem-wrong-phrase = هذه ليست كلمات هذه المحفظة.
+
+## Cashing out
+
+cashout = صرف نقدي
+cashout-means = أعد مالًا نهائيًا إلى الوكالة، فتدفع المبلغ نفسه في حسابك المصرفي أو محفظتك الهاتفية.
+cashout-needs-bank = هذا فقط للباعة الذين أعطوا الوكالة حسابهم في أحد الأكشاك.
+cashout-too-much = { $amount } فقط من مالك نهائي.

@@ -450,3 +450,52 @@ problem-certificate-ended = This kiosk’s certificate has ended. Check this mac
 problem-not-a-kiosk = This is no kiosk, or the agency has stopped it.
 problem-not-a-certificate = That is no certificate for this kiosk.
 problem-kiosk-closed = That key has been stopped. The kiosk needs a new one.
+
+## Cashing out
+
+tab-cash = Cash out
+held = Held by people
+held-means = In accounts, or on its way to them
+owed = Owed
+owed-means = Handed in, and in no batch yet
+redeemed = Redeemed
+redeemed-means = Cashed out, and retired
+redeemed-unconfirmed = Retired. Not marked as paid yet: { $amount }
+reserve-less-owed = Not paid out, and owed to nobody
+owed-title = Owed to stalls
+nothing-owed = Nothing is owed.
+not-payable = No bank account, or not in order
+more-stalls = Stalls in all: { $all }.
+retire = Make a batch of { $amount }
+retire-confirm = Retire { $amount } for good? The agency then owes it through its bank.
+batches = Batches for the bank
+batches-mean = Give the bank each file once, and mark it when the bank has paid. After a restart or a restore, ask the bank before you send anything.
+no-batches = There is no batch yet.
+column-batch = Batch
+batch-retiring = Waits for the ledger
+batch-ready = Ready
+batch-sent = May be at the bank
+batch-paid = Paid
+take-file = File for the bank
+file-taken = Give that file to the bank once.
+take-copy = A copy
+copy-confirm = This file may have gone to the bank already. Send it only if the bank has no payment whose reference starts with { $prefix }
+mark-paid = Mark as paid
+paid-confirm = Has the bank paid all { $amount }?
+problem-maybe-sent = That file may have gone to the bank already.
+problem-owed-changed = What is owed has changed. Look at the list again.
+
+## Ending a programme
+
+ending-title = End a programme
+balances-mean = Give people time to spend, and stalls time to cash out. Then save what every account still holds.
+balances = Closing balances
+recall-days = Days that a grant must have waited
+recall-means = Only an account that has never been used gives its grants back. It is closed for good.
+recall-check = Find uncollected grants
+recall-none = There is nothing to take back.
+recall-found = Unused accounts: { $count }. Their grants: { $amount }. The ledger closes 200 a day, unless its operator allows more.
+recall = Take back { $amount }
+recall-confirm = Close these accounts for good, and take back { $amount }? Accounts: { $count }. Be sure that none is in a valley that is still cut off.
+recalled = Ordered closed: { $count }. { $amount } comes back to the reserve.
+problem-orders-wait = The ledger must be in reach, and first carry out the orders that wait.

@@ -256,3 +256,10 @@ debt-no-lost = No, only one
 debt-no-inherited-lost = No, it was not me
 problem-too-little-final = You have too little final money for this. Nothing was paid.
 problem-nothing-owed = This is not owed any more. Nothing was paid.
+
+## Cashing out
+
+cashout = Cash out
+cashout-means = Give final money back to the agency. It pays the same amount into your bank or mobile-money account.
+cashout-needs-bank = This is only for stalls that have given the agency their account, at a kiosk.
+cashout-too-much = Only { $amount } of your money is final.

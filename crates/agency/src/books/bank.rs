@@ -1,0 +1,54 @@
+//! Whom the bank can pay, the file that it gets, and which files it has paid.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::Address;
+use rusqlite::params;
+
+use super::{Books, Household, Result, Status};
+use crate::cash_out::Batch;
+use crate::spreadsheet::{self, Spreadsheet};
+
+impl Household {
+    /// Whether the bank may pay it. A closed account's earlier redemptions are still its own.
+    pub fn can_cash_out(&self) -> bool {
+        !self.details.bank.is_empty() && matches!(self.status, Status::Ok | Status::Replaced)
+    }
+}
+
+impl Books {
+    /// Those of these accounts that the register has.
+    pub fn households(&self, addresses: impl IntoIterator<Item = Address>) -> Result<BTreeMap<Address, Household>> {
+        let (_reading, mut households) = (self.one_moment()?, BTreeMap::new());
+        for address in addresses {
+            households.extend(self.household(&address)?.map(|household| (address, household)));
+        }
+        Ok(households)
+    }
+
+    /// The file for the bank. A row's reference depends on the chain alone, so a bank that gets it twice can tell.
+    pub fn bank_file(&self, batch: &Batch, payouts: &BTreeMap<Address, u64>) -> Result<Vec<u8>> {
+        let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
+        let (households, currency) = (self.households(payouts.keys().copied())?, self.currency()?);
+        for (stall, cents) in payouts {
+            let details = households.get(stall).map(|household| household.details.clone()).unwrap_or_default();
+            let address = stall.to_string();
+            let reference = format!("K{}-{}", batch.number, address[4..12].to_uppercase());
+            sheet.row([&reference, &details.name, &details.bank, &spreadsheet::amount(*cents), &currency, &address]);
+        }
+        Ok(sheet.finish())
+    }
+
+    /// Records that the bank has paid a batch.
+    pub fn mark_paid(&self, batch: &Batch, time: u64) -> Result<()> {
+        self.db
+            .execute("INSERT OR IGNORE INTO paid_batches VALUES (?, ?, ?)", params![batch.number, batch.tag, time])?;
+        Ok(())
+    }
+
+    /// When each such batch was marked, by its number and its tag.
+    pub fn paid_batches(&self) -> Result<BTreeMap<(u32, u32), u64>> {
+        let read = |row: &rusqlite::Row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?));
+        Ok(BTreeMap::from_iter(self.list("SELECT number, tag, time FROM paid_batches", [], read)?))
+    }
+}

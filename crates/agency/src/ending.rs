@@ -1,0 +1,117 @@
+//! Ending a programme: every account's closing balance, and the grants that nobody has collected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice};
+use kestrel_wallet::names::{AgencyPayment, sure_balance};
+
+use crate::books::{Books, Error};
+use crate::spreadsheet::{self, Spreadsheet};
+
+/// The agency's final grants to one account that its phone has not claimed.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Uncollected {
+    /// Their sum.
+    pub cents: u64,
+    /// When the latest was paid, in seconds since 1970.
+    pub latest: u64,
+}
+
+/// One account, at one moment. All figures are in cents.
+#[derive(Debug, Clone, Copy)]
+pub struct ClosingBalance {
+    /// The account.
+    pub address: Address,
+    /// What it holds that is final.
+    pub settled: u64,
+    /// What it holds that is not.
+    pub provisional: u64,
+    /// The grants that it has not claimed.
+    pub uncollected: u64,
+    /// `closed`, `unused` if it has done nothing since it was opened, or `open`.
+    pub state: &'static str,
+}
+
+/// By account, the grants that are final and unclaimed.
+pub fn uncollected(lattice: &Lattice<impl BlockStore>) -> BTreeMap<Acct, Uncollected> {
+    let (agency, mut accounts) =
+        (lattice.account(&lattice.network().agency_address()), BTreeMap::<_, Uncollected>::new());
+    for at in lattice.unclaimed_sends().filter(|at| lattice.status(*at).is_final) {
+        let fields = lattice.fields(at);
+        if let kestrel_lattice::LocalBody::Send { to, minute, .. } = fields.body
+            && Some(fields.account) == agency
+            && lattice.height(to) > 0
+        {
+            let account = accounts.entry(to).or_default();
+            account.cents = account.cents.saturating_add(lattice.moved(at));
+            account.latest = account.latest.max(u64::from(minute) * 60);
+        }
+    }
+    accounts
+}
+
+/// The accounts that can be closed to get their grants back, with the cents of each.
+///
+/// A closing takes everything. So these have done nothing since they were opened, have been paid by nobody but the agency, and
+/// not since `before`. One that has spent its grant out of reach is [compensated](crate::compensation) from what comes back.
+pub fn recallable(lattice: &Lattice<impl BlockStore>, before: u64) -> BTreeMap<Address, u64> {
+    let agency = lattice.account(&lattice.network().agency_address());
+    let mut in_use = BTreeSet::new();
+    for at in lattice.unclaimed_sends() {
+        if Some(lattice.fields(at).account) != agency || !lattice.status(at).is_final {
+            in_use.extend(AgencyPayment::at(lattice, at).map(|payment| payment.to));
+        }
+    }
+    let mut accounts = uncollected(lattice);
+    accounts.retain(|account, grants| grants.latest < before && grants.cents > 0 && lattice.height(*account) == 1);
+    accounts.retain(|account, _| !in_use.contains(account) && !is_kiosk(lattice, *account));
+    accounts.into_iter().map(|(account, grants)| (lattice.address(account), grants.cents)).collect()
+}
+
+/// Closing one would end its certificates. This reads a block, which is why it is tested last.
+fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
+    lattice.enrolment(account).is_some_and(|it| it.registrar.is_some_and(|registrar| registrar.key == it.key))
+}
+
+/// Every account but the agency's, in one turn, so that the balances add up to the totals of that moment.
+pub fn closing_balances(lattice: &Lattice<impl BlockStore>) -> Vec<ClosingBalance> {
+    let (uncollected, agency) = (uncollected(lattice), lattice.network().agency_address());
+    let balance = |account: Acct| {
+        let settled = sure_balance(lattice, account);
+        let state = match lattice.height(account) {
+            _ if lattice.heir(account).is_some() => "closed",
+            1 => "unused",
+            _ => "open",
+        };
+        let uncollected = uncollected.get(&account).map_or(0, |grants| grants.cents);
+        let (address, provisional) = (lattice.address(account), lattice.balance(account) - settled);
+        ClosingBalance { address, settled, provisional, uncollected, state }
+    };
+    let accounts = (0..lattice.store().addresses()).map(Acct).filter(|account| lattice.height(*account) > 0);
+    accounts.map(balance).filter(|balance| balance.address != agency).collect()
+}
+
+/// Those as a file, dated `time`.
+pub fn balances_report(books: &Books, balances: &[ClosingBalance], time: u64) -> Result<Vec<u8>, Error> {
+    let mut sheet = Spreadsheet::new(&[
+        ("household", "#beneficiary+name"),
+        ("place", "#loc+name"),
+        ("address", "#beneficiary+code"),
+        ("state", "#status"),
+        ("final", "#value+final"),
+        ("provisional", "#value+provisional"),
+        ("uncollected", "#value+uncollected"),
+        ("currency", "#currency+code"),
+        ("date", "#date"),
+    ]);
+    let (currency, date, _reading) = (books.currency()?, spreadsheet::date(time), books.one_moment()?);
+    for balance in balances {
+        let details = books.household(&balance.address)?.map(|household| household.details).unwrap_or_default();
+        let (address, state) = (balance.address.to_string(), balance.state.to_owned());
+        let amounts = [balance.settled, balance.provisional, balance.uncollected].map(spreadsheet::amount);
+        sheet.row(
+            [&details.name, &details.place, &address, &state].into_iter().chain(&amounts).chain([&currency, &date]),
+        );
+    }
+    Ok(sheet.finish())
+}

@@ -1,0 +1,100 @@
+// Cashing out: what the agency owes stalls, and the files for its bank.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon, note } from "../common/icons.js";
+import { count, money, t, when } from "../common/text.js";
+import { attempt, card, listed, person, save, stage, state, table, tile } from "./parts.js";
+
+/** @typedef {{address: string, name: ?string, cents: number, payable: boolean}} Stall */
+/** @typedef {{number: number, time: number, cents: number, state: string}} Batch */
+/** @typedef {{next: {through: number, cents: number}, stalls: number, owed: Stall[], unconfirmed: number, batches: Batch[]}} CashOuts */
+
+/** @type {Record<string, string>} */
+const STAGES = { retiring: "provisional", ready: "saved", sent: "sending", paid: "final" };
+
+/**
+ * @param {string[]} _parts
+ * @param {(draw: () => unknown) => void} watch
+ */
+export function cash(_parts, watch) {
+  const [totals, owed, batches] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const [retired, filed] = [h("div.stack", { role: "status" }), h("div.stack", { role: "status" })];
+  const draw = async () => {
+    const answer = /** @type {?CashOuts} */ (await listed("cash-outs"));
+    if (!answer || !state.node.money) return;
+    show(totals, sums(state.node.money, answer.unconfirmed));
+    show(owed, owedList(answer, retired, draw));
+    const rows = answer.batches.map((batch) => batchRow(batch, filed, draw));
+    show(batches, rows.length ? table(["batch", "date", "amount#", "status", "actions"], rows) : h("p.soft", {}, t("no-batches")));
+  };
+  watch(draw);
+  return [
+    card("sums", t("issued"), totals),
+    card("owed", t("owed-title"), owed, retired),
+    card("batches", t("batches"), h("p.soft", {}, t("batches-mean")), batches, filed),
+  ];
+}
+
+/**
+ * @param {Record<string, number>} cents
+ * @param {number} unconfirmed
+ */
+function sums({ issued, settled, provisional, unclaimed, forfeited, reserve, owed, redeemed }, unconfirmed) {
+  return [
+    h("output.issued", {}, money(issued)),
+    h("div.tiles", {},
+      tile("settled", "held", money(settled + provisional + unclaimed + forfeited), t("held-means")),
+      tile("provisional", "owed", money(owed), t("owed-means")),
+      tile("redeemed", "redeemed", money(redeemed), unconfirmed ? t("redeemed-unconfirmed", { amount: money(unconfirmed) }) : t("redeemed-means")),
+      tile("reserve", "reserve", money(reserve - owed), t("reserve-less-owed")),
+    ),
+  ];
+}
+
+/**
+ * @param {CashOuts} answer
+ * @param {Element} outcome
+ * @param {() => Promise<void>} draw
+ */
+function owedList({ next, stalls, owed }, outcome, draw) {
+  if (!stalls) return h("p.soft", {}, t("nothing-owed"));
+  /** @param {Stall} stall */
+  const row = ({ address, name, cents, payable }) => [
+    h("a", { href: `#/household/${address}` }, name ? h("bdi", {}, name) : person(address)),
+    money(cents),
+    !payable && stage("rejected", t("not-payable")),
+  ];
+  const onclick = attempt(outcome, async () => {
+    if (!confirm(t("retire-confirm", { amount: money(next.cents) }))) return;
+    await call("cash-outs", { body: next }).finally(draw);
+  });
+  return [
+    table(["name", "amount#", "status"], owed.map(row)),
+    stalls > owed.length && h("p.soft", {}, t("more-stalls", { all: count(stalls) })),
+    next.cents > 0 && h("button.main", { onclick, "data-through": next.through }, t("retire", { amount: money(next.cents) })),
+  ];
+}
+
+/**
+ * @param {Batch} batch
+ * @param {Element} outcome
+ * @param {() => Promise<void>} draw
+ */
+function batchRow({ number, time, cents, state: name }, outcome, draw) {
+  /** @param {boolean} copy */
+  const take = (copy) => attempt(outcome, async () => {
+    if (copy && !confirm(t("copy-confirm", { prefix: `K${number}-` }))) return null;
+    await save(`${copy ? "COPY-of-" : ""}bank-${number}.csv`, `cash-outs/${number}/file`, { body: { copy } }).finally(draw);
+    return note("plain", "sending", t("file-taken"));
+  });
+  const markPaid = attempt(outcome, async () => {
+    if (confirm(t("paid-confirm", { amount: money(cents) }))) await call(`cash-outs/${number}/paid`, { method: "POST" }).finally(draw);
+  });
+  const actions = h("div.row", {},
+    name === "ready" && h("button.small", { onclick: take(false) }, icon("in"), t("take-file")),
+    name === "sent" && h("button.small", { onclick: markPaid }, t("mark-paid")),
+    ["sent", "paid"].includes(name) && h("button.small", { onclick: take(true) }, t("take-copy")),
+  );
+  return [`K${number}`, when(time), money(cents), stage(STAGES[name], t(`batch-${name}`)), actions];
+}

@@ -1,0 +1,280 @@
+//! What the agency owes stalls, retiring it, and the files for the bank.
+//!
+//! No disk can show that a file has not gone to the bank, since the disk may be an old one. So only the process that signed a batch
+//! gives its file as an original, and only once. Every other request gets a copy, and must say that it wants one.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use kestrel_agency::books::Household;
+use kestrel_agency::cash_out::{Batch, CashBook, Redemption};
+use kestrel_agency::sure_reserve;
+use kestrel_lattice::Address;
+use kestrel_node::Device;
+use kestrel_node::api::{Problem, minute};
+use kestrel_store::Folder;
+use kestrel_wallet::Refusal;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::exports::{CSV, may_export};
+use super::{Console, SLICE, now, refuse};
+
+const MOST_LISTED: usize = 100;
+/// A batch is signed in one turn on the device's thread, so that nothing comes between its blocks.
+const LARGEST_BATCH: usize = 10_000;
+
+/// The index of the agency's chain, and the tags of the batches whose original files this process has yet to give out.
+#[derive(Default)]
+pub(super) struct Cash {
+    book: Mutex<CashBook>,
+    originals: Mutex<BTreeSet<u32>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CashOuts {
+    /// What the next batch would pay.
+    next: NextBatch,
+    /// How many stalls are owed money.
+    stalls: usize,
+    /// Up to 100 of them: those that the bank cannot pay, and then the largest.
+    owed: Vec<OwedStall>,
+    /// The cents of the batches that are not marked as paid.
+    unconfirmed: u64,
+    /// Up to 100: those, and then the latest.
+    batches: Vec<ListedBatch>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+pub(super) struct NextBatch {
+    /// It takes the payments that the agency had claimed by this block of its own.
+    through: u32,
+    cents: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct OwedStall {
+    address: String,
+    /// Missing if the register lacks it.
+    name: Option<String>,
+    cents: u64,
+    /// False if it has no bank account in the register, or is doubtful or excluded.
+    payable: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ListedBatch {
+    number: u32,
+    /// In seconds since 1970.
+    time: u64,
+    cents: u64,
+    /// `retiring` until it is final, `ready` until its file is taken, `sent` if that may have gone to the bank, and `paid`.
+    state: &'static str,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct BankFileRequest {
+    /// Take a copy of a file that may have gone to the bank already.
+    #[serde(default)]
+    copy: bool,
+}
+
+/// What is owed, by whom it can be paid.
+struct Owed {
+    /// In the order in which the agency claimed them.
+    redemptions: Vec<Redemption>,
+    households: BTreeMap<Address, Household>,
+}
+
+/// What the agency owes stalls, and its batches
+#[utoipa::path(get, path = "/v1/cash-outs", operation_id = "cash_outs", responses(
+    (status = 200, description = "As of now", body = CashOuts),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<CashOuts>, Problem> {
+    let (owed, mut stalls) = (console.owed().await?, BTreeMap::<Address, u64>::new());
+    for redemption in &owed.redemptions {
+        *stalls.entry(redemption.send.account).or_default() += redemption.amount.cents();
+    }
+    let stall = |(address, cents): (&Address, &u64)| OwedStall {
+        address: address.to_string(),
+        name: owed.households.get(address).map(|household| household.details.name.clone()),
+        cents: *cents,
+        payable: owed.is_payable(address),
+    };
+    let mut listed = Vec::from_iter(stalls.iter().map(stall));
+    listed.sort_by_key(|stall| (stall.payable, Reverse(stall.cents)));
+    listed.truncate(MOST_LISTED);
+
+    let (paid, cash) = (console.office.books(|books, _| books.paid_batches()).await?, console.cash.clone());
+    let batches = console.with_cash(move |device, book| {
+        let listed = |batch: &Batch| {
+            let state = match batch {
+                _ if paid.contains_key(&(batch.number, batch.tag)) => "paid",
+                _ if !batch.is_final(device.lattice()) => "retiring",
+                _ if lock(&cash.originals).contains(&batch.tag) => "ready",
+                _ => "sent",
+            };
+            ListedBatch { number: batch.number, time: batch.time, cents: batch.cents, state }
+        };
+        Vec::from_iter(book.batches().iter().rev().map(listed))
+    });
+    let mut batches = batches.await?;
+    let unconfirmed = batches.iter().filter(|batch| batch.state != "paid").map(|batch| batch.cents).sum();
+    batches.sort_by_key(|batch| batch.state == "paid");
+    batches.truncate(MOST_LISTED);
+    Ok(Json(CashOuts { next: owed.batch(u32::MAX).0, stalls: stalls.len(), owed: listed, unconfirmed, batches }))
+}
+
+/// Retire what is owed, as a batch for the bank
+///
+/// The body is the list's `next`, so that only what a person has seen is retired. A second call retires nothing.
+#[utoipa::path(post, path = "/v1/cash-outs", operation_id = "retire", responses(
+    (status = 200, description = "It is signed", body = CashOuts),
+    (status = 422, description = "Nothing was signed: see `code`"),
+    (status = 503, description = "The wallet may not sign yet"),
+))]
+pub(super) async fn retire(
+    State(console): State<Arc<Console>>,
+    Json(wanted): Json<NextBatch>,
+) -> Result<Json<CashOuts>, Problem> {
+    let (batch, redemptions) = console.owed().await?.batch(wanted.through);
+    if batch != wanted || redemptions.is_empty() {
+        return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
+    }
+    let (tag, cash) = (rand::random(), console.cash.clone());
+    let signed = console.handle.with(move |device| {
+        may_export(device)?;
+        let balance = sure_reserve(device.agency_record()?.lattice);
+        if batch.cents > balance {
+            return Err(Refusal::TooLittle { balance }.into());
+        }
+        let orders = Vec::from_iter(redemptions.iter().map(|it| it.retirement(device.network(), tag, minute())));
+        lock(&cash.originals).insert(tag);
+        Ok::<_, Problem>(device.pay_named(&orders)?)
+    });
+    signed.await??;
+    list(State(console)).await
+}
+
+/// Take a batch's file for the bank
+#[utoipa::path(post, path = "/v1/cash-outs/{number}/file", operation_id = "bank_file", responses(
+    (status = 200, description = "reference,name,account,amount,currency,address", body = String, content_type = "text/csv"),
+    (status = 404, description = "There is no such batch"),
+    (status = 409, description = "It may have gone to the bank already, and `copy` is not set"),
+    (status = 503, description = "It is not final yet"),
+))]
+pub(super) async fn file(
+    State(console): State<Arc<Console>>,
+    Path(number): Path<u32>,
+    Json(request): Json<BankFileRequest>,
+) -> Result<impl IntoResponse, Problem> {
+    let (batch, payouts) = console.final_batch(number).await?;
+    let tag = batch.tag;
+    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts)).await?;
+    if !lock(&console.cash.originals).remove(&tag) && !request.copy {
+        let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
+        return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
+    }
+    Ok((CSV, file))
+}
+
+/// Record that the bank has paid a batch
+#[utoipa::path(post, path = "/v1/cash-outs/{number}/paid", operation_id = "mark_paid", responses(
+    (status = 200, description = "It is in the books", body = CashOuts),
+    (status = 404, description = "There is no such batch"),
+    (status = 503, description = "It is not final yet"),
+))]
+pub(super) async fn mark_paid(
+    State(console): State<Arc<Console>>,
+    Path(number): Path<u32>,
+) -> Result<Json<CashOuts>, Problem> {
+    let (batch, _) = console.final_batch(number).await?;
+    lock(&console.cash.originals).remove(&batch.tag);
+    console.office.books(move |books, _| books.mark_paid(&batch, now())).await?;
+    list(State(console)).await
+}
+
+impl Owed {
+    fn is_payable(&self, stall: &Address) -> bool {
+        self.households.get(stall).is_some_and(Household::can_cash_out)
+    }
+
+    fn payable(&self) -> impl Iterator<Item = &Redemption> {
+        self.redemptions.iter().filter(|redemption| self.is_payable(&redemption.send.account))
+    }
+
+    fn batch(&self, through: u32) -> (NextBatch, Vec<Redemption>) {
+        let chosen = Vec::from_iter(self.payable().filter(|it| it.received <= through).take(LARGEST_BATCH).copied());
+        let cents = chosen.iter().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add);
+        (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents }, chosen)
+    }
+}
+
+impl Console {
+    /// Brings the index up to date, a slice in each turn, and then at once does `work`.
+    pub(super) async fn with_cash<T, F>(&self, mut work: F) -> Result<T, Problem>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Device<Folder>, &CashBook) -> T + Send + 'static,
+    {
+        loop {
+            let cash = self.cash.clone();
+            let turn = self.handle.with(move |device| {
+                let mut book = lock(&cash.book);
+                // These blocks cost far less to read than a row does to judge.
+                if book.update(device.lattice(), 10 * SLICE) { Ok(work(device, &book)) } else { Err(work) }
+            });
+            match turn.await? {
+                Ok(done) => return Ok(done),
+                Err(unfinished) => work = unfinished,
+            }
+        }
+    }
+
+    /// The cents that must stay in the reserve, for the next batches to retire.
+    pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
+        Ok(self.owed().await?.payable().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
+    }
+
+    async fn owed(&self) -> Result<Owed, Problem> {
+        self.require_agency()?;
+        let owed =
+            self.with_cash(|device, book| super::has_history(device).map(|()| Vec::from_iter(book.owed().copied())));
+        let mut redemptions = owed.await??;
+        let owed = self.office.books(move |books, _| {
+            redemptions.sort_unstable_by_key(|redemption| redemption.received);
+            let stalls = BTreeSet::from_iter(redemptions.iter().map(|redemption| redemption.send.account));
+            Ok(Owed { households: books.households(stalls)?, redemptions })
+        });
+        owed.await
+    }
+
+    async fn final_batch(&self, number: u32) -> Result<(Batch, BTreeMap<Address, u64>), Problem> {
+        self.require_agency()?;
+        let found = self.with_cash(move |device, book| {
+            may_export(device)?;
+            // Without its whole chain, the node might have only the start of the batch.
+            let lattice = device.agency_record()?.lattice;
+            let batch = book.batches().iter().find(|batch| batch.number == number);
+            let batch = batch.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "there is no such batch"))?;
+            match book.payouts(batch) {
+                Some(payouts) if batch.is_final(lattice) && !lattice.is_disputed() => Ok((batch.clone(), payouts)),
+                _ => {
+                    Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "that batch is not final yet").code("not-ready"))
+                }
+            }
+        });
+        found.await?
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,111 @@
+//! Ending a programme: closing balances, and taking back the grants that nobody has collected.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use kestrel_agency::ending::{balances_report, closing_balances, recallable};
+use kestrel_lattice::Address;
+use kestrel_node::Device;
+use kestrel_node::api::Problem;
+use kestrel_store::Folder;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::exports::{CSV, may_export};
+use super::{Console, now, refuse};
+
+/// As many as the ledger closes in a day, unless its operator has allowed more. An order that waited for days could close an
+/// account that has come into use.
+const MOST_AT_ONCE: usize = 200;
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct RecallTerms {
+    /// Leave every account that has had a grant since this time, in seconds since 1970.
+    before: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Recallable {
+    /// How many unused accounts have uncollected grants, and no order to close them yet.
+    accounts: usize,
+    cents: u64,
+    /// Up to 200 of them, for one call.
+    next: Recall,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(super) struct Recall {
+    before: u64,
+    accounts: Vec<String>,
+    cents: u64,
+}
+
+/// Every account's balance and uncollected grants, at one moment
+#[utoipa::path(get, path = "/v1/export/balances.csv", operation_id = "balances", responses(
+    (status = 200, description = "As of now", body = String, content_type = "text/csv"),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn balances(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    let balances =
+        console.handle.with(|device| may_export(device).map(|()| closing_balances(device.lattice()))).await??;
+    Ok((CSV, console.office.books(move |books, _| balances_report(books, &balances, now())).await?))
+}
+
+/// Which uncollected grants could be taken back
+#[utoipa::path(post, path = "/v1/recalls/check", operation_id = "check_recall", responses(
+    (status = 200, description = "Nothing was ordered", body = Recallable),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn check(
+    State(console): State<Arc<Console>>,
+    Json(RecallTerms { before }): Json<RecallTerms>,
+) -> Result<Json<Recallable>, Problem> {
+    console.require_agency()?;
+    let all = console.handle.with(move |device| unordered(device, before)).await??;
+    let cents = |accounts: &[(Address, u64)]| accounts.iter().map(|(_, cents)| *cents).fold(0, u64::saturating_add);
+    let first = &all[..all.len().min(MOST_AT_ONCE)];
+    let next = Recall { before, accounts: first.iter().map(|(it, _)| it.to_string()).collect(), cents: cents(first) };
+    Ok(Json(Recallable { accounts: all.len(), cents: cents(&all), next }))
+}
+
+/// Close unused accounts to the agency, which gets their grants back
+///
+/// The body is the `next` of a check. An account that has been used or paid since is left out.
+#[utoipa::path(post, path = "/v1/recalls", operation_id = "recall", responses(
+    (status = 200, description = "These are ordered: see `GET /v1/closings`", body = Recall),
+    (status = 422, description = "Earlier orders wait for the ledger, or these are too many"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn recall(
+    State(console): State<Arc<Console>>,
+    Json(wanted): Json<Recall>,
+) -> Result<Json<Recall>, Problem> {
+    console.require_agency()?;
+    let (before, agency) = (wanted.before, console.agency);
+    let wanted = wanted.accounts.iter().map(|it| it.parse()).collect::<Result<Vec<Address>, _>>()?;
+    let ordered = console.handle.with(move |device| {
+        if device.halt().is_some() || device.unconfirmed_closings().count() + wanted.len() > MOST_AT_ONCE {
+            return Err(refuse("the ledger must be in reach, and first carry out the orders that wait", "orders-wait"));
+        }
+        let mut ordered = Recall { before, accounts: Vec::new(), cents: 0 };
+        for (account, cents) in unordered(device, before)?.into_iter().filter(|(account, _)| wanted.contains(account)) {
+            device.order_closing(account, agency).map_err(super::closings::problem)?;
+            ordered.accounts.push(account.to_string());
+            ordered.cents = ordered.cents.saturating_add(cents);
+        }
+        Ok(Json(ordered))
+    });
+    ordered.await?
+}
+
+fn unordered(device: &Device<Folder>, before: u64) -> Result<Vec<(Address, u64)>, Problem> {
+    may_export(device)?;
+    let ordered = std::collections::BTreeSet::from_iter(
+        device.unconfirmed_closings().flat_map(|(account, heir)| [account, heir]),
+    );
+    Ok(recallable(device.lattice(), before).into_iter().filter(|(account, _)| !ordered.contains(account)).collect())
+}
