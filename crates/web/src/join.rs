@@ -29,7 +29,7 @@ pub fn site(first_run: Arc<FirstRun>, is_gateway: bool) -> Site {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, advice).code("not-joined")
     };
     let open = Router::new().route("/v1/{*call}", any(not_joined)).merge(crate::assets::index("/console", "join"));
-    crate::page("join").merge(Site { calls, open }).merge(crate::qr::site())
+    crate::page("join").merge(Site { calls, open, gate: None }).merge(crate::qr::site())
 }
 
 #[derive(Clone)]

@@ -10,6 +10,7 @@
 //! | `kiosks` | the kiosks' names |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
+//! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
 //! | `backup`, `sealing` | copies and lists that only the agency's key opens |
 
 mod backup;
@@ -18,8 +19,10 @@ mod desk;
 mod details;
 mod households;
 mod kiosks;
+mod proposals;
 mod rounds;
 mod sealing;
+mod staff;
 
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -32,13 +35,16 @@ pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::Details;
 pub use self::households::{GrantScale, Household, Imported, Status, Tally};
 pub use self::kiosks::Kiosk;
+pub use self::proposals::{Call, LogLine, Proposal};
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
+pub use self::staff::{Member, Role, StaffChange, hash_password};
 
 /// The books' file in a data folder.
 pub const FILE: &str = "books.sqlite";
 
 /// Each brings the books to the next version. Never edit one that has been released: add another.
-const MIGRATIONS: &[&str] = &[include_str!("schema/1-books.sql"), include_str!("schema/2-cash-out.sql")];
+const MIGRATIONS: &[&str] =
+    &[include_str!("schema/1-books.sql"), include_str!("schema/2-cash-out.sql"), include_str!("schema/3-staff.sql")];
 /// A write waits this long for another to end. Reads never wait.
 const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 

@@ -25,6 +25,7 @@ type Timings = Family<[(&'static str, String); 2], Histogram, fn() -> Histogram>
 pub fn measure(calls: OpenApiRouter, handle: Handle) -> Site {
     let timings = Timings::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 13)));
     Site {
+        gate: None,
         calls: calls.route_layer(middleware::from_fn_with_state(timings.clone(), time)),
         open: Router::new().route("/metrics", get(scrape)).with_state((handle, timings)),
     }

@@ -41,18 +41,22 @@ pub struct Site {
     pub calls: OpenApiRouter,
     /// What anybody may fetch, so nothing about anybody's money: pages, and their scripts.
     pub open: Router,
+    /// Puts a further check before all the calls of the sites that this one is merged with. It comes after the token's.
+    pub gate: Option<Box<dyn FnOnce(Router) -> Router + Send>>,
 }
 
 impl Site {
     /// The routes of both.
     pub fn merge(self, other: Self) -> Self {
-        Self { calls: self.calls.merge(other.calls), open: self.open.merge(other.open) }
+        assert!(self.gate.is_none() || other.gate.is_none(), "one port has one gate");
+        Self { calls: self.calls.merge(other.calls), open: self.open.merge(other.open), gate: self.gate.or(other.gate) }
     }
 
     /// Serves for ever.
     pub async fn serve(self, listener: TcpListener, token: Token) -> io::Result<()> {
         let token = Arc::new(token);
         let (calls, description) = self.calls.split_for_parts();
+        let calls = if let Some(gate) = self.gate { gate(calls) } else { calls };
         let description = Arc::new(description);
         let description = get(move || std::future::ready(Json(describe::complete(&description))));
         let authorise = middleware::from_fn_with_state(token.clone(), guard::authorise);

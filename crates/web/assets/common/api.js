@@ -55,6 +55,7 @@ export async function request(path, { method, body, headers, signal } = {}) {
     headers: {
       Authorization: `Bearer ${token}`,
       "Content-Type": isJson ? "application/json" : "application/octet-stream",
+      ...(sessionStorage.getItem("session") && { "Kestrel-Session": sessionStorage.getItem("session") }),
       ...headers,
     },
     body: isJson ? JSON.stringify(body) : body,

@@ -5,7 +5,7 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, explain, money, t, toCents } from "../common/text.js";
 import { mintCard } from "./mint.js";
-import { attempt, card, field, table, tile } from "./parts.js";
+import { attempt, card, failure, field, table, tile } from "./parts.js";
 import { programmesCard } from "./programmes.js";
 
 const MOST_FAULTS = 200;
@@ -89,7 +89,7 @@ async function dryRun(round, outcome) {
  * How the file was read, and what looks like a mistake.
  * @param {{columns: ?object, amounts: ?object, warnings: object[]}} plan
  */
-function summary({ columns, amounts, warnings }) {
+export function summary({ columns, amounts, warnings }) {
   const warning = ({ code, rows, lines, column }) => {
     const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
     return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
@@ -127,7 +127,7 @@ function faultList(faults, round, outcome) {
   return form;
 }
 
-async function pay(start, outcome) {
+export async function pay(start, outcome) {
   const bar = (name, value, max) => field(t(`progress-${name}`, { done: value, due: max }), h("progress", { value, max }));
   show(outcome, h("progress"));
   let last = {};
@@ -141,6 +141,7 @@ async function pay(start, outcome) {
       show(outcome, bar("signed", last.signed, last.due), bar("saved", Math.max(0, last.signed - last.unsaved), last.due));
     }
   } catch (error) {
+    if (error.code === "proposed") return show(outcome, failure(error));
     last.problem = error;
   }
   if (last.done) return outcome.append(note("good", "yes", t("all-paid")));

@@ -19,14 +19,17 @@ import { kiosks } from "./kiosks.js";
 import { overview } from "./overview.js";
 import { state } from "./parts.js";
 import { spend } from "./spend.js";
+import { signIn, signOutButton, staff } from "./staff.js";
 
 const REFRESH_MS = 2000;
-const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books, cash };
-const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "cash", "kiosks", "closings", "compensation", "books", "enrol"] };
+const SCREENS = { overview, spend, grants, closings, compensation, enrol, households, household, kiosks, books, cash, staff };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "households", "grants", "cash", "kiosks", "closings", "compensation", "books", "staff", "enrol"] };
 const PARENTS = { spend: "overview", household: "households" };
 
 const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));
 let [watchers, leaving] = [[], new AbortController()];
+
+const isSignedOut = () => Boolean(state.session?.needed && !state.session.member);
 
 function open() {
   const [asked, ...parts] = location.hash.slice(2).split("/");
@@ -36,13 +39,14 @@ function open() {
   show(
     header,
     h("a.brand.row", { href: "#/" }, icon("agency"), t(`role-${state.node.role}`)),
-    h("nav.grow", {}, TABS[state.node.role].map(tab)),
+    h("nav.grow", {}, !isSignedOut() && TABS[state.node.role].map(tab)),
+    state.session?.member && signOutButton(state.session.member),
     languageButtons(),
   );
   leaving.abort();
   [watchers, leaving] = [[], new AbortController()];
   state.left = leaving.signal;
-  main.replaceChildren(h("div.screen", {}, SCREENS[name](parts, (draw) => watchers.push(draw))));
+  main.replaceChildren(h("div.screen", {}, (isSignedOut() ? signIn : SCREENS[name])(parts, (draw) => watchers.push(draw))));
   main.focus({ preventScroll: true });
   scrollTo(0, 0);
   refresh();
@@ -50,11 +54,15 @@ function open() {
 
 async function refresh() {
   try {
-    state.node = await call("console");
+    const [node, wasSignedOut] = [await call("console"), isSignedOut()];
+    state.node = node;
+    if (node.role === "agency") state.session = await call("session");
+    if (main.firstChild && wasSignedOut !== isSignedOut()) return open();
     await Promise.all(watchers.map((draw) => draw()));
     const { absent_notaries, halt, money } = state.node;
     show(
       notices,
+      state.session?.member && state.session.waiting > 0 && h("a.plain", { href: "#/staff" }, note("care", "wait", t("notice-proposals", { count: state.session.waiting }))),
       halt && note(halt === "no-uplink" ? "care" : "bad", "warning", t(`notice-${halt}`)),
       !money && note("care", "wait", t("notice-catching-up")),
       absent_notaries.length > 0 && note("care", "alone", t("notice-absent-notaries", { hosts: absent_notaries.join(", ") })),

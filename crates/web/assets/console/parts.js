@@ -6,10 +6,10 @@ import { face, icon, note, shorten } from "../common/icons.js";
 import { explain, t } from "../common/text.js";
 
 /**
- * `node` is the last answer of `/v1/console`. `left` is aborted when the screen changes.
- * @type {{node: any, left: AbortSignal}}
+ * `node` is the last answer of `/v1/console`, and `session` of `/v1/session`. `left` is aborted when the screen changes.
+ * @type {{node: any, session: any, left: AbortSignal}}
  */
-export const state = { node: null, left: new AbortController().signal };
+export const state = { node: null, session: null, left: new AbortController().signal };
 
 export const stage = (name, text = t(`stage-${name}`)) => h(`span.stage.${name}`, {}, icon(name), text);
 
@@ -36,6 +36,12 @@ export const tile = (kind, name, figure, below) => h(`div.tile.${kind}`, {}, h("
 
 export const field = (label, control, hint) => h("label.field", {}, h("b", {}, label), control, hint && h("span.soft", {}, hint));
 
+/** Why a call was not made. One that waits for a second person has not failed. */
+export function failure(error) {
+  if (error.code === "proposed") return note("care", "wait", explain(error));
+  return note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error));
+}
+
 /** A handler that does `work` once at a time, and shows in `outcome` what it returns, or why it failed. */
 export function attempt(outcome, work) {
   return async (event) => {
@@ -46,7 +52,7 @@ export function attempt(outcome, work) {
     try {
       show(outcome, await work());
     } catch (error) {
-      show(outcome, note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error)));
+      show(outcome, failure(error));
     }
     button.disabled = false;
   };

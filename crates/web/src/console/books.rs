@@ -52,6 +52,12 @@ impl Office {
         });
         done.await?.map_err(problem)
     }
+
+    /// Whether the list of staff cannot be read, and not for a passing reason.
+    pub async fn is_damaged(&self) -> Result<bool, Problem> {
+        let path = self.folder.join(books::FILE);
+        aside(move || matches!(Books::open(&path).and_then(|books| books.staff()), Err(Error::Damaged))).await
+    }
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

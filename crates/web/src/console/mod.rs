@@ -8,6 +8,7 @@ mod ending;
 mod enrol;
 mod exports;
 mod forfeits;
+mod gate;
 mod gateways;
 mod grants;
 mod households;
@@ -17,14 +18,15 @@ mod plan;
 mod programmes;
 mod rounds;
 mod spends;
+mod staff;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
+use axum::{Json, middleware};
 use kestrel_agency::Money;
 use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site};
@@ -58,6 +60,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         office: books::Office::new(config),
         key_file: config.key_file.clone(),
         cash: Arc::default(),
+        sessions: staff::Sessions::default(),
         naming: Mutex::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
@@ -84,6 +87,11 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(ending::balances))
         .routes(routes!(ending::check))
         .routes(routes!(ending::recall))
+        .routes(routes!(staff::session, staff::sign_in, staff::sign_out))
+        .routes(routes!(staff::list, staff::change))
+        .routes(routes!(staff::hash))
+        .routes(routes!(staff::decline))
+        .routes(routes!(staff::log))
         .routes(routes!(rounds::list))
         .routes(routes!(rounds::report))
         .routes(routes!(books::settings, books::change_settings))
@@ -101,7 +109,12 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(exports::losses))
         .routes(routes!(exports::forfeits))
         .routes(routes!(exports::evidence));
-    Site { calls: calls.with_state(Arc::new(console)), open: crate::assets::index("/console", "console") }
+    let (console, open) = (Arc::new(console), crate::assets::index("/console", "console"));
+    let mut site = Site { calls: calls.with_state(console.clone()), open, gate: None };
+    if role == Role::Agency {
+        site.gate = Some(Box::new(|calls| calls.route_layer(middleware::from_fn_with_state(console, gate::check))));
+    }
+    site
 }
 
 struct Console {
@@ -112,6 +125,7 @@ struct Console {
     gateways: gateways::Watch,
     office: Arc<books::Office>,
     cash: Arc<cash_out::Cash>,
+    sessions: staff::Sessions,
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,

@@ -42,3 +42,8 @@ save = حفظ
 ok = حسنًا
 copy = نسخ
 copied = تم النسخ
+
+## The agency's staff
+
+problem-not-with-staff = للوكالة موظفون، فلا يجوز لشخص واحد فعل ذلك.
+problem-sign-in = سجّل الدخول أولًا في لوحة الوكالة.

@@ -42,3 +42,8 @@ save = Save
 ok = OK
 copy = Copy
 copied = Copied
+
+## The agency's staff
+
+problem-not-with-staff = The agency has staff, so no one person may do that.
+problem-sign-in = Sign in on the agency’s console first.

@@ -1,0 +1,176 @@
+//! Calls that one person has prepared for another to approve, and the log of who did what.
+
+use rusqlite::{OptionalExtension, params};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Books, Error, Member, Result, Role};
+use crate::spreadsheet::{self, Spreadsheet};
+
+const MOST_WAITING: usize = 200;
+const GONE: Error = Error::Refused("not-waiting", "that proposal no longer waits, or is for another call");
+
+/// A call of the HTTP API.
+#[derive(Debug, Clone)]
+pub struct Call {
+    /// Such as `POST`.
+    pub method: String,
+    /// Its path and its query.
+    pub target: String,
+}
+
+/// A call that waits for approval.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct Proposal {
+    /// Its number.
+    pub id: u32,
+    /// In seconds since 1970.
+    pub time: u64,
+    /// Who prepared it.
+    pub prepared_by: String,
+    /// The call's method.
+    pub method: String,
+    /// Its path and its query.
+    pub target: String,
+    /// Its body, if that is JSON.
+    pub summary: Option<String>,
+}
+
+/// One line of the log.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct LogLine {
+    /// In seconds since 1970.
+    pub time: u64,
+    /// The person's name.
+    pub who: String,
+    /// `did`, `prepared`, `approved` or `declined`; or `failed`, for a call that was then refused.
+    pub action: String,
+    /// The call's method and target.
+    pub call: String,
+    /// The proposal that it is about.
+    pub proposal: Option<u32>,
+    /// That proposal's body, if it is JSON.
+    pub summary: Option<String>,
+}
+
+impl Books {
+    /// Stores a call for approval, unless the same one waits already, and returns its number.
+    pub fn propose(
+        &mut self,
+        who: &Member,
+        call: &Call,
+        (body, summary): (&[u8], Option<&str>),
+        time: u64,
+    ) -> Result<u32> {
+        let db = self.db.transaction()?;
+        let same = "SELECT id FROM proposals WHERE state = 'waiting' AND method = ? AND target = ? AND body = ?";
+        if let Some(id) = db.query_row(same, params![call.method, call.target, body], |row| row.get(0)).optional()? {
+            return Ok(id);
+        }
+        let waiting = "SELECT count(*) FROM proposals WHERE state = 'waiting'";
+        if db.query_row(waiting, [], |row| row.get::<_, usize>(0))? >= MOST_WAITING {
+            return Err(Error::Refused("too-many-waiting", "too many proposals wait: approve or decline some first"));
+        }
+        let id = db.query_row(
+            "INSERT INTO proposals VALUES (NULL, ?, ?, ?, ?, 'waiting', ?, ?) RETURNING id",
+            params![time, who.name, call.method, call.target, summary, body],
+            |row| row.get(0),
+        )?;
+        log(&db, (who, time), "prepared", call, Some(id))?;
+        db.commit()?;
+        Ok(id)
+    }
+
+    /// Those that wait, the earliest first.
+    pub fn proposals(&self) -> Result<Vec<Proposal>> {
+        let query =
+            "SELECT id, time, prepared_by, method, target, summary FROM proposals WHERE state = 'waiting' ORDER BY id";
+        self.list(query, [], |row| {
+            let (id, time, prepared_by, method, target, summary) = row.try_into()?;
+            Ok(Proposal { id, time, prepared_by, method, target, summary })
+        })
+    }
+
+    /// The body of one of those.
+    pub fn proposed_body(&self, id: u32) -> Result<Vec<u8>> {
+        let query = "SELECT body FROM proposals WHERE id = ? AND state = 'waiting'";
+        self.db.query_row(query, [id], |row| row.get(0)).optional()?.ok_or(GONE)
+    }
+
+    /// Uses a proposal up, and returns its body, if `who` may approve it and it is for this very call.
+    pub fn approve(&mut self, who: &Member, id: u32, call: &Call, time: u64) -> Result<Vec<u8>> {
+        let db = self.db.transaction()?;
+        let update =
+            "UPDATE proposals SET state = 'approved' WHERE id = ? AND state = 'waiting' AND method = ? AND target = ?
+                      RETURNING prepared_by, body";
+        let row = db.query_row(update, params![id, call.method, call.target], |row| <(String, Vec<u8>)>::try_from(row));
+        let (prepared_by, body) = row.optional()?.ok_or(GONE)?;
+        if who.role < Role::Approver || prepared_by == who.name {
+            return Err(Error::Refused("second-person", "an approver who did not prepare it must approve it"));
+        }
+        log(&db, (who, time), "approved", call, Some(id))?;
+        db.commit()?;
+        Ok(body)
+    }
+
+    /// Records that a call was refused. If it was a proposal, that waits again.
+    pub fn record_failure(&mut self, who: &Member, proposal: Option<u32>, call: &Call, time: u64) -> Result<()> {
+        let db = self.db.transaction()?;
+        db.execute("UPDATE proposals SET state = 'waiting' WHERE id = ? AND state = 'approved'", [proposal])?;
+        log(&db, (who, time), "failed", call, proposal)?;
+        Ok(db.commit()?)
+    }
+
+    /// Ends a proposal without making its call.
+    pub fn decline(&mut self, who: &Member, id: u32, time: u64) -> Result<()> {
+        let db = self.db.transaction()?;
+        let update = "UPDATE proposals SET state = 'declined', body = x'' WHERE id = ? AND state = 'waiting' RETURNING method, target";
+        let call = db.query_row(update, [id], |row| Ok(Call { method: row.get(0)?, target: row.get(1)? }));
+        log(&db, (who, time), "declined", &call.optional()?.ok_or(GONE)?, Some(id))?;
+        Ok(db.commit()?)
+    }
+
+    /// Records a call that needs only one person, before it is made.
+    pub fn record_call(&self, who: &Member, call: &Call, time: u64) -> Result<()> {
+        log(&self.db, (who, time), "did", call, None)
+    }
+
+    /// The last lines of the log, the latest first.
+    pub fn log(&self, most: u32) -> Result<Vec<LogLine>> {
+        let query = "SELECT log.time, who, action, call, proposal, summary FROM log LEFT JOIN proposals ON proposal = proposals.id
+                     ORDER BY log.id DESC LIMIT ?";
+        self.list(query, [most], |row| {
+            let (time, who, action, call, proposal, summary) = row.try_into()?;
+            Ok(LogLine { time, who, action, call, proposal, summary })
+        })
+    }
+
+    /// The whole log as a file, the earliest first.
+    pub fn log_report(&self) -> Result<Vec<u8>> {
+        let mut sheet = Spreadsheet::new(&[
+            ("date", "#date"),
+            ("who", "#contact+name"),
+            ("action", "#status"),
+            ("call", "#description+call"),
+            ("proposal", "#meta+id"),
+            ("details", "#description"),
+        ]);
+        for LogLine { time, who, action, call, proposal, summary } in self.log(u32::MAX)?.into_iter().rev() {
+            let proposal = proposal.map(|id| id.to_string()).unwrap_or_default();
+            sheet.row([spreadsheet::date(time), who, action, call, proposal, summary.unwrap_or_default()]);
+        }
+        Ok(sheet.finish())
+    }
+}
+
+fn log(
+    db: &rusqlite::Connection,
+    (who, time): (&Member, u64),
+    action: &str,
+    call: &Call,
+    proposal: Option<u32>,
+) -> Result<()> {
+    let call = format!("{} {}", call.method, call.target);
+    db.execute("INSERT INTO log VALUES (NULL, ?, ?, ?, ?, ?)", params![time, who.name, action, call, proposal])?;
+    Ok(())
+}

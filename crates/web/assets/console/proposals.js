@@ -1,0 +1,118 @@
+// What one person has prepared, for another to read and approve.
+
+import { call, request } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
+import { count, day, money, t, when } from "../common/text.js";
+import { pay, summary as fileSummary } from "./grants.js";
+import { certificateCard } from "./kiosks.js";
+import { attempt, card, state } from "./parts.js";
+
+/** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
+
+const NAMED = ["mints", "grants", "compensation", "closings", "recalls", "cash-outs", "kiosks", "households", "staff", "enrolments", "programmes", "books"];
+const AMOUNTS = ["amount", "cents", "budget"];
+
+/** @param {string} target */
+const subjectOf = (target) => target.split(/[/?]/)[2];
+
+/**
+ * A logged call, in words.
+ * @param {string} line
+ */
+export function callName(line) {
+  const [method, target] = line.split(" ");
+  const subject = subjectOf(target);
+  if (method === "GET") return t("call-export");
+  if (/\/(file|paid|decision)$/.test(target)) return t(`call-${target.split("/").at(-1)}`);
+  return NAMED.includes(subject) ? t(`call-${subject}`) : line;
+}
+
+/** @returns {[Element, (proposals: Proposal[]) => void]} The card, and what draws it. */
+export function proposalsCard() {
+  const [list, outcome] = [h("div.stack"), h("div.stack", { role: "status" })];
+  /** @type {Map<number, Element>} */
+  let drawn = new Map();
+  /** @param {Proposal[]} proposals */
+  const draw = (proposals) => {
+    if (list.firstChild && proposals.map(({ id }) => id).join() === [...drawn.keys()].join()) return;
+    drawn = new Map(proposals.map((proposal) => [proposal.id, drawn.get(proposal.id) ?? section(proposal, outcome)]));
+    list.replaceChildren(...(proposals.length ? drawn.values() : [h("p.soft", {}, t("no-proposals"))]));
+  };
+  return [card("proposals", t("proposals"), list, outcome), draw];
+}
+
+/**
+ * @param {Proposal} proposal
+ * @param {Element} outcome
+ */
+function section(proposal, outcome) {
+  const { id, time, prepared_by: by, method, target } = proposal;
+  const [{ name, role }, subject, review] = [state.session.member, subjectOf(target), h("div.stack")];
+  const [path, options] = [target.slice("/v1/".length), { method, headers: { "Kestrel-Proposal": id } }];
+  const approve = attempt(outcome, async () => {
+    if (subject === "grants") {
+      const progress = h("div.stack");
+      show(outcome, progress);
+      await pay(() => request(path, options), progress);
+      return progress;
+    }
+    const answer = await call(path, options);
+    return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", subject === "closings" ? t(`closing-${answer.state}`) : t("approved"));
+  });
+  const approveButton = role === "approver" && name !== by && h("button.main", { onclick: approve }, t("approve-it"));
+  // What these two would pay is not in the proposal, so the approver sees a dry run first.
+  const needsDryRun = ["grants", "compensation"].includes(subject);
+  const dryRun = attempt(review, async () => {
+    show(review, h("progress"));
+    const plan = await (await request(path.replace(subject, `${subject}/check`), options)).json();
+    const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
+    return [h("b", {}, sums), plan.due && fileSummary(plan), approveButton];
+  });
+  const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));
+  return h("section.stack.branch.proposal", {},
+    h("b", {}, `#${id} ${callName(`${method} ${target}`)}`),
+    h("span.soft", {}, t("prepared-by", { name: by, time: when(time) })),
+    h("dl", {}, facts(proposal).map(([key, value]) => [h("dt", {}, key), h("dd", {}, value)])),
+    h("div.row.choices", {}, needsDryRun ? h("button", { onclick: dryRun }, t("check")) : approveButton, role !== "viewer" && h("button", { onclick: decline }, t("decline"))),
+    review,
+  );
+}
+
+/**
+ * Every field of a call, so that nothing is approved unseen.
+ * @param {Proposal} proposal
+ * @returns {[string, unknown][]}
+ */
+function facts({ target, summary }) {
+  const { pathname, searchParams } = new URL(target, location.origin);
+  const [, , , account] = pathname.split("/");
+  const { people = [], ...fields } = JSON.parse(summary ?? "{}");
+  const all = [...(account ? [["account", account]] : []), ...searchParams, ...Object.entries(fields), ...[people].flat().flatMap(Object.entries)];
+  const given = all.filter(([, value]) => ![null, "", false, "false"].includes(value) && value.length !== 0);
+  return given.map(([key, value]) => [factName(key), factValue(key, value)]);
+}
+
+/** @param {string} key */
+function factName(key) {
+  try {
+    return t(`field-${key}`);
+  } catch {
+    return key;
+  }
+}
+
+/**
+ * @param {string} key
+ * @param {any} value
+ * @returns {unknown}
+ */
+function factValue(key, value) {
+  if (Array.isArray(value)) return h("div.table", {}, value.map((item) => h("div", {}, factValue(key, item))));
+  if (AMOUNTS.includes(key) && typeof value === "number") return h("b", {}, money(value));
+  if (key === "before" && typeof value === "number") return day(value);
+  if (value === true || value === "true") return t("yes");
+  if (value === state.node.agency) return t("agency");
+  const text = typeof value === "string" ? value : JSON.stringify(value);
+  return /^kes1\w+$/.test(text) ? h("a.code", { href: `#/household/${text}` }, text) : h("bdi", {}, text);
+}

@@ -1,0 +1,150 @@
+//! Who may make which call on the agency's node, once it has staff. It stands before every call, the wallet's included.
+//!
+//! A call that needs two people is stored and refused with `proposed`. An approver then makes the same call with the header
+//! `Kestrel-Proposal`, and it runs with the stored body. So what is approved is exactly what was prepared.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use kestrel_agency::books::{Call, Member, Role};
+use kestrel_node::api::Problem;
+use serde_json::Value;
+
+use super::grants::LARGEST_FILE;
+use super::{Console, now, refuse};
+
+const LARGEST_JSON: usize = 16 << 10;
+
+/// What a call needs besides the node's token.
+#[derive(Clone, Copy, PartialEq)]
+enum Needs {
+    Nothing,
+    /// Anybody who is signed in.
+    Viewer,
+    /// The same, and it is logged, since it takes many people's details away.
+    LoggedViewer,
+    /// The same for a dry run, which may be of a proposal's body.
+    DryRun,
+    Officer,
+    TwoPeople,
+    /// It is refused while there is staff.
+    NoStaff,
+}
+
+/// A call that changes anything and is not listed here is refused, so that a new one cannot become a way round.
+fn needs(method: &Method, path: &str) -> Needs {
+    match (method.as_str(), path.strip_prefix("/v1/").unwrap_or(path)) {
+        ("GET" | "HEAD", "rounds/{id}/report.csv" | "export/balances.csv" | "export/grants.csv" | "export/log.csv") => {
+            Needs::LoggedViewer
+        }
+        ("GET" | "HEAD", "households" | "households/{address}" | "cash-outs" | "kiosks" | "rounds" | "staff") => {
+            Needs::Viewer
+        }
+        ("GET" | "HEAD", _) => Needs::Nothing,
+        (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
+        (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
+        (_, "staff/password" | "proposals/{id}") => Needs::Viewer,
+        (
+            _,
+            "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes" | "books",
+        )
+        | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
+        (_, "mints" | "grants" | "compensation" | "closings" | "recalls" | "cash-outs")
+        | (_, "kiosks" | "households/{address}" | "staff") => Needs::TwoPeople,
+        _ => Needs::NoStaff,
+    }
+}
+
+pub(super) async fn check(
+    State(console): State<Arc<Console>>,
+    path: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let needs = needs(request.method(), path.as_str());
+    if needs == Needs::Nothing {
+        return Ok(next.run(request).await);
+    }
+    let has_staff = match console.office.books(|books, _| Ok(!books.staff()?.is_empty())).await {
+        // Damaged books may have had staff, so all that can be done is to restore them.
+        Err(_) if path.as_str() == "/v1/books/restore" && console.office.is_damaged().await? => false,
+        has_staff => has_staff?,
+    };
+    if !has_staff {
+        return Ok(next.run(request).await);
+    }
+    if needs == Needs::NoStaff {
+        return Err(forbid("the agency has staff, so no one person may do that", "not-with-staff"));
+    }
+    let advice = "the agency has staff, so this is done on its console, by somebody who has signed in";
+    let who = console.signed_in(request.headers()).await?.ok_or_else(|| forbid(advice, "sign-in"))?;
+    if matches!(needs, Needs::Officer | Needs::TwoPeople) && who.role < Role::Officer {
+        return Err(forbid("a viewer can change nothing", "viewer"));
+    }
+    request.extensions_mut().insert(who.clone());
+    let target = request.uri().path_and_query().map(ToString::to_string).unwrap_or_default();
+    let call = Call { method: request.method().to_string(), target };
+    let proposal = request.headers().get("kestrel-proposal").and_then(|id| id.to_str().ok()?.parse().ok());
+
+    let (person, made) = (who.clone(), call.clone());
+    match (needs, proposal) {
+        (Needs::TwoPeople, None) => return Err(propose(&console, who, call, request).await?),
+        (Needs::TwoPeople, Some(id)) => {
+            set_body(
+                &mut request,
+                console.office.books(move |books, _| books.approve(&person, id, &made, now())).await?,
+            );
+        }
+        (Needs::DryRun, Some(id)) => {
+            set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id)).await?);
+        }
+        (Needs::Officer | Needs::LoggedViewer, _) => {
+            console.office.books(move |books, _| books.record_call(&person, &made, now())).await?;
+        }
+        _ => {}
+    }
+    let response = next.run(request).await;
+    if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::TwoPeople) {
+        let proposal = proposal.filter(|_| needs == Needs::TwoPeople);
+        console.office.books(move |books, _| books.record_failure(&who, proposal, &call, now())).await?;
+    }
+    Ok(response)
+}
+
+/// Stores the call, and returns the refusal that says so.
+async fn propose(console: &Console, who: Member, call: Call, request: Request) -> Result<Problem, Problem> {
+    let is_file = request.uri().path() == "/v1/grants";
+    let body = axum::body::to_bytes(request.into_body(), if is_file { LARGEST_FILE } else { LARGEST_JSON }).await;
+    let body = body.map_err(|error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
+    let summary = if is_file { None } else { Some(summary(&body)?) };
+    let id =
+        console.office.books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), now())).await?;
+    Ok(forbid("nothing is done yet: it waits for an approver, on the console's Staff page", "proposed")
+        .number(id.into()))
+}
+
+/// The JSON as the approver is shown it. A handler refuses a field that is repeated, so it cannot read anything else.
+fn summary(body: &[u8]) -> Result<String, Problem> {
+    // A handler would also read an array, as the fields in their order.
+    let mut json: serde_json::Map<String, Value> =
+        serde_json::from_slice(body).map_err(|error| refuse(error, "bad-json"))?;
+    for person in json.get_mut("people").and_then(Value::as_array_mut).into_iter().flatten() {
+        let person = person.as_object_mut().ok_or_else(|| refuse("each person must be an object", "bad-json"))?;
+        let has_password = person.remove("password_hash").is_some_and(|hash| !hash.is_null());
+        person.insert("new_password".into(), has_password.into());
+    }
+    Ok(Value::Object(json).to_string())
+}
+
+fn set_body(request: &mut Request, body: Vec<u8>) {
+    request.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    *request.body_mut() = Body::from(body);
+}
+
+fn forbid(why: &str, code: &'static str) -> Problem {
+    Problem::new(StatusCode::FORBIDDEN, why).code(code)
+}
