@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
+mod books;
+mod cash_out;
 mod compensation;
 mod grant_files;
 mod rounds;

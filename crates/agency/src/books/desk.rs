@@ -101,7 +101,7 @@ impl Books {
     pub fn desk(&self) -> Result<Desk> {
         let sent = self.setting("sent")?.unwrap_or_default();
         let counts =
-            "SELECT count(*), count(*) FILTER (sealed IS NOT NULL AND id > CAST(? AS INTEGER)) FROM enrolments";
+            "SELECT count(*), count(*) FILTER (WHERE sealed IS NOT NULL AND id > CAST(? AS INTEGER)) FROM enrolments";
         let (enrolled, unsent) = self.db.query_row(counts, [sent], |row| row.try_into())?;
         let latest = self.list("SELECT address, time FROM enrolments ORDER BY id DESC LIMIT ?", [LATEST], |row| {
             Ok(Enrolled { address: row.get(0)?, time: row.get(1)? })

@@ -1,0 +1,111 @@
+//! What the agency owes stalls, its batches, and the grants that it can take back.
+
+use kestrel_agency::Money;
+use kestrel_agency::cash_out::{CashBook, Redemption};
+use kestrel_agency::ending::recallable;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{BlockId, Body, Purpose};
+use kestrel_wallet::names::{NameIndex, NamedOrder};
+
+fn sign(town: &mut Town, NamedOrder { name, order }: NamedOrder) -> BlockId {
+    let purpose = Some(Box::new(Purpose::Name(name.into())));
+    town.sign(0, Body::Send { to: order.to, amount: order.amount, minute: order.minute, purpose })
+}
+
+fn retire(town: &mut Town, redemption: &Redemption, tag: u32) -> BlockId {
+    sign(town, redemption.retirement(&town.fixture.network, tag, 0))
+}
+
+/// The cents that are owed and redeemed, by a book that has followed the chain a block at a time.
+fn totals(town: &Town, book: &mut CashBook) -> (u64, u64) {
+    while !book.update(&town.lattice, 1) {}
+    let money = book.money(&town.lattice);
+    assert_eq!(money, CashBook::whole(&town.lattice).money(&town.lattice));
+    let Money { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed } = money;
+    assert_eq!(issued, reserve + settled + provisional + unclaimed + forfeited + redeemed);
+    (owed, redeemed)
+}
+
+#[test]
+fn only_what_a_final_payment_moved_is_owed() {
+    let (mut town, mut book) = (Town::new(&[100, 100, 100, 100]), CashBook::default());
+    town.pay(1, 0, 30);
+    town.pay(2, 0, 150);
+    let lost = town.pay(3, 0, 70);
+    assert_eq!(totals(&town, &mut book), (0, 0));
+    let rival = town.fork(3, &lost, true);
+    town.sign(0, Body::Receive { source: rival });
+    town.sign(0, Body::Receive { source: rival });
+    town.anchor();
+    let inherited = town.close(4, 0);
+    town.sign(0, Body::Receive { source: inherited });
+    town.anchor();
+    assert_eq!(totals(&town, &mut book), (30 + 100 + 1, 0));
+
+    for redemption in Vec::from_iter(book.owed().copied()) {
+        retire(&mut town, &redemption, 7);
+    }
+    assert_eq!(totals(&town, &mut book), (0, 131));
+    assert!(!book.batches()[0].is_final(&town.lattice));
+    town.anchor();
+    assert!(book.batches()[0].is_final(&town.lattice));
+    assert_eq!(book.payouts(&book.batches()[0]).unwrap()[&town.heads[2].account], 100);
+    assert_eq!(book.first_unfounded(&town.lattice), None);
+}
+
+#[test]
+fn a_restored_agency_that_forks_retires_each_payment_once_and_adds_to_no_earlier_batch() {
+    let (mut town, mut book, mut names) = (Town::new(&[100, 100]), CashBook::default(), NameIndex::default());
+    for (stall, cents) in [(1, 10), (1, 10), (2, 40)] {
+        town.pay(stall, 0, cents);
+    }
+    town.anchor();
+    totals(&town, &mut book);
+    let (mut owed, backup) = (Vec::from_iter(book.owed().copied()), town.heads[0]);
+    owed.sort_by_key(|redemption| redemption.received);
+    let paid = retire(&mut town, &owed[0], 1);
+    town.anchor();
+
+    town.heads[0] = backup;
+    owed.iter().for_each(|redemption| _ = retire(&mut town, redemption, 2));
+    town.heads[0] = paid;
+    loop {
+        names.update(&town.lattice, town.account(0));
+        let Some(order) = names.next_lost(&town.lattice) else { break };
+        sign(&mut town, order);
+    }
+    town.anchor();
+    assert_eq!(totals(&town, &mut book), (0, 60));
+    assert_eq!(Vec::from_iter(book.batches().iter().map(|batch| batch.cents)), [10, 50]);
+    assert_eq!(book.first_unfounded(&town.lattice), None);
+}
+
+#[test]
+fn an_audit_finds_money_that_is_retired_twice_or_was_never_handed_in() {
+    for (seq, cents) in [(0, 10), (0, 11), (1, 10)] {
+        let mut town = Town::new(&[100]);
+        town.pay(1, 0, 10);
+        town.anchor();
+        let real = *CashBook::whole(&town.lattice).owed().next().unwrap();
+        if (seq, cents) == (0, 10) {
+            retire(&mut town, &real, 1);
+        }
+        let send = BlockId { seq: real.send.seq + seq, ..real.send };
+        let wrong = retire(&mut town, &Redemption { send, amount: cents.try_into().unwrap(), ..real }, 2);
+        town.anchor();
+        assert_eq!(CashBook::whole(&town.lattice).first_unfounded(&town.lattice), Some(wrong.seq));
+    }
+}
+
+#[test]
+fn a_grant_is_taken_back_only_from_an_account_that_nobody_uses() {
+    let mut town = Town::new(&[0, 0, 0, 50]);
+    for payee in 1..=4 {
+        town.send(0, payee, 20);
+    }
+    town.send(4, 2, 5);
+    town.anchor();
+    town.send(0, 3, 20);
+    assert_eq!(Vec::from_iter(recallable(&town.lattice, u64::MAX)), [(town.heads[1].account, 20)]);
+    assert!(recallable(&town.lattice, 0).is_empty());
+}

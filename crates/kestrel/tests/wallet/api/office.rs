@@ -1,0 +1,98 @@
+//! The calls of the PIN, and of the office's books, do what their description says.
+
+use serde_json::{Value, json};
+
+use super::Examiner;
+use crate::wallet::{PATIENCE, Town};
+
+impl Examiner {
+    fn put(&mut self, path: &str, body: Value, status: u16) -> Value {
+        self.check(self.request(&format!("put /v1/{path}")).json(&body), status)
+    }
+
+    /// A call that answers with a file.
+    fn file(&mut self, line: &str, body: Value) -> Vec<u8> {
+        self.send(self.request(line).json(&body), 200).0.bytes().unwrap().into()
+    }
+}
+
+pub(super) fn examine_the_pin(api: &mut Examiner) {
+    assert_eq!(api.put("wallet/pin", json!({ "pin": "2468" }), 200)["set"], true);
+    api.post("wallet/unlock", json!({ "pin": "1111" }), 403);
+    api.post("wallet/unlock", json!({ "pin": "2468" }), 200);
+    api.put("wallet/pin", json!({ "pin": "12", "present": "2468" }), 422);
+    api.put("wallet/pin", json!({ "present": "2468" }), 200);
+    assert_eq!(api.get("wallet/pin", 200)["set"], false);
+}
+
+/// On a network with a ledger, where account 1 has handed money in. Returns the operations that neither node has tried.
+pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
+    let mut town = Town::new();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,all,1,0,4,1\n");
+    town.run("forge trace.csv net --keys 0,1 --certify 0");
+    let ledger = town.start_ledger();
+    let agency = town.start("agency", &format!("key = 'net/keys/0.key'\ndata = 'net/all'\nledger = ['{ledger}']"));
+    let (mut api, stall) = (Examiner::new(agency, town.read("net/all/api-token")), town.run("key address --key net/keys/1.key"));
+    PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
+
+    let address = town.run("key new --key kiosk.key");
+    let terms = json!({ "key": town.run("key public --key kiosk.key"), "name": "One", "quota": 5, "days": 5 });
+    let certificate = api.post("kiosks", terms, 200);
+    api.put(&format!("kiosks/{address}"), json!({ "name": "Two" }), 200);
+    assert_eq!(api.get("kiosks", 200)[0]["kiosk"]["name"], "Two");
+    town.run(&format!("key accept {} --network net/network.json --key kiosk.key", certificate["certificate"].as_str().unwrap()));
+    let mut kiosk = Examiner::new(town.start("kiosk", "key = 'kiosk.key'\ndata = 'kiosk'"), town.read("kiosk/api-token"));
+    kiosk.put("enrolments/certificate", certificate, 200);
+    let applicant = json!({ "key": town.run("key public --key net/keys/1.key"), "household": { "name": "Badr" } });
+    kiosk.post("enrolments", applicant, 200);
+    assert_eq!(kiosk.get("enrolments", 200)["desk"]["unsent"], 1);
+    let list = kiosk.file("post /v1/enrolments/list", json!({}));
+    assert_eq!(api.check(api.request("post /v1/households").body(list), 200)["added"], 1);
+    assert_eq!(api.get("households?find=bad", 200)["found"][0]["address"], stall);
+    api.put(&format!("households/{stall}"), json!({ "name": "Badr", "members": 1, "bank": "1" }), 200);
+    api.post(&format!("households/{stall}/decision"), json!({ "pay": true }), 200);
+
+    PATIENCE.until(|| api.get("cash-outs", 200)["next"]["cents"] == 4);
+    let next = api.get("cash-outs", 200)["next"].take();
+    let number = api.post("cash-outs", next.clone(), 200)["batches"][0]["number"].take();
+    api.post("cash-outs", next, 422);
+    PATIENCE.until(|| api.get("cash-outs", 200)["batches"][0]["state"] == "ready");
+    api.file(&format!("post /v1/cash-outs/{number}/file"), json!({}));
+    api.post(&format!("cash-outs/{number}/file"), json!({}), 409);
+    api.post(&format!("cash-outs/{number}/paid"), json!({}), 200);
+
+    api.post("mints", json!({ "name": "one", "amount": 70 }), 200);
+    let grants = api.file("get /v1/export/grants.csv?each=5", json!({}));
+    api.send(api.request("post /v1/grants?programme=May").body(grants), 200).0.text().unwrap();
+    assert_eq!(api.get(&format!("households/{stall}"), 200)["grants"][0]["cents"], 5);
+    assert_eq!(api.get("rounds", 200)[0]["rows"], 1);
+    api.file("get /v1/rounds/1/report.csv", json!({}));
+    api.file("get /v1/export/balances.csv", json!({}));
+    let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
+    api.post("recalls", recall, 200);
+    api.put("books", json!({ "currency": "kes" }), 200);
+    let backup = api.file("get /v1/books/backup", json!({}));
+    api.check(api.request("post /v1/books/restore").body(backup), 200);
+    assert_eq!(api.get("books", 200)["currency"], "KES");
+
+    examine_the_staff(&mut api);
+    &api.untried & &kiosk.untried
+}
+
+fn examine_the_staff(api: &mut Examiner) {
+    let hash = api.post("staff/password", json!({ "password": "a long password" }), 200)["password_hash"].take();
+    let people = ["A", "B"].map(|name| json!({ "name": name, "role": "approver", "password_hash": hash }));
+    api.post("staff", json!({ "people": people }), 200);
+    api.get("staff", 403);
+    api.post("session", json!({ "name": "A", "password": "another password" }), 403);
+    let session = api.post("session", json!({ "name": "A", "password": "a long password" }), 200)["session"].take();
+    let signed_in = |api: &Examiner, line: &str| api.request(line).header("Kestrel-Session", session.as_str().unwrap());
+    let id = api.check(signed_in(api, "post /v1/staff").json(&json!({ "people": people })), 403)["number"].take();
+    assert!(!api.check(signed_in(api, "get /v1/staff"), 200).to_string().contains("argon2"));
+    api.check(signed_in(api, &format!("delete /v1/proposals/{id}")), 200);
+    api.send(signed_in(api, "get /v1/export/log.csv"), 200);
+    assert_eq!(api.check(signed_in(api, "get /v1/session"), 200)["member"]["name"], "A");
+    api.check(signed_in(api, "delete /v1/session"), 200);
+    api.check(signed_in(api, "get /v1/staff"), 403);
+}
