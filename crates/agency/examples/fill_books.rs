@@ -15,7 +15,8 @@ const SYLLABLES: [&str; 12] = ["a", "mal", "ha", "dad", "ba", "dr", "chi", "di",
 
 fn main() -> Result<(), Box<dyn Error>> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or("give the data folder")?);
-    let addresses = std::io::stdin().lines().map(|line| Ok(line?.parse()?)).collect::<Result<Vec<Address>, Box<dyn Error>>>()?;
+    let addresses =
+        std::io::stdin().lines().map(|line| Ok(line?.parse()?)).collect::<Result<Vec<Address>, Box<dyn Error>>>()?;
     let (mut books, mut slowest) = (Books::open(&folder.join(FILE))?, 0.0_f64);
     for (number, addresses) in (1..).zip(addresses.chunks(HOUSEHOLDS_A_KIOSK)) {
         let registration = |address: &Address| Registration { address: *address, time: 0, details: invent(number) };
@@ -31,7 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// A few names are far more common than the rest, and about one ID number in a hundred is repeated.
 fn invent(kiosk: u8) -> Details {
     let rng = &mut rand::rng();
-    let mut word = || String::from_iter((0..3).map(|_| SYLLABLES[rng.random_range(0..12).min(rng.random_range(0..12))]));
+    let mut word =
+        || String::from_iter((0..3).map(|_| SYLLABLES[rng.random_range(0..12).min(rng.random_range(0..12))]));
     Details {
         name: format!("{} {}", word(), word()),
         id_number: rng.random_range(10_000_000..30_000_000).to_string(),

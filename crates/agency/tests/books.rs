@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 
-use kestrel_agency::books::{Books, Call, Details, Error, FILE, KioskList, Member, Role, StaffChange, Status, hash_password};
+use kestrel_agency::books::{
+    Books, Call, Details, Error, FILE, KioskList, Member, Role, StaffChange, Status, hash_password,
+};
 use kestrel_agency::grants::Fault;
 use kestrel_agency::{Allowance, Exhausted};
 use kestrel_lattice::fixture::Fixture;
@@ -56,7 +58,8 @@ fn address(account: u8) -> Address {
 }
 
 fn household(details: &str) -> Details {
-    let [name, id_number, phone, place] = <[&str; 4]>::try_from(Vec::from_iter(details.split('|'))).unwrap().map(String::from);
+    let [name, id_number, phone, place] =
+        <[&str; 4]>::try_from(Vec::from_iter(details.split('|'))).unwrap().map(String::from);
     Details { name, id_number, phone, place, members: 3, ..Details::default() }
 }
 
@@ -167,15 +170,20 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
     let books = &mut books.books;
     let password_hash = Some(hash_password("a long password", [1; 16]).unwrap());
     let change = |name: &str, role| StaffChange { name: name.into(), role, password_hash: password_hash.clone() };
-    assert_eq!(refusal(books.change_staff(&[change("A", Role::Approver), change("a", Role::Approver)], true)), "two-approvers");
+    assert_eq!(
+        refusal(books.change_staff(&[change("A", Role::Approver), change("a", Role::Approver)], true)),
+        "two-approvers"
+    );
     let first = [change("A", Role::Approver), change("B", Role::Approver), change("C", Role::Officer)];
     books.change_staff(&first, true).unwrap();
     assert_eq!(refusal(books.change_staff(&first, true)), "sign-in");
     assert_eq!(refusal(books.change_staff(&[change("B", Role::Removed)], false)), "two-approvers");
     assert!(books.sign_in("a", "a long password!").unwrap().is_none());
-    let [a, b, c] = ["a ", "B", "C"].map(|name| -> Member { books.sign_in(name, "a long password").unwrap().unwrap().0 });
+    let [a, b, c] =
+        ["a ", "B", "C"].map(|name| -> Member { books.sign_in(name, "a long password").unwrap().unwrap().0 });
 
-    let [mint, close] = ["/v1/mints", "/v1/closings"].map(|target| Call { method: "POST".into(), target: target.into() });
+    let [mint, close] =
+        ["/v1/mints", "/v1/closings"].map(|target| Call { method: "POST".into(), target: target.into() });
     let id = books.propose(&a, &mint, (b"{}", None), 0).unwrap();
     assert_eq!(books.propose(&b, &mint, (b"{}", None), 0).unwrap(), id);
     assert_eq!([&a, &c].map(|who| refusal(books.approve(who, id, &mint, 0))), ["second-person"; 2]);

@@ -1,5 +1,7 @@
 //! A running node does what its `/openapi.json` says, and says all that it does.
 
+mod office;
+
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 
@@ -165,6 +167,7 @@ fn the_description_is_true() {
     api.post("wallet/overrule", json!({ "confirm": false }), 422);
     assert_eq!(api.post("wallet/overrule", json!({ "confirm": true }), 200)["overruled"], Value::Null);
     examine_requests(&mut api);
+    office::examine_the_pin(&mut api);
     examine_codes(&mut api, &Examiner::new(neighbour.clone(), town.read("stall/api-token")), &id);
     examine_claims(&mut api, &mut town, &neighbour);
     assert_eq!(&api.untried & &examine_a_debtor().untried, BTreeSet::new());
@@ -249,7 +252,7 @@ fn the_description_of_the_console_is_true() {
     for name in ["postings.csv", "losses.csv", "forfeits.csv", "evidence.bin"] {
         api.send(api.request(&format!("get /v1/export/{name}")), 200);
     }
-    assert_eq!(api.untried, BTreeSet::new());
+    assert_eq!(&api.untried & &office::examine_an_office(), BTreeSet::new());
 }
 
 /// Has account 4 pass a known cheat's money on to the node, through its one neighbour.

@@ -5,6 +5,7 @@ import { h } from "./dom.js";
 
 const LANGUAGES = {
   en: { name: "English", dir: "ltr" },
+  fr: { name: "Français", dir: "ltr" },
   ar: { name: "العربية", dir: "rtl" },
 };
 

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::Examiner;
+use crate::rig::{Process, own_host};
 use crate::wallet::{PATIENCE, Town};
 
 impl Examiner {
@@ -31,9 +32,12 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
     town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,all,1,0,4,1\n");
     town.run("forge trace.csv net --keys 0,1 --certify 0");
-    let ledger = town.start_ledger();
+    let ledger = format!("{}:{}", own_host(), rand::random_range(20_000..30_000));
+    let files = "--network net/network.json --key net/keys/ledger.key --data net/ledger";
+    town.nodes.push(Process::start(&mut town.command(&format!("ledger {files} --listen {ledger} --api {ledger}"))));
     let agency = town.start("agency", &format!("key = 'net/keys/0.key'\ndata = 'net/all'\nledger = ['{ledger}']"));
-    let (mut api, stall) = (Examiner::new(agency, town.read("net/all/api-token")), town.run("key address --key net/keys/1.key"));
+    let (mut api, stall) =
+        (Examiner::new(agency, town.read("net/all/api-token")), town.run("key address --key net/keys/1.key"));
     PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
 
     let address = town.run("key new --key kiosk.key");
@@ -41,8 +45,12 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     let certificate = api.post("kiosks", terms, 200);
     api.put(&format!("kiosks/{address}"), json!({ "name": "Two" }), 200);
     assert_eq!(api.get("kiosks", 200)[0]["kiosk"]["name"], "Two");
-    town.run(&format!("key accept {} --network net/network.json --key kiosk.key", certificate["certificate"].as_str().unwrap()));
-    let mut kiosk = Examiner::new(town.start("kiosk", "key = 'kiosk.key'\ndata = 'kiosk'"), town.read("kiosk/api-token"));
+    town.run(&format!(
+        "key accept {} --network net/network.json --key kiosk.key",
+        certificate["certificate"].as_str().unwrap()
+    ));
+    let mut kiosk =
+        Examiner::new(town.start("kiosk", "key = 'kiosk.key'\ndata = 'kiosk'"), town.read("kiosk/api-token"));
     kiosk.put("enrolments/certificate", certificate, 200);
     let applicant = json!({ "key": town.run("key public --key net/keys/1.key"), "household": { "name": "Badr" } });
     kiosk.post("enrolments", applicant, 200);

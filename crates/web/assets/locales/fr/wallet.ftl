@@ -1,0 +1,264 @@
+## The first screen
+
+wallet-title = Portefeuille Kestrel
+balance = Votre argent
+balance-last-known = Dernier montant connu. Il n’est peut-être plus à jour
+unclaimed = { $amount } de plus sont en route.
+pay = Payer
+request = Être payé
+history = Paiements
+history-empty = Aucun paiement pour l’instant
+history-undecided = Paiements reçus à revérifier, et non affichés ici : { $count }
+older = Voir les plus anciens
+agency = Agence de secours
+light-in-reach = Ce téléphone est un portefeuille léger : il ne garde que vos paiements. Un téléphone agréé par l’agence est à portée, et vérifie ceux que vous recevez.
+light-uncertified = Ce téléphone est un portefeuille léger : il ne garde que vos paiements. Ils ne sont pas vérifiés : un téléphone complet est à portée, mais l’agence ne l’a pas agréé.
+light-cut-off = Ce téléphone est un portefeuille léger : il ne garde que vos paiements. Aucun téléphone agréé n’est à portée pour les vérifier.
+phones-near =
+    { $count ->
+        [0] Aucun téléphone proche
+        [one] 1 téléphone proche
+       *[other] { $count } téléphones proches
+    }
+
+## Notices above every screen
+
+notice-find-a-phone = Vous ne pouvez pas encore payer. Approchez-vous d’un autre téléphone Kestrel.
+notice-find-a-certified-node = Vous ne pouvez pas encore payer. Approchez-vous d’un téléphone agréé, comme celui d’un humanitaire, ou d’un kiosque.
+notice-find-the-ledger = Vous ne pouvez pas encore payer. Ce téléphone n’a pas trace de vos derniers paiements. Approchez-vous d’un kiosque relié à l’agence.
+notice-later-payment = Vous ne pouvez pas encore payer. Il manque votre dernier paiement à ce téléphone. Approchez-vous d’un kiosque, ou du téléphone de votre dernier échange.
+notice-earlier-payments = Vous ne pouvez pas encore payer. Il manque d’anciens paiements à ce téléphone. Approchez-vous d’un kiosque déjà utilisé, ou prévenez l’agence.
+notice-missing-income = Votre solde n’est pas encore connu. Il manque des nouvelles de vos paiements. Approchez-vous d’un kiosque, ou du téléphone qui vous a payé.
+income-title = Afficher le solde sans elles ?
+income-warning = Votre solde et vos anciens paiements peuvent ne pas être à jour avant le retour de ces nouvelles. Vous ne perdez rien.
+income-confirm = Afficher mon solde
+overrule-offer = Je ne peux pas attendre
+overrule-title = Payer sans attendre ?
+overrule-last-payment = Voici votre dernier paiement que ce téléphone connaît :
+overrule-not-yours = Si vous n’avez pas fait ce paiement, attendez et prévenez l’agence. Continuer en ferait le vôtre.
+overrule-no-payment = Ce téléphone ne connaît aucun paiement de vous.
+overrule-warning = Si vous avez payé ou été payé depuis, attendez. Sinon, certains de vos paiements peuvent être rejetés. Ce téléphone les repaie alors, et votre argent compte comme risqué jusque-là.
+overrule-keep-waiting = Continuer d’attendre
+overrule-confirm = Aucun échange depuis. Ne plus attendre
+notice-catching-up = Mise à jour en cours. Vous pourrez payer ensuite.
+notice-waiting = Vous ne pouvez pas encore payer. Un de vos paiements attend son argent.
+notice-conflict = Votre compte a servi sur deux téléphones, et n’est pas encore régularisé. D’ici là, les commerçants attendent que vos paiements soient définitifs. N’utilisez qu’un téléphone, et approchez-vous d’un kiosque connecté.
+notice-arrears = Vous devez de l’argent pour un paiement rejeté. Tant qu’il n’est pas repayé et définitif, les commerçants attendent que vos paiements soient définitifs.
+notice-cheat = Votre compte a pris deux fois le même paiement. Les commerçants attendront toujours que vos paiements soient définitifs. Si ce n’était pas vous, prévenez l’agence.
+notice-closed = L’agence a fermé ce compte. Son argent est allé au compte qui le remplace.
+problem-closed = L’agence a fermé ce compte. Rien n’a été payé.
+notice-equivocation = Les registres de l’agence se contredisent. Prévenez l’agence maintenant.
+notice-too-old = Kestrel est trop ancien sur ce téléphone pour parler à un téléphone proche. Demandez une mise à jour à un kiosque de l’agence.
+notice-peer-too-old = Kestrel est trop ancien sur un téléphone proche pour parler au vôtre. Son propriétaire doit le mettre à jour à un kiosque de l’agence.
+notice-unanswered = Votre paiement de { $amount } à { $name } ({ $time }) est resté sans réponse. Touchez pour le terminer.
+notice-unanswered-paid = Votre paiement de { $amount } à { $name } ({ $time }) est resté sans réponse, mais il a été fait. Touchez pour le voir.
+
+## Paying
+
+code-payment-offer = Pas de signal ? Montrez-le-leur
+code-payment = Votre paiement
+code-payment-means = Laissez-les scanner ceci. Ne bougez pas avant que leur téléphone affiche un reçu.
+code-payment-next = Scanner leur reçu
+code-scan-offer = Pas de signal ? Scanner leur paiement
+code-reading = Lecture en cours. Ne bougez pas.
+code-receipt = Reçu
+code-receipt-means = Laissez le payeur scanner ceci. Touchez ensuite Suivant pour savoir s’il faut remettre la marchandise.
+code-known = Ce téléphone avait déjà ce paiement. Il est peut-être ancien.
+code-question-offer = Pas de signal ? Se mettre à jour par code
+code-question = Mise à jour
+code-question-means = Laissez un autre téléphone Kestrel scanner ceci. Rien n’est payé.
+code-question-next = Scanner leur réponse
+code-answer = Réponse
+code-answer-means = Leur téléphone doit se mettre à jour. Laissez-les scanner ceci. Ce n’est pas un paiement.
+problem-not-a-code = Ce n’est ni un paiement ni un reçu Kestrel.
+problem-code-damaged = Ce code est abîmé. Demandez qu’on le montre à nouveau.
+problem-code-too-large = C’est trop pour un code. Les deux téléphones ont besoin du Wi-Fi.
+problem-code-other-version = Ce code vient d’une autre version de Kestrel. Demandez une mise à jour à un kiosque de l’agence.
+problem-code-other-network = Ce code ne vient pas d’un téléphone de votre agence. Il ne vous paie rien.
+problem-code-not-yours = Ce code est destiné à un autre téléphone. Il ne vous paie rien.
+problem-code-not-kept = Ce téléphone n’a pas pu vérifier et garder ce paiement. Ne remettez pas la marchandise.
+problem-code-unavailable = Ce téléphone ne peut pas afficher ce paiement en code.
+scan = Scanner un code
+paste = Ou collez un code
+past-payees = Déjà payés
+how-much = Combien ?
+too-much = Vous n’avez que { $balance }.
+confirm = Est-ce correct ?
+pay-amount = Payer { $amount }
+pay-part = Une partie
+words-ask = Ajoutez un message, si vous voulez
+new-payee = Nouveau pour vous. Cette image est-elle sur son téléphone ?
+warn-history-incomplete = Ce téléphone ne peut pas encore vérifier tous vos anciens paiements. Assurez-vous de ne pas avoir déjà fait celui-ci.
+warn-may-flip = Votre paiement rejeté de { $amount } peut encore passer. Vous auriez alors payé deux fois.
+warn-still-sending = Votre dernier paiement de { $amount } est encore en envoi. Celui-ci serait un second.
+warn-repeat = Vous venez de lui payer { $amount }. Ce serait un second paiement.
+warn-payee-unchecked = Ce téléphone n’a pas pu vérifier que la personne a un compte. Si elle n’en a pas, l’argent est perdu.
+warn-already-paid = Vous avez déjà fait ce paiement ({ $time }). Payer l’affichera, et ne paiera rien de plus.
+warn-paid-unanswered = Votre paiement précédent de { $amount } ({ $time }) est resté sans réponse, mais il a été fait. Ce serait un second paiement.
+nothing-paid = Rien n’a été payé.
+try-again-safely = Aucune réponse. Touchez de nouveau Payer : cela ne peut pas payer deux fois.
+maybe-paid = Vous avez peut-être déjà payé : vous lui avez payé { $amount } avant que ce téléphone perde ses données. Rien n’a été payé maintenant.
+maybe-paid-unseen = Vous avez peut-être déjà payé : vous lui avez payé { $amount } ({ $time }), et cette page ne vous a pas montré ce paiement. Rien n’a été payé maintenant.
+see-earlier = Voir ce paiement
+pay-anyway = C’en est un autre. Payer { $amount }
+
+## The PIN
+
+joined = Vous êtes inscrit.
+pin-title = Code PIN pour payer
+pin-means = Avec un code PIN, quelqu’un qui prend votre téléphone ne peut pas payer avec.
+pin-ask = Votre code PIN
+pin-present = Votre code PIN actuel
+pin-phrase = Vos 24 mots, dans l’ordre
+pin-new = Nouveau code, de 4 chiffres ou plus
+pin-again = Le même, à nouveau
+pin-differs = Les deux ne sont pas identiques.
+pin-save = Utiliser ce code
+pin-remove = Ne pas utiliser de code
+pin-not-now = Pas maintenant
+pin-forgot = J’ai oublié mon code
+problem-pin-needed = Il faut votre code PIN pour payer.
+problem-wrong-pin = Ce n’est pas votre code PIN.
+problem-pin-wait = Trop d’essais faux. Secondes à attendre : { $number }
+problem-bad-pin = Un code PIN a de 4 à 12 chiffres.
+problem-wrong-phrase = Ce ne sont pas les mots de ce portefeuille.
+
+## Being paid
+
+show-code = Montrer mon code
+any-amount = Le client choisit
+code = Code QR pour vous payer
+not-paid-yet = Pas encore payé
+other-amount-came = { $amount } reçus : ce n’est pas ce que vous avez demandé
+maybe-old-came = { $amount } reçus, mais c’est peut-être un ancien paiement ou celui d’un autre. Touchez pour vérifier.
+unnamed-came = { $amount } reçus, mais pas par ce code. Touchez pour vérifier.
+paid-in-part = { $paid } payés jusqu’ici. Il reste { $missing }.
+count-it = C’est celui de ce client
+earlier-sale = Vente précédente
+earlier-sale-means = Ce n’est pas un nouveau paiement. Ne remettez pas de nouveau la marchandise.
+next-customer = Client suivant
+limit = Votre limite
+limit-is = Votre limite : { $limit }
+limit-means = L’argent provisoire peut être perdu si un payeur triche. Au-delà de votre limite, Kestrel vous avertit.
+limit-lost = Vous avez perdu { $lost } en paiements rejetés, et cela compte dans votre limite. Enregistrer efface la part qui est définitive.
+limit-zero = Tout paiement reçu est risqué tant qu’il n’est pas définitif, car votre limite est de zéro. Un portefeuille récupéré commence ainsi.
+limit-asks = Argent provisoire à détenir au plus
+
+## Whether to hand over the goods
+
+advice-accept = Remettez la marchandise
+advice-wait = Attendez
+advice-risky = Risqué : vérifiez d’abord
+advice-refuse = Ne remettez rien
+advice-unknown = Impossible à dire
+check-saved = Enregistré sur les deux téléphones
+check-unsaved = Pas enregistré sur votre téléphone
+check-waiting = L’argent du payeur n’est pas encore vérifié
+check-behind = Votre téléphone se met encore à jour
+check-never-forked = Rien n’est connu contre ce payeur
+check-payer-conflict = Ce compte a servi sur deux téléphones, et n’est pas encore régularisé. Attendez que ce soit définitif.
+check-payer-arrears = Ce payeur doit encore de l’argent pour un paiement rejeté. Attendez que ce soit définitif.
+check-payer-cheat = Ce payeur a pris deux fois le même paiement. Attendez que ce soit définitif.
+check-payer-closed = L’agence a fermé ce compte. Son téléphone est peut-être volé.
+check-origin-conflict = Cet argent vient d’un compte qui a servi sur deux téléphones, et n’est pas encore régularisé
+check-origin-arrears = Cet argent vient de quelqu’un qui doit encore de l’argent pour un paiement rejeté
+check-origin-cheat = Cet argent vient de quelqu’un qui a pris deux fois le même paiement
+check-origin-closed = Cet argent vient d’un compte que l’agence a fermé
+check-origin-untraced = Impossible de dire d’où vient cet argent
+check-passed = Vérifié par un téléphone agréé
+check-failed = Un téléphone agréé a vérifié, et ne confirme pas cet argent
+check-pending = Vérification auprès d’autres téléphones
+check-delayed = Un téléphone agréé rassemble encore ce qu’il faut pour vérifier
+check-unchecked = Aucun téléphone agréé n’a vérifié que cet argent n’est pas déjà dépensé.
+check-proof-age = Date de sa preuve : { $age }.
+check-proof-undated = Sa preuve n’a pas de date.
+check-unanswered = Un téléphone agréé est à portée, mais n’a pas pu vérifier à temps
+check-outdated = Sa preuve est ancienne : l’argent est peut-être parti
+check-maybe-claimed = C’est peut-être un ancien paiement que vous avez déjà reçu
+check-covered = Couvert par de l’argent définitif : { $covered }
+check-within-limit = Dans votre limite : { $held } sur { $limit }
+check-over-limit = Au-delà de votre limite : { $held } sur { $limit }
+check-lost = Dont { $lost } que vous avez perdus
+check-other-amount = Vous avez demandé { $asked }
+check-maybe-old = Vous avez peut-être déjà remis la marchandise pour ceci. Cherchez sa marque sur le téléphone du client.
+check-unnamed = Ce n’a pas été payé par ce code. Cherchez sa marque sur le téléphone du client.
+
+## One payment
+
+payment = Paiement
+paid = Payé
+grant = Aide
+received-earlier = Reçu plus tôt
+received-earlier-means = C’est déjà dans votre argent. Ce n’est pas un nouveau paiement.
+words-in = Le payeur a écrit :
+words-out = Vous avez écrit :
+paid-before = Déjà payé
+nothing-paid-now = C’est votre paiement précédent ({ $time }). Rien n’a été payé maintenant.
+mark = L’autre téléphone montre la même marque
+name-them = Le nom que vous lui donnez
+pay-rest = Payer les { $amount } manquants
+means-sending = Seulement sur votre téléphone pour l’instant. Restez près d’un autre téléphone : il part tout seul. Ne payez pas de nouveau.
+means-sending-alone = Seulement sur votre téléphone, car aucun autre n’est proche. Approchez-vous d’un autre : il part tout seul. Ne payez pas de nouveau.
+means-sending-no-room = Seulement sur votre téléphone, car les téléphones proches n’ont pas de place. Approchez-vous d’autres ou d’un kiosque : il part tout seul. Ne payez pas de nouveau.
+means-saved = Il est aussi gardé sur un autre téléphone. Pas encore retiré.
+means-saved-light = Il est aussi gardé sur un autre téléphone. Il devient définitif quand il atteint l’agence.
+means-provisional = Il devient définitif quand il atteint l’agence.
+means-final = Il ne peut plus changer.
+means-waiting = Il attend de l’argent qui vous a été payé. Ne payez pas de nouveau.
+can-flip-until-final = Il peut changer tant qu’il n’est pas définitif.
+withheld = Il est risqué, et n’est donc pas encore dans votre argent.
+withheld-until = Il s’ajoute tout seul s’il devient définitif.
+claim-warning = Si vous le prenez maintenant, vous pouvez encore le perdre. Ceux que vous payez avec aussi, et vos propres paiements peuvent se bloquer.
+claim-anyway = Le prendre quand même
+
+## Rejections and flips
+
+why-lost-in = Le payeur a dépensé deux fois le même argent.
+why-lost-out = Votre compte a dépensé le même argent sur un autre téléphone.
+why-lost-mint = La clé de l’agence a servi à deux endroits.
+why-unfunded-in = Le payeur n’avait pas assez d’argent.
+why-unfunded-out = De l’argent qu’on vous a payé a été rejeté, et il vous en a donc manqué.
+why-unfunded-mint = C’est plus d’argent qu’il ne peut en exister.
+recovered-in = { $moved } ont été récupérés pour vous. Il manque { $missing }.
+recovered-out = La personne a reçu { $moved }, tout ce que vous aviez. Il manque { $missing }.
+recovered-none = Rien n’a été récupéré.
+can-flip = Cela peut encore changer.
+cannot-flip = Cela ne changera plus.
+rejected-can-flip-in = Cela peut encore changer, mais n’y comptez pas.
+rejected-can-flip-out = Cela peut encore changer. Si vous repayez, vous risquez de payer deux fois.
+rejected-can-flip-mint = Cela peut encore changer.
+flip-rejected-in = Les { $amount } de { $name } ont été rejetés
+flip-rejected-out = Vos { $amount } à { $name } ont été rejetés
+flip-rejected-mint = L’émission de { $amount } a été rejetée
+flip-restored-in = Les { $amount } de { $name } sont finalement passés
+flip-restored-out = Vos { $amount } à { $name } sont finalement passés
+flip-restored-mint = L’émission de { $amount } est finalement passée
+see = Voir
+ok-more = OK (encore { $count })
+
+## Debts and repayments
+
+repayment = Remboursement
+repayment-in = Ceci compense un paiement rejeté. Ne remettez rien en échange.
+repayment-out = Ceci compense un de vos paiements rejetés.
+repaid-in-full = { $repaid } ont été repayés. Rien n’est dû.
+repaid-in-part = { $repaid } ont été repayés. { $owed } restent dus.
+owed-due-in = Cette personne vous doit { $amount }. Son téléphone paie tout seul dès qu’il a l’argent. Si rien ne vient, prévenez l’agence, qui peut vous payer.
+owed-excused-in = Cette personne vous doit { $amount }, et attend elle-même cet argent. Son téléphone le transmet dès qu’il arrive. Sinon, prévenez l’agence.
+debt-due = Vous devez { $amount } à { $name } pour un paiement rejeté. Ce sera payé tout seul dès que vous aurez l’argent. Ne le repayez pas.
+debt-short = Vous devez { $amount } à { $name }, car de l’argent qu’on vous a payé a été rejeté. Ce sera transmis tout seul quand on vous remboursera. Vous pouvez aussi payer maintenant.
+debt-inherited-short = Votre ancien compte doit { $amount } à { $name }.
+debt-lost = Vous avez payé deux fois { $amount } à { $name }, et un seul paiement est passé. Y a-t-il eu deux achats ?
+debt-inherited-lost = Votre ancienne clé a payé { $amount } à { $name }, et cela a été rejeté. Avez-vous fait ce paiement ?
+debt-yes = Oui. Payer { $amount }
+debt-no-lost = Non, un seul
+debt-no-inherited-lost = Non, ce n’était pas moi
+problem-too-little-final = Vous n’avez pas assez d’argent définitif pour cela. Rien n’a été payé.
+problem-nothing-owed = Ce n’est plus dû. Rien n’a été payé.
+
+## Cashing out
+
+cashout = Encaisser
+cashout-means = Rendez de l’argent définitif à l’agence. Elle verse la même somme sur votre compte bancaire ou mobile.
+cashout-needs-bank = Réservé aux commerces qui ont donné leur compte à l’agence, à un kiosque.
+cashout-too-much = Seuls { $amount } de votre argent sont définitifs.
