@@ -31,6 +31,12 @@ async function create(page, programme) {
   await click(page, /^Create$/);
 }
 
+async function openEnrolment(page) {
+  await click(page, "Enrol");
+  await page.getByLabel("Name", { exact: true }).fill("Amal");
+  await page.getByLabel(/^People/).fill("1");
+}
+
 async function check(page, programme, text) {
   await page.getByLabel(/^Programme/).selectOption(programme);
   await page.getByLabel(/^File/).setInputFiles(csv(text));
@@ -118,14 +124,14 @@ describe("the console", { concurrency: 3 }, () => {
     await sees(page, ".tile.unclaimed output", /^0\.00$/);
     assert.equal(await page.locator(".tile.settled output").textContent(), "102.50");
 
-    await click(page, "Enrol");
+    await openEnrolment(page);
     const [first, second] = ["first", "second"].map((name) => rig.run(`key new --key ${name}.key`) && rig.run(`key public --key ${name}.key`));
-    await page.getByLabel("public key").fill(first);
+    await page.getByLabel("The phone’s public key").fill(first);
     for (let clicks = 0; clicks < 2; clicks++) {
-      await page.locator("button.main").click();
+      await page.locator(".enrol button.main").click();
       assert.equal(await page.locator(".voucher .note").textContent(), "Enrolled.");
     }
-    await page.getByLabel("public key").fill(second);
+    await page.getByLabel("The phone’s public key").fill(second);
     assert.equal(await page.locator(".voucher").count(), 0);
   });
 
@@ -152,13 +158,13 @@ describe("the console", { concurrency: 3 }, () => {
     const kiosk = await new Node(rig, `node ${network} --key kiosk.key`, "kiosk").start();
 
     const counter = await consoleOf(rig, kiosk);
-    await click(counter, "Enrol");
+    await openEnrolment(counter);
     const key = rig.run("key public --key phone.key");
-    await counter.getByLabel("public key").fill(key.slice(0, -2));
-    await counter.locator("button.main").click();
+    await counter.getByLabel("The phone’s public key").fill(key.slice(0, -2));
+    await counter.locator(".enrol button.main").click();
     await sees(counter, ".note.bad", "not a whole public key");
-    await counter.getByLabel("public key").fill(key);
-    await counter.locator("button.main").click();
+    await counter.getByLabel("The phone’s public key").fill(key);
+    await counter.locator(".enrol button.main").click();
     writeFileSync(join(rig.dir, "voucher.txt"), await downloaded(counter, "Save as a file"));
     await shot(counter, "console-enrol");
     rig.run(`key accept voucher.txt ${network} --key phone.key`);

@@ -7,6 +7,7 @@ import { Node, PHONE, Rig, sees, shot, until } from "./rig.js";
 /** @typedef {import("playwright-core").Page} Page */
 
 export const DESK = { viewport: { width: 1100, height: 800 } };
+const FILM_SIDE = 640;
 const NETWORK = "--network net/network.json";
 
 /** @type {(page: Page | import("playwright-core").Locator, name: string | RegExp) => Promise<void>} */
@@ -42,7 +43,7 @@ export class Office {
   constructor(test) {
     const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream"];
     this.rig = new Rig(test, flags);
-    this.film = join(this.rig.dir, "camera.mjpeg");
+    this.film = join(this.rig.dir, "camera.y4m");
     flags.push(`--use-file-for-fake-video-capture=${this.film}`);
   }
 
@@ -83,7 +84,17 @@ export class Office {
    * @param {string} button
    */
   async scan(code, page, button) {
-    writeFileSync(this.film, await code.screenshot({ type: "jpeg", quality: 70 }));
+    this.darkroom ??= await this.rig.open("about:blank");
+    const grey = await this.darkroom.evaluate(async ([picture, side]) => {
+      const context = new OffscreenCanvas(side, side).getContext("2d");
+      context.fillStyle = "#ccc";
+      context.fillRect(0, 0, side, side);
+      context.drawImage(await createImageBitmap(await (await fetch(picture)).blob()), side / 8, side / 8, side * 0.75, side * 0.75);
+      return btoa(Array.from(context.getImageData(0, 0, side, side).data.filter((_, at) => at % 4 === 1), (green) => String.fromCharCode(green)).join(""));
+    }, [`data:image/png;base64,${(await code.screenshot()).toString("base64")}`, FILM_SIDE]);
+    // Raw frames, since Chromium's camera garbles some JPEGs of a dense code.
+    const header = `YUV4MPEG2 W${FILM_SIDE} H${FILM_SIDE} F10:1 Ip A1:1 C420jpeg\nFRAME\n`;
+    writeFileSync(this.film, Buffer.concat([Buffer.from(header), Buffer.from(grey, "base64"), Buffer.alloc(FILM_SIDE ** 2 / 2, 128)]));
     await click(page, button);
   }
 

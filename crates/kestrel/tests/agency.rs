@@ -104,7 +104,9 @@ const COMPENSATE: &str = "kestrel compensate --budget 5000 --data net/all --pay"
 
 #[test]
 fn the_operators_guide_works_as_it_is_written() {
-    let (mut machine, guide) = (Machine::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
+    let (install, audit) = include_str!("../../../docs/operators-guide.md").split_once("\n## 2.").unwrap();
+    let guide = [install, include_str!("../../../docs/commands.md"), audit].concat().replace("\\\n", "");
+    let mut machine = Machine::new();
     for line in guide.split("```sh\n").skip(1).flat_map(|block| block.split("```").next().unwrap().lines()) {
         if let Some(node) = line.strip_suffix(" &") {
             machine.start_without_waiting(node);
