@@ -7,7 +7,7 @@ import { Node, PHONE, Rig, sees, shot, until } from "./rig.js";
 /** @typedef {import("playwright-core").Page} Page */
 
 export const DESK = { viewport: { width: 1100, height: 800 } };
-const FILM_SIDE = 640;
+const FILM_SIDE = 720;
 const NETWORK = "--network net/network.json";
 
 /** @type {(page: Page | import("playwright-core").Locator, name: string | RegExp) => Promise<void>} */

@@ -23,7 +23,7 @@ describe("a programme", { concurrency: 3 }, () => {
     const { desk, rig } = office;
     const kiosk = await office.kiosk("Riverside", 10);
     const amal = await office.phone("amal", kiosk, AMAL);
-    await shots(kiosk.page, "console-enrol");
+    await shots(kiosk.page, "console-enrolling");
     const stall = await office.phone("stall", kiosk, STALL);
     const again = await office.phone("again", kiosk, { name: "HADDAD, Amal", id_number: "١٢٣٤٥٦٧٨", members: "5" });
     await sees(kiosk.page, ".voucher .note.care", "seems to have another phone");
@@ -33,7 +33,7 @@ describe("a programme", { concurrency: 3 }, () => {
     // Nobody on the way, and no thief of the kiosk, can read the details.
     const list = await office.carryList(kiosk.page);
     const folder = join(rig.dir, kiosk.node.data);
-    const files = readdirSync(folder, { withFileTypes: true }).filter((entry) => entry.isFile() && !entry.name.includes("books.sqlite-"));
+    const files = readdirSync(folder, { withFileTypes: true }).filter((entry) => entry.isFile() && !entry.name.includes("office.sqlite-"));
     assert.ok([list.buffer, ...files.map(({ name }) => readFileSync(join(folder, name)))].every((bytes) => !bytes.includes("Haddad")));
     await sees(desk, ".doubt", /same ID number.*HADDAD, Amal.*Amal Haddad/);
     await shots(desk, "console-households");
@@ -105,7 +105,7 @@ describe("a programme", { concurrency: 3 }, () => {
     // The office's laptop loses its books, and gets them back.
     const backup = await saved(desk, "Save a backup");
     assert.ok(!backup.buffer.includes("Haddad"));
-    rmSync(join(rig.dir, "net/agency/books.sqlite"));
+    rmSync(join(rig.dir, "net/agency/office.sqlite"));
     await sees(desk, ".rounds", "Nothing has been paid yet");
     await desk.getByLabel("A backup to restore").setInputFiles(backup);
     agree(desk);

@@ -116,7 +116,7 @@ def old_or_empty_disk_pays_cash_twice(binary, trigger):
         snapshot(office, "before-batch")
         clerk.retire()
         shutil.copytree(
-            office.dir / "agency", office.dir / "before-file", ignore=shutil.ignore_patterns("books.sqlite-*")
+            office.dir / "agency", office.dir / "before-file", ignore=shutil.ignore_patterns("office.sqlite-*")
         )
         clerk.send_files()
         for disk in ("before-batch", "before-file", None) if trigger else ():

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 
 use kestrel_agency::books::{
-    Books, Call, Details, Error, FILE, KioskList, Member, Role, StaffChange, Status, hash_password,
+    Books, Call, Details, Error, FILE, KioskList, Member, Registration, Role, StaffChange, Status, hash_password,
 };
 use kestrel_agency::grants::Fault;
 use kestrel_agency::{Allowance, Exhausted};
@@ -110,6 +110,21 @@ fn decisions_and_closings_outlast_a_list_that_is_read_again() {
 }
 
 #[test]
+fn two_kiosks_that_disagree_about_a_bank_account_hold_it_back_until_a_decision() {
+    let mut office = Office::new();
+    let report = |books: &mut Books, kiosk, bank: &str| {
+        let details = Details { bank: bank.into(), ..household("Badr|||") };
+        let registrations = vec![Registration { address: address(1), time: 0, details }];
+        books.import(&KioskList { kiosk: address(kiosk), time: 0, ends: None, registrations }, false).unwrap();
+        books.household(&address(1)).unwrap().unwrap().can_cash_out()
+    };
+    assert!(report(&mut office.books, 8, "111") && report(&mut office.books, 9, "111"));
+    assert!(!report(&mut office.books, 9, "222"));
+    office.books.decide(&address(1), true).unwrap();
+    assert!(report(&mut office.books, 9, "222"));
+}
+
+#[test]
 fn a_search_takes_any_text_and_finds_a_correction() {
     let mut office = Office::new();
     office.enrol(1, "Émile Zola|A-777|0712345678|Ndori");
@@ -161,7 +176,7 @@ fn a_backup_replaces_damaged_books_and_a_bad_one_changes_nothing() {
     }
     restore(&bytes).unwrap();
     assert_eq!(Books::open(&path).unwrap().find("amal").unwrap().len(), 1);
-    assert_eq!(std::fs::read(folder.path().join("books-before-1.sqlite")).unwrap(), [7; 5000]);
+    assert_eq!(std::fs::read(folder.path().join("office-before-1.sqlite")).unwrap(), [7; 5000]);
 }
 
 #[test]

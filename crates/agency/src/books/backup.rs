@@ -27,7 +27,7 @@ impl Books {
         Ok(backup)
     }
 
-    /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `books-before-TIME.sqlite`.
+    /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `office-before-TIME.sqlite`.
     pub fn restore(network: &Network, agency: &SecretKey, mut backup: &File, folder: &Path, time: u64) -> Result<()> {
         let (mut signature, mut magic) = (Signature::default(), [0; MAGIC.len()]);
         let signed_bytes = backup.metadata()?.len().checked_sub(signature.0.len() as u64).ok_or(UNREADABLE)?;
@@ -50,7 +50,7 @@ impl Books {
         Self::open(draft.path())?.db.pragma_update(None, "journal_mode", "WAL")?;
 
         let is_free = |name: &String| !folder.join(name).exists();
-        let earlier = (time..).map(|time| format!("books-before-{time}.sqlite")).find(is_free).unwrap_or_default();
+        let earlier = (time..).map(|time| format!("office-before-{time}.sqlite")).find(is_free).unwrap_or_default();
         // With a link first, a crash leaves either the earlier books or the new ones in place.
         if folder.join(FILE).exists() {
             fs::hard_link(folder.join(FILE), folder.join(&earlier))?;

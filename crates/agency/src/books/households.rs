@@ -31,7 +31,7 @@ pub struct Household {
     pub time: u64,
     /// Whether it is paid.
     pub status: Status,
-    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; or a `closed-kiosk`.
+    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`; or `two-kiosks` that disagree about its bank account.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
@@ -74,7 +74,7 @@ pub struct Imported {
     pub added: usize,
     /// Those of them that wait for a decision.
     pub doubtful: usize,
-    /// The records whose accounts were in the register already. They change nothing.
+    /// The records whose accounts were in the register already.
     pub known: usize,
 }
 
@@ -103,8 +103,21 @@ impl Books {
         let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
         for registration in &list.registrations {
             let (address, details) = (registration.address.to_string(), &registration.details);
-            if db.prepare_cached("SELECT 1 FROM households WHERE address = ?")?.exists([&address])? {
+            if let Some(first) = household(&db, &address)? {
                 imported.known += 1;
+                // Any kiosk can report any account, and a crooked one that is first would get a stall's cash.
+                let is_disputed =
+                    first.kiosk != kiosk && !first.details.bank.is_empty() && first.details.bank != details.bank;
+                if is_disputed
+                    && first.status == Status::Ok
+                    && first.doubt.as_deref() != Some("two-kiosks")
+                    && !is_kiosk_closed
+                {
+                    write(
+                        &db,
+                        &Household { status: Status::Doubtful, doubt: Some("two-kiosks".into()), twin: None, ..first },
+                    )?;
+                }
                 continue;
             }
             let (doubt, twin) = match find_twin(&db, &address, details)? {

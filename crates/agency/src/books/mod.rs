@@ -40,7 +40,7 @@ pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
 pub use self::staff::{Member, Role, StaffChange, hash_password};
 
 /// The books' file in a data folder.
-pub const FILE: &str = "books.sqlite";
+pub const FILE: &str = "office.sqlite";
 
 /// Each brings the books to the next version. Never edit one that has been released: add another.
 const MIGRATIONS: &[&str] =

@@ -25,7 +25,7 @@ export function person(address) {
 
 /** `columns` are the names of texts. One that ends in `#` holds figures. */
 export function table(columns, rows) {
-  const cell = (tag) => (content, at) => h(columns[at].endsWith("#") ? `${tag}.figure` : tag, {}, content);
+  const cell = (tag) => (content, at) => h(columns[at].endsWith("#") ? `${tag}.figure` : tag, { "data-title": titles[at] }, content);
   const titles = columns.map((name) => t(`column-${name.replace("#", "")}`));
   const body = rows.map((row) => h("tr", {}, row.map(cell("td"))));
   return h("div.table", {}, h("table", {}, h("thead", {}, h("tr", {}, titles.map(cell("th")))), h("tbody", {}, body)));

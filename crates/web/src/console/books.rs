@@ -138,7 +138,7 @@ pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> 
     settings(State(console)).await
 }
 
-fn problem(error: Error) -> Problem {
+pub(super) fn problem(error: Error) -> Problem {
     match error {
         Error::Refused(code @ ("no-household" | "no-round"), _) => {
             Problem::new(StatusCode::NOT_FOUND, error).code(code)

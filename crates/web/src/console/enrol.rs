@@ -60,7 +60,7 @@ pub(super) async fn enrol(
 ) -> Result<Json<Enrolled>, Problem> {
     let (key, details) = (parse_key(&applicant.key)?, applicant.household);
     let (address, is_agency) = (key.address(), console.role == Role::Agency);
-    let details = console.office.books(|_, _| details.map(Details::checked).transpose()).await?;
+    let details = details.map(Details::checked).transpose().map_err(super::books::problem)?;
     let (voucher, new) = console.handle.with(move |device| vouch(device, key)).await??;
     // The phone gets no voucher until its record is durable.
     let twin = console.office.books(move |books, office| match details {
@@ -82,6 +82,7 @@ pub(super) async fn enrol(
     (status = 200, description = "As of now", body = Enrolments),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Enrolments>, Problem> {
+    require_registrar(&console)?;
     let desk = console.office.books(|books, _| books.desk()).await?;
     let key = EnrolmentText::Key(console.office.identity.key.public()).to_string();
     Ok(Json(Enrolments { desk, allowance: console.handle.with(|device| allowance(device)).await?, key }))
@@ -90,9 +91,10 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Enr
 /// This kiosk's list of households, which only the agency can read
 #[utoipa::path(post, path = "/v1/enrolments/list", operation_id = "kiosk_list", responses(
     (status = 200, description = "For `POST /v1/households` at the agency", body = Vec<u8>, content_type = "application/octet-stream"),
-    (status = 422, description = "This node is not a kiosk"),
+    (status = 403, description = "This node is not a kiosk"),
 ))]
 pub(super) async fn kiosk_list(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    require_registrar(&console)?;
     // Its certificate may have been renewed since the start.
     let kiosk = console.handle.with(|device| device.identity().clone()).await?;
     Ok((BYTES, console.office.books(move |books, office| books.kiosk_list(&office.network, &kiosk, now())).await?))
@@ -115,9 +117,18 @@ fn vouch(device: &mut Device<Folder>, key: PublicKey) -> Result<(EnrolmentText, 
         let code = if why == Exhausted::Quota { "quota-used" } else { "certificate-ended" };
         return Err(Problem::new(StatusCode::FORBIDDEN, why).code(code));
     }
-    let advice = "this node's key is not a registrar's, or has been closed: the agency must certify a key";
-    let voucher = device.enrol(key).ok_or_else(|| Problem::new(StatusCode::FORBIDDEN, advice).code("not-a-kiosk"))?;
+    let voucher = device.enrol(key).ok_or_else(not_a_kiosk)?;
     Ok((EnrolmentText::Voucher(voucher.into()), is_new))
+}
+
+/// No other node has books.
+fn require_registrar(console: &Console) -> Result<(), Problem> {
+    if matches!(console.role, Role::Agency | Role::Registrar) { Ok(()) } else { Err(not_a_kiosk()) }
+}
+
+fn not_a_kiosk() -> Problem {
+    let advice = "this node's key is not a registrar's, or has been closed: the agency must certify a key";
+    Problem::new(StatusCode::FORBIDDEN, advice).code("not-a-kiosk")
 }
 
 fn allowance(device: &Device<Folder>) -> Option<Allowance> {
