@@ -164,6 +164,7 @@ check-origin-conflict = Cet argent vient d’un compte qui a servi sur deux tél
 check-origin-arrears = Cet argent vient de quelqu’un qui doit encore de l’argent pour un paiement rejeté
 check-origin-cheat = Cet argent vient de quelqu’un qui a pris deux fois le même paiement
 check-origin-closed = Cet argent vient d’un compte que l’agence a fermé
+check-origin-disputed = Cet argent a peut-être aussi été dépensé ailleurs. Attendez que votre téléphone le sache.
 check-origin-untraced = Impossible de dire d’où vient cet argent
 check-passed = Vérifié par un téléphone agréé
 check-failed = Un téléphone agréé a vérifié, et ne confirme pas cet argent
