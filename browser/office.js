@@ -8,6 +8,8 @@ import { Node, PHONE, Rig, sees, shot, until } from "./rig.js";
 
 export const DESK = { viewport: { width: 1100, height: 800 } };
 const FILM_SIDE = 720;
+/** A hand moves, and the decoder fails on a dense code at some distances. */
+const CODE_SIDES = [470, 520, 570, 620, 670];
 const NETWORK = "--network net/network.json";
 
 /** @type {(page: Page | import("playwright-core").Locator, name: string | RegExp) => Promise<void>} */
@@ -85,16 +87,19 @@ export class Office {
    */
   async scan(code, page, button) {
     this.darkroom ??= await this.rig.open("about:blank");
-    const grey = await this.darkroom.evaluate(async ([picture, side]) => {
-      const context = new OffscreenCanvas(side, side).getContext("2d");
+    const frames = await this.darkroom.evaluate(async ([address, side, sizes]) => {
+      const [picture, context] = [await createImageBitmap(await (await fetch(address)).blob()), new OffscreenCanvas(side, side).getContext("2d")];
       context.fillStyle = "#ccc";
-      context.fillRect(0, 0, side, side);
-      context.drawImage(await createImageBitmap(await (await fetch(picture)).blob()), side / 8, side / 8, side * 0.75, side * 0.75);
-      return btoa(Array.from(context.getImageData(0, 0, side, side).data.filter((_, at) => at % 4 === 1), (green) => String.fromCharCode(green)).join(""));
-    }, [`data:image/png;base64,${(await code.screenshot()).toString("base64")}`, FILM_SIDE]);
+      return sizes.map((size) => {
+        context.fillRect(0, 0, side, side);
+        context.drawImage(picture, 20, 20, size, size);
+        const { data } = context.getImageData(0, 0, side, side);
+        return btoa(Array.from({ length: side * side }, (_, at) => String.fromCharCode(data[4 * at + 1])).join(""));
+      });
+    }, [`data:image/png;base64,${(await code.screenshot()).toString("base64")}`, FILM_SIDE, CODE_SIDES]);
     // Raw frames, since Chromium's camera garbles some JPEGs of a dense code.
-    const header = `YUV4MPEG2 W${FILM_SIDE} H${FILM_SIDE} F10:1 Ip A1:1 C420jpeg\nFRAME\n`;
-    writeFileSync(this.film, Buffer.concat([Buffer.from(header), Buffer.from(grey, "base64"), Buffer.alloc(FILM_SIDE ** 2 / 2, 128)]));
+    const raw = frames.flatMap((grey) => [Buffer.from("FRAME\n"), Buffer.from(grey, "base64"), Buffer.alloc(FILM_SIDE ** 2 / 2, 128)]);
+    writeFileSync(this.film, Buffer.concat([Buffer.from(`YUV4MPEG2 W${FILM_SIDE} H${FILM_SIDE} F5:1 Ip A1:1 C420jpeg\n`), ...raw]));
     await click(page, button);
   }
 

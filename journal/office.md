@@ -30,3 +30,7 @@ A batch number was rejected for a random tag: a restored agency draws the same n
 ## Two people
 A proposal is the stored HTTP call, which the approver's request replays through one gate. So no handler knows of approvals, and a call that nobody has listed is refused.
 Threshold signatures would bind the holder of the key too, but the agency's key signs every grant on one machine.
+
+## The voucher as a QR code
+The first code held the whole voucher, in 81 modules a side, and the fake camera often failed to read it. On clean pictures of random codes at 39 sizes, from 300 to 680 pixels
+of a frame of 720, the decoder read that one at 59 to 77% of the sizes. Without the key, which the phone has, it has 69 modules and was read at 90 to 92%. Making the code larger on the screen did not help.

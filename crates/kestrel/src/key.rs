@@ -167,7 +167,7 @@ fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
     let _lock = files::lock(&args.key)?;
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
     let role = match answer {
-        EnrolmentText::Key(_) | EnrolmentText::Voucher(_) => "enrolled",
+        EnrolmentText::Key(_) | EnrolmentText::Voucher(_) | EnrolmentText::ShortVoucher(..) => "enrolled",
         EnrolmentText::Certificate(_) => "a registrar",
         EnrolmentText::NodeCertificate(_) => "a certified node from its next start",
         EnrolmentText::Kiosk(..) => "a registrar and a certified node from its next start",

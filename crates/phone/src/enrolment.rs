@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kestrel_lattice::{Certificate, Enrolment, NodeCertificate, PublicKey};
+use kestrel_lattice::{Certificate, Enrolment, NodeCertificate, PublicKey, Signature};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +16,8 @@ pub enum EnrolmentText {
     Key(PublicKey),
     /// A kiosk's answer to a phone.
     Voucher(Box<Enrolment>),
+    /// The same without the key, which the phone has. Its QR code has a quarter fewer modules.
+    ShortVoucher(Option<Box<Certificate>>, Signature),
     /// The agency's answer to a kiosk.
     Certificate(Certificate),
     /// The agency's answer to a full node.
@@ -36,6 +38,7 @@ impl fmt::Display for EnrolmentText {
         match self {
             Self::Key(key) => write!(f, "kestrel-key:{}", encode(key)),
             Self::Voucher(voucher) => write!(f, "kestrel-voucher:{}", encode(voucher)),
+            Self::ShortVoucher(registrar, voucher) => write!(f, "kestrel-pass:{}", encode(&(registrar, voucher))),
             Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
             Self::NodeCertificate(certificate) => write!(f, "kestrel-node-certificate:{}", encode(certificate)),
             Self::Kiosk(registrar, node) => write!(f, "kestrel-kiosk:{}", encode(&(registrar, node))),
@@ -52,6 +55,9 @@ impl FromStr for EnrolmentText {
         let read = match text.split_once(':') {
             Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
+            Some(("kestrel-pass", rest)) => {
+                decode(rest).map(|(registrar, voucher)| Self::ShortVoucher(registrar, voucher))
+            }
             Some(("kestrel-certificate", rest)) => decode(rest).or_else(|| decode_earlier(rest)).map(Self::Certificate),
             Some(("kestrel-node-certificate", rest)) => decode(rest).map(Self::NodeCertificate),
             Some(("kestrel-kiosk", rest)) => decode(rest).map(|(registrar, node)| Self::Kiosk(registrar, node)),

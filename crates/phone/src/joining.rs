@@ -164,6 +164,9 @@ pub fn check_answer<E: From<JoinError>>(
     let (enrolment, certificate) = match answer {
         EnrolmentText::Key(_) => return Err(JoinError::NotAnAnswer.into()),
         EnrolmentText::Voucher(enrolment) => (Some(*enrolment), None),
+        EnrolmentText::ShortVoucher(registrar, voucher) => {
+            (Some(Enrolment { key: *key, registrar: registrar.map(|it| *it), voucher }), None)
+        }
         EnrolmentText::Certificate(registrar) => (Some(enrol_self(registrar)?), None),
         EnrolmentText::NodeCertificate(node) => (None, Some(node)),
         EnrolmentText::Kiosk(registrar, node) => (Some(enrol_self(*registrar)?), Some(node)),

@@ -8,7 +8,7 @@ import { detailFields } from "./details.js";
 import { attempt, card, field, person, save, state, table, today } from "./parts.js";
 import { codeField, codeToGive } from "./swap.js";
 
-/** @typedef {{address: string, voucher: string, new: boolean, twin: ?string}} Enrolled */
+/** @typedef {{address: string, voucher: string, code: string, new: boolean, twin: ?string}} Enrolled */
 /** @typedef {{enrolled: number, unsent: number, latest: {address: string, time: number}[]}} Desk */
 /** @typedef {{desk: Desk, allowance: ?{quota: number, used: number, ends: number}, key: string}} Enrolments */
 
@@ -58,7 +58,7 @@ function enrolForm(outcome) {
  * @param {string} reason
  * @param {() => void} next
  */
-function voucher({ address, voucher, new: isNew, twin }, reason, next) {
+function voucher({ address, voucher, code, new: isNew, twin }, reason, next) {
   return card(
     "voucher",
     t("voucher-title"),
@@ -66,7 +66,7 @@ function voucher({ address, voucher, new: isNew, twin }, reason, next) {
     reason === "lost" ? note("care", "phone", t("enrolled-for-lost")) : twin && note("care", "warning", t("enrolled-twin")),
     reason === "restored" && isNew && note("care", "warning", t("enrolled-unknown")),
     person(address),
-    codeToGive(t("voucher"), voucher, "voucher.txt"),
+    codeToGive(t("voucher"), voucher, "voucher.txt", code),
     h("button", { onclick: next }, t("next-person")),
   );
 }

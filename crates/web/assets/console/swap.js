@@ -53,10 +53,11 @@ export function codeField(label, prefix) {
  * @param {string} label
  * @param {string} text
  * @param {string} fileName
+ * @param {string} code What the QR code says, if there is a shorter form.
  */
-export function codeToGive(label, text, fileName) {
+export function codeToGive(label, text, fileName, code = text) {
   const box = h("textarea.code", { rows: 2, readonly: true, onfocus: () => box.select() }, text);
   const save = () => download(fileName, new Blob([text, "\n"]));
   // Capitals make a smaller code.
-  return [qrCode([text.toUpperCase()], state.left), field(label, box), h("button", { type: "button", onclick: save }, icon("in"), t("save-voucher"))];
+  return [qrCode([code.toUpperCase()], state.left), field(label, box), h("button", { type: "button", onclick: save }, icon("in"), t("save-voucher"))];
 }

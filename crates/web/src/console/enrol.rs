@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kestrel_agency::books::{Desk, Details, KioskList, Registration};
 use kestrel_agency::{Allowance, Exhausted};
-use kestrel_lattice::PublicKey;
+use kestrel_lattice::{Enrolment, PublicKey};
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
 use kestrel_phone::enrolment::EnrolmentText;
@@ -32,6 +32,8 @@ pub(super) struct Enrolled {
     address: String,
     /// `kestrel-voucher:...`, for the phone.
     voucher: String,
+    /// `kestrel-pass:...`, which says the same in a smaller QR code.
+    code: String,
     /// False if this node knew the account already. The voucher is good all the same.
     new: bool,
     /// Another account that this node has recorded for what looks like the same household. The agency will decide.
@@ -74,7 +76,9 @@ pub(super) async fn enrol(
         }
         details => books.record_enrolment(&office.network, &office.identity.key, (address, now()), details),
     });
-    Ok(Json(Enrolled { address: address.to_string(), voucher: voucher.to_string(), new, twin: twin.await? }))
+    let code = EnrolmentText::ShortVoucher(voucher.registrar.clone().map(Box::new), voucher.voucher).to_string();
+    let voucher = EnrolmentText::Voucher(voucher.into()).to_string();
+    Ok(Json(Enrolled { address: address.to_string(), voucher, code, new, twin: twin.await? }))
 }
 
 /// Whom this kiosk has enrolled, and how many more it may
@@ -111,14 +115,13 @@ pub(super) fn parse_key(text: &str) -> Result<PublicKey, Problem> {
 }
 
 /// A key that is known already uses no quota. Returns its voucher, and whether it is new.
-fn vouch(device: &mut Device<Folder>, key: PublicKey) -> Result<(EnrolmentText, bool), Problem> {
+fn vouch(device: &mut Device<Folder>, key: PublicKey) -> Result<(Enrolment, bool), Problem> {
     let is_new = device.lattice().enrolled(&key.address()).is_none();
     if is_new && let Some(Err(why)) = allowance(device).map(|allowance| allowance.check(now())) {
         let code = if why == Exhausted::Quota { "quota-used" } else { "certificate-ended" };
         return Err(Problem::new(StatusCode::FORBIDDEN, why).code(code));
     }
-    let voucher = device.enrol(key).ok_or_else(not_a_kiosk)?;
-    Ok((EnrolmentText::Voucher(voucher.into()), is_new))
+    Ok((device.enrol(key).ok_or_else(not_a_kiosk)?, is_new))
 }
 
 /// No other node has books.
