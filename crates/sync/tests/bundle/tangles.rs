@@ -303,9 +303,14 @@ fn people_enrolled_at_a_kiosk_arrive_with_its_certificate() {
         let certificate = fixture.network.certify(&world.keys[0], kiosk.public());
         let open = Block::open(fixture.network.enrol(&kiosk, Some(certificate), fixture.key(person).public()));
         packer.insert(&fixture.network.id(&open), &open, None);
+
+        let terms = kestrel_lattice::KioskTerms { quota: 1 + person as u32 % 3, ends: u32::MAX - 1 };
+        let certificate = fixture.network.certify_within(&world.keys[0], kiosk.public(), terms);
+        let open = Block::open(fixture.network.enrol(&kiosk, Some(certificate), fixture.key(100 + person).public()));
+        packer.insert(&fixture.network.id(&open), &open, None);
     }
     unpack(&pack(&packer, &peer), &mut peer).unwrap();
-    assert!((0..20).map(Ref).all(|at| peer.block(peer.find(&packer.id(at)).unwrap()) == packer.block(at)));
+    assert!((0..40).map(Ref).all(|at| peer.block(peer.find(&packer.id(at)).unwrap()) == packer.block(at)));
 }
 
 #[test]
