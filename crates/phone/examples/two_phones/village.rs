@@ -19,16 +19,33 @@ const LEDGER: u64 = 99;
 /// The devices whose radios are on.
 type Air = Arc<Mutex<BTreeMap<RadioId, Peers>>>;
 
+/// What carries each datagram to its listener.
+pub type Medium = Arc<dyn Fn(Datagram) + Send + Sync>;
+
+pub struct Datagram {
+    pub from: RadioId,
+    pub to: RadioId,
+    pub bytes: Vec<u8>,
+    air: Air,
+}
+
+impl Datagram {
+    pub fn deliver(self) {
+        if let Some(listener) = self.air.lock().expect("no radio panics").get(&self.to) {
+            listener.receive(self.from, &self.bytes);
+        }
+    }
+}
+
 struct MemoryRadio {
     id: RadioId,
     air: Air,
+    medium: Medium,
 }
 
 impl Radio for MemoryRadio {
     fn send(&self, to: RadioId, datagram: &[u8]) {
-        if let Some(listener) = self.air.lock().expect("no radio panics").get(&to) {
-            listener.receive(self.id, datagram);
-        }
+        (self.medium)(Datagram { from: self.id, to, bytes: datagram.into(), air: self.air.clone() });
     }
 }
 
@@ -42,13 +59,18 @@ pub struct Village {
     ledger_key: SecretKey,
     folder: TempDir,
     air: Air,
+    medium: Medium,
 }
 
 impl Village {
     pub fn new() -> Result<Self> {
+        Self::over(Arc::new(Datagram::deliver))
+    }
+
+    pub fn over(medium: Medium) -> Result<Self> {
         let [agency_key, ledger_key] = rand::random::<[_; 2]>().map(SecretKey::from_seed);
         let network = Network::new(agency_key.public(), ledger_key.public());
-        Ok(Self { network, agency_key, ledger_key, folder: tempfile::tempdir()?, air: Air::default() })
+        Ok(Self { network, agency_key, ledger_key, folder: tempfile::tempdir()?, air: Air::default(), medium })
     }
 
     /// Makes a key and enrols it, as a kiosk would. Its device is a light wallet.
@@ -71,7 +93,7 @@ impl Village {
 
     pub fn switch_on(&self, number: u64, recovered: Recovered) -> Result<Running> {
         let id = RadioId(number);
-        let radio = Box::new(MemoryRadio { id, air: self.air.clone() });
+        let radio = Box::new(MemoryRadio { id, air: self.air.clone(), medium: self.medium.clone() });
         let running = recovered.start(Transports { udp: None, radio: Some(radio) })?;
         self.air.lock().expect("no radio panics").insert(id, running.peers().clone());
         Ok(running)
