@@ -11,6 +11,9 @@ use quinn_proto::Connection;
 /// A probe's round trip leaves out the time that full datagrams and signatures take.
 const WORK: Duration = Duration::from_millis(250);
 
+/// Over Bluetooth two full datagrams can take half a second, and the radio itself repeats what is lost.
+const RADIO_WORK: Duration = Duration::from_secs(1);
+
 /// QUIC pads a dialler's flights to at least this size.
 const FLIGHT_BYTES: usize = 1200;
 
@@ -29,8 +32,8 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
-    pub(crate) fn of_dialler(round_trip: Duration) -> Self {
-        Self { timeout: Some(round_trip + WORK), ..Self::default() }
+    pub(crate) fn of_dialler(round_trip: Duration, is_by_radio: bool) -> Self {
+        Self { timeout: Some(round_trip + if is_by_radio { RADIO_WORK } else { WORK }), ..Self::default() }
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
