@@ -53,6 +53,8 @@ pub(crate) struct Witnesses(BTreeMap<Peer, Witness>);
 struct Witness {
     address: Address,
     is_light: bool,
+    /// Whether it has greeted or answered her, so that she knows which kind of device it is.
+    has_spoken: bool,
     /// It is known to hold her chain below this.
     height: u32,
     /// It has shown that it lacks little of her chain, and so can be a witness at little cost.
@@ -72,6 +74,7 @@ impl Witnesses {
         let witness = Witness {
             address,
             is_light: false,
+            has_spoken: false,
             height: 0,
             is_current: false,
             has_no_room: false,
@@ -91,13 +94,13 @@ impl Witnesses {
     }
 
     pub fn note_light(&mut self, peer: Peer) {
-        self.0.entry(peer).and_modify(|witness| witness.is_light = true);
+        self.0.entry(peer).and_modify(|witness| (witness.is_light, witness.has_spoken) = (true, true));
     }
 
     /// A neighbour holds her chain, which is `ours` long, below `height`.
     pub fn note_height(&mut self, peer: Peer, height: u32, ours: u32) {
         if let Some(witness) = self.0.get_mut(&peer) {
-            (witness.height, witness.has_no_room) = (height, false);
+            (witness.height, witness.has_no_room, witness.has_spoken) = (height, false, true);
             witness.is_current = height.saturating_add(SPARE_BLOCKS) >= ours;
         }
     }
@@ -150,6 +153,13 @@ impl Witnesses {
             }
             if witness.asked.is_some_and(|(asked, _)| asked == newest) {
                 continue;
+            }
+            // A light payee would sign a receipt for the bare send, and its payer might then leave before the proof had gone.
+            if !witness.has_spoken && unsaved.get(&newest) == Some(&witness.address) {
+                let since = *witness.spared_since.get_or_insert(clock.now());
+                if !clock.expired(Timer::NewLink, since) {
+                    continue;
+                }
             }
             if peer.is_circuit() || has_choice && !is_first_choice(peer, witness) {
                 let since = *witness.spared_since.get_or_insert(clock.now());
