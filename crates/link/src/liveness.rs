@@ -11,10 +11,12 @@ const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const PING_GAP: Duration = Duration::from_millis(200);
 /// How long that goes on.
 const PATIENCE: Duration = Duration::from_secs(8);
-/// A resting dialler pings all its links together this often,
+/// A resting dialler pings all its silent links together this often,
 const SLOW_PING: Duration = Duration::from_secs(25);
-/// but for those that it has heard this lately. So a silence ends within the 30 s for which most NATs keep a mapping.
+/// and a link that has just answered a ping no sooner than this. So a silence ends within the 30 s for which NATs keep a mapping.
 const LATELY: Duration = Duration::from_secs(5);
+/// A link on which the peer speaks unasked this often needs no ping. The ledger's heartbeats come every 25 s.
+const IN_USE: Duration = Duration::from_secs(28);
 /// A resting listener leaves the pinging to the dialler for this long.
 const LONGEST_REST: Duration = Duration::from_secs(35);
 /// After this much silence, even a resting dialler has given its link up.
@@ -56,10 +58,12 @@ impl Liveness {
     }
 
     pub(crate) fn heard(&mut self, now: Instant, pace: Pace) {
+        let is_answer = self.pinged_at > self.heard_at;
         (self.heard_at, self.is_in_doubt) = (now, false);
         self.due_at = match pace {
             Pace::Awake => now + KEEP_ALIVE,
-            Pace::Resting { .. } if self.is_dialler => pace.align(now + LATELY, SLOW_PING),
+            Pace::Resting { .. } if self.is_dialler && is_answer => pace.align(now + LATELY, SLOW_PING),
+            Pace::Resting { .. } if self.is_dialler => now + IN_USE,
             Pace::Resting { .. } => now + LONGEST_REST,
         };
     }

@@ -49,6 +49,23 @@ fn a_resting_link_costs_about_half_a_megabyte_a_day_and_delays_no_message() {
 }
 
 #[test]
+fn a_resting_link_that_carries_heartbeats_is_not_pinged() {
+    for side in 0..2 {
+        let mut rig = resting(CLEAN, &[0, 1], 0.0);
+        let mut costs = Vec::new();
+        for _ in 0..20 {
+            let before = rig.ways[0].carried + rig.ways[1].carried;
+            rig.send(side, Lane::Urgent, &[0; 69]);
+            rig.run(25.0);
+            costs.push(rig.ways[0].carried + rig.ways[1].carried - before);
+        }
+        costs.sort_unstable();
+        // A heartbeat and its acknowledgement take 192 bytes, and a ping and its answer would add 115.
+        assert!(costs[15] < 300, "{costs:?}");
+    }
+}
+
+#[test]
 fn heavy_loss_does_not_end_a_resting_link() {
     for sides in [&[0, 1][..], &[0], &[1]] {
         let mut rig = resting(STANDARD, sides, 0.0);

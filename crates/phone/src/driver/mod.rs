@@ -8,7 +8,7 @@ mod watchers;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -54,6 +54,8 @@ pub struct Handle {
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
     watchers: Watchers,
+    /// Whether a client has called since the device last looked.
+    is_in_use: Arc<AtomicBool>,
 }
 
 impl Handle {
@@ -63,11 +65,12 @@ impl Handle {
         work: impl FnOnce(&mut Device<Folder>) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
         let (call, answer) = call(work);
+        self.is_in_use.store(true, Ordering::Relaxed);
         self.calls.send(call).await.map_err(|_| Stopped)?;
         answer.await.map_err(|_| Stopped)
     }
 
-    /// [`Handle::with`], for a thread that is not async.
+    /// [`Handle::with`], for a background thread. It does not keep the links awake.
     pub fn blocking_with<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Device<Folder>) -> T + Send + 'static,
@@ -141,13 +144,18 @@ pub fn spawn(
     callers: Vec<PathBuf>,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
-    let handle =
-        Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default(), watchers: Watchers::default() };
+    let handle = Handle {
+        calls,
+        saved: broadcast::Sender::new(QUEUE),
+        stop: Arc::default(),
+        watchers: Watchers::default(),
+        is_in_use: Arc::default(),
+    };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
     let inbox = Inbox::start(events);
     let driver = Driver {
         device,
-        rest: Rest::new(),
+        rest: Rest::new(handle.is_in_use.clone()),
         callers: Callers::recall(callers, &links),
         links,
         inbox,
@@ -228,7 +236,7 @@ impl Driver {
             if !replies.is_empty() {
                 self.device.keep_final();
             }
-            self.rest.poll(self.uptime(), &self.device, &self.links, !replies.is_empty());
+            self.rest.poll(self.uptime(), &self.device, &self.links);
             if let Some(at) = self.links.waking_at() {
                 self.device.note_waking(at - self.started);
             }

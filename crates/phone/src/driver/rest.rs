@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kestrel_device::Device;
@@ -16,11 +18,12 @@ pub struct Rest {
     /// None while the links rest.
     awake_until: Option<Duration>,
     payments_seen: u32,
+    is_in_use: Arc<AtomicBool>,
 }
 
 impl Rest {
-    pub fn new() -> Self {
-        Self { awake_until: Some(AWAKE_FOR), payments_seen: 0 }
+    pub fn new(is_in_use: Arc<AtomicBool>) -> Self {
+        Self { awake_until: Some(AWAKE_FOR), payments_seen: 0, is_in_use }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -28,7 +31,8 @@ impl Rest {
     }
 
     /// Call it before each flush, so that the probes leave with that flush's messages.
-    pub fn poll(&mut self, now: Duration, device: &Device<Folder>, links: &Links, has_call: bool) {
+    pub fn poll(&mut self, now: Duration, device: &Device<Folder>, links: &Links) {
+        let has_call = self.is_in_use.swap(false, Ordering::Relaxed);
         let has_payment = device.payments_seen() != self.payments_seen;
         self.payments_seen = device.payments_seen();
         let is_over = self.awake_until.is_none_or(|until| until <= now);
