@@ -19,7 +19,7 @@ one that has, and the first of those is the ledger. So the example starts the le
 ## Faults that a phone would meet
 | Fault | Fix | Shown by |
 |---|---|---|
-| P3. A 32-bit build aborts at its first link, since quinn computes 2^32 in a `usize`. | Connection ids of five bytes there | No test. The review ran the same change on armv7 under qemu. |
+| P3. A 32-bit build aborts at its first link, since quinn computes 2^32 in a `usize`. | Connection ids of five bytes there | `.ci/mobile`, on armv7 under qemu |
 | P4. Scanning a code calls `pidfd_open`, for which Android 8 to 10 kill the process. | The standard library's child process in place of tokio's. The child keeps its own time limit. | `scanning_a_code_kills_the_node_on_android`: 4dd88e3a dies. |
 | P5. `File::lock` always fails on Android. | `flock`, and a lint | The existing tests of locking, on Linux only |
 | P6. Without netlink, discovery fails silently, and no call adds a peer. | An error in the log, and `PUT /v1/peers` | `discovery_fails_silently_on_android`: 4dd88e3a says nothing. |
