@@ -14,7 +14,7 @@ use super::flow::Held;
 /// So many of one neighbour's queries may be under way at once, and so many of those may want proofs. That bounds how long
 /// its queries can keep any other neighbour's waiting, here and at every device further on.
 const WINDOW: usize = 256;
-const WINDOW_FOR_PROOFS: usize = 16;
+const WINDOW_FOR_PROOFS: usize = 24;
 /// A link may have so many queries that can still get reports, and so many bytes of those that have had none.
 const MOST_FLOWS: usize = 4096;
 const MOST_HELD_BYTES: usize = 1 << 20;

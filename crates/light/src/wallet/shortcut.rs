@@ -17,12 +17,12 @@ use crate::{Answer, Destination, Router, Way};
 
 #[derive(Default)]
 pub(super) struct Shortcut {
-    /// Whether the route leads to the ledger, and the shortcut is shorter than the way to the gateway.
-    is_shorter: bool,
-    /// Whether the route leads to the ledger, and there is any shortcut.
+    /// Whether the route leads to the ledger, and there is a shortcut.
     is_open: bool,
     /// Whether that claims to end at a certified node.
     is_certified: bool,
+    /// Since when it has had a route to the ledger.
+    routed_since: Option<Duration>,
     asked_at: Duration,
     avoided_until: Duration,
     /// When a node first answered there since the ledger came in reach.
@@ -36,20 +36,19 @@ pub(super) struct Shortcut {
 }
 
 impl Shortcut {
-    pub fn follow(&mut self, router: &Router, shortcuts: &Router) {
+    pub fn follow(&mut self, clock: &Clock, router: &Router, shortcuts: &Router) {
         let route = router.route().filter(|route| route.destination == Destination::Ledger);
+        self.routed_since = route.and(self.routed_since.or(Some(clock.now())));
         if route.is_none() {
             (self.served_since, self.fresh_at) = (None, None);
         }
-        let both = route.zip(shortcuts.route().filter(|_| shortcuts.next_hop().is_some()));
-        self.is_open = both.is_some();
-        self.is_certified = both.is_some_and(|(_, shortcut)| shortcut.destination.is_trusted());
-        self.is_shorter = both.is_some_and(|(route, shortcut)| shortcut.links() + 1 < route.links());
+        let shortcut = route.and(shortcuts.next_hop()).and(shortcuts.route());
+        self.is_open = shortcut.is_some();
+        self.is_certified = shortcut.is_some_and(|shortcut| shortcut.destination.is_trusted());
     }
 
     pub fn way(&self, clock: &Clock) -> Way {
-        let is_usable = self.is_shorter && clock.now() >= self.avoided_until;
-        if is_usable && !self.needs_certified_node(clock) { Way::Shortcut } else { Way::Route }
+        if self.has_failed(clock) || self.needs_certified_node(clock) { Way::Route } else { Way::Shortcut }
     }
 
     /// The same for a question that only a certified node can answer.
@@ -68,9 +67,10 @@ impl Shortcut {
         self.asked_at = clock.now();
     }
 
-    /// The last query there is still unanswered.
+    /// The last query there is still unanswered. Just after a heal, the node may be holding it.
     pub fn note_waiting(&mut self, clock: &Clock) {
-        if clock.expired(Timer::LongestQueue, self.asked_at) {
+        let may_be_held = self.routed_since.is_none_or(|since| !clock.expired(Timer::LostQuery, since));
+        if !may_be_held && clock.expired(Timer::LongestQueue, self.asked_at) {
             self.avoided_until = clock.now() + Timer::RepeatedDemotion.period();
         }
     }
@@ -101,17 +101,14 @@ impl Shortcut {
 }
 
 impl LightWallet {
-    /// The way for a watch. Only the gateway can deny a payee or a payment.
-    pub(super) fn way_for_watch(&self, clock: &Clock, due: &[BlockId], asked: &Asked) -> Way {
+    /// Whether a watch must go to the gateway. Only that can deny a payee or a payment.
+    pub(super) fn needs_gateway(&self, clock: &Clock, due: &[BlockId], asked: &Asked) -> bool {
         let may_be_denied = !asked.payees.is_empty() || !asked.looked_up.is_empty();
-        if may_be_denied || due.iter().any(|id| self.needs_gateway(clock, id)) {
-            return Way::Route;
-        }
-        self.queries.shortcut.way(clock)
+        may_be_denied || due.iter().any(|id| self.is_late(clock, id))
     }
 
     /// Whether the nearest node has had its time to settle a block, or the block's owner may be asking the gateway for her head.
-    fn needs_gateway(&self, clock: &Clock, id: &BlockId) -> bool {
+    fn is_late(&self, clock: &Clock, id: &BlockId) -> bool {
         let Some(watch) = self.watches.get(id) else { return false };
         if watch.confirmed_at.is_none() && self.is_witnessed_for_absent_owner(id) {
             return true;
