@@ -208,6 +208,7 @@ describe("a programme", { concurrency: 3 }, () => {
     await click(desk.locator(".proposal", { hasText: "May" }), "Check it first");
     await sees(desk, ".proposal b", /would pay .?50\.00/);
     await shots(desk, "console-staff");
+    assert.ok((await saved(desk, "See its file")).buffer.includes(resident.node.address));
     await click(desk, /^Approve$/);
     await sees(desk, ".proposals .note.good", "All are paid");
     await click(resident.page, "Not now");

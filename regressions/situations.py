@@ -145,5 +145,45 @@ def one_person_mints_and_pays(binary, trigger):
         return (passed, minted) == ([], 7), f"one person got through {passed}, and two minted {minted}"
 
 
+@case
+def damaged_books_end_the_rule_of_two(binary, trigger):
+    """Books with staff are damaged. Nothing may be minted meanwhile, and a backup must bring the staff back."""
+    with Programme(binary) as office:
+        hashed = done(office, "POST staff/password", {"password": "a long password"}).json()
+        done(office, "POST staff", {"people": [{"name": name, "role": "approver"} | hashed for name in "AB"]})
+        office.ok("backup", "copy", "--data", "agency")
+        codes = []
+        if trigger:
+            office.kill("agency")
+            (office.dir / "agency/office.sqlite").write_bytes(b"rot" * 2000)
+            office.start("agency", uplink=True)
+            codes.append(call(office, "POST mints", {"name": "mine", "amount": 7}).code())
+            office.ok("restore", "copy", "--data", "agency")
+        codes.append(call(office, "POST mints", {"name": "mine", "amount": 7}).code())
+        return codes == ["books-damaged"] * trigger + ["sign-in"], f"minting got {codes}"
+
+
+@case
+def first_run_loses_the_passphrase_or_the_key(binary, trigger):
+    """A node starts with a passphrase and no key. Its page makes one, which a terminal may then enrol."""
+    with Programme(binary) as office:
+        (office.dir / "secret").write_text("a long enough passphrase")
+        lock = ["--passphrase-file", "secret"]
+        office.start("new", "--light", *lock, near="kiosk", answers="join")
+        phrase = done(office, "POST join/key", at="new").json()
+        words = [phrase["words"][position - 1] for position in phrase["asked"]]
+        voucher = office.ok(
+            "enrol", done(office, "POST join/confirm", {"words": words}, "new").json()["key"]["text"], "--data", "kiosk"
+        )
+        if trigger:
+            office.ok("key", "accept", voucher, *NET, "--key", "new.key")
+        else:
+            done(office, "POST join/accept", {"text": voucher}, "new")
+        may_sign = poll(lambda: office.get("new", "status").get("may_sign"), bool, 60)
+        is_locked = office.run("key", "phrase", "--key", "new.key").returncode != 0
+        is_same = office.ok("key", "phrase", "--key", "new.key", *lock).split() == phrase["words"]
+        return may_sign and is_locked and is_same, f"may sign: {may_sign}, locked: {is_locked}, same words: {is_same}"
+
+
 if __name__ == "__main__":
     main()

@@ -75,7 +75,9 @@ class Programme:
             self.ports[name] = rig.free_port()
         return f"{self.host}:{self.ports[name]}"
 
-    def start(self, name: str, *flags: str, uplink: bool = False, near: str | None = None) -> None:
+    def start(
+        self, name: str, *flags: str, uplink: bool = False, near: str | None = None, answers: str = "status"
+    ) -> None:
         words = [self.binary, "ledger" if name == "ledger" else "node", *NET, "--key", f"{name}.key", "--data", name]
         words += ["--listen", self.at(name), "--api", f"{self.host}:0", *flags]
         if name == "ledger":
@@ -87,7 +89,7 @@ class Programme:
         with open(self.dir / f"{name}.log", "a") as log:
             process = subprocess.Popen(words, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.processes[name] = process
-        wait(lambda: self.get(name, "status") or process.poll() is not None)
+        wait(lambda: self.get(name, answers) or process.poll() is not None)
         assert process.poll() is None, (self.dir / f"{name}.log").read_text()[-400:]
 
     def stop(self, *names: str) -> None:

@@ -95,7 +95,9 @@ fn decisions_and_closings_outlast_a_list_that_is_read_again() {
         office.enrol(account, "Amal|1234||");
     }
     assert_eq!(office.desk.desk().unwrap().unsent, 3);
+    assert_eq!(office.books.count_strangers(&[address(9)]).unwrap(), 0);
     assert_eq!(office.import(false), (3, 2, 0));
+    assert_eq!(office.books.count_strangers(&[address(1), address(9)]).unwrap(), 1);
     assert_eq!(office.desk.desk().unwrap().unsent, 0);
     office.books.decide(&address(2), false).unwrap();
     let closings = [(address(1), Some(address(3))), (address(3), Some(address(4)))];

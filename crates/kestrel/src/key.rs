@@ -107,6 +107,11 @@ impl Args {
         &self.key
     }
 
+    /// What to lock this key under, if it is made now.
+    pub fn new_passphrase(&self) -> Result<Option<String>> {
+        new_passphrase(self.passphrase_file.as_deref(), false)
+    }
+
     /// Reads the key, asking for its passphrase if it has one.
     pub fn open(&self) -> Result<Identity> {
         self.unlock(&KeyFile::read(&self.key)?)

@@ -20,6 +20,7 @@ use crate::{Error, limit_copy, unused_key};
 
 /// A restored key asks its peers for its voucher for so long at a time.
 const ASK_PEERS_FOR: Duration = Duration::from_secs(5);
+const LOOK_AT_FILE_EVERY: Duration = Duration::from_secs(1);
 /// The last answer gets this long to leave.
 const LAST_ANSWER: Duration = Duration::from_millis(100);
 
@@ -27,6 +28,8 @@ const LAST_ANSWER: Duration = Duration::from_millis(100);
 pub struct FirstRun {
     network: Network,
     key_file: PathBuf,
+    /// What a new key file is locked under, if anything.
+    passphrase: Option<String>,
     peers: Vec<String>,
     stage: Mutex<Stage>,
     has_ended: AtomicBool,
@@ -54,11 +57,17 @@ pub enum StepError {
 
 impl FirstRun {
     /// `applicant` is what the key file holds, if it exists. `peers` may have a restored key's voucher.
-    pub fn new(network: Network, key_file: &Path, applicant: Option<Applicant>, peers: Vec<String>) -> Arc<Self> {
+    pub fn new(
+        network: Network,
+        (key_file, passphrase): (&Path, Option<String>),
+        applicant: Option<Applicant>,
+        peers: Vec<String>,
+    ) -> Arc<Self> {
         let stage = Mutex::new(applicant.map_or(Stage::NoKey(None), |it| Stage::HasKey(it.into())));
         Arc::new(Self {
             network,
             key_file: key_file.into(),
+            passphrase,
             peers,
             stage,
             has_ended: AtomicBool::new(false),
@@ -84,7 +93,9 @@ impl FirstRun {
             tokio::select! {
                 served = port.serve(site) => served?,
                 () = joined => {}
+                () = self.enrolled_elsewhere() => {}
             }
+            self.has_ended.store(true, Ordering::SeqCst);
             Ok(port)
         });
         runtime.shutdown_background();
@@ -140,8 +151,20 @@ impl FirstRun {
         Ok(())
     }
 
+    /// Ends once the key file has a voucher from elsewhere, as from `kestrel key accept` or a disk that was mounted late.
+    async fn enrolled_elsewhere(&self) {
+        loop {
+            #[expect(clippy::disallowed_methods, reason = "a sleep only puts off the next look")]
+            tokio::time::sleep(LOOK_AT_FILE_EVERY).await;
+            let is_ours = self.has_ended.load(Ordering::SeqCst);
+            if !is_ours && KeyFile::read(&self.key_file).is_ok_and(|file| file.enrolment.is_some()) {
+                return;
+            }
+        }
+    }
+
     fn store(&self, stage: &mut Stage, applicant: Applicant) -> Result<(), StepError> {
-        KeyFile::new(applicant.identity(), None).create(&self.key_file)?;
+        KeyFile::new(applicant.identity(), self.passphrase.as_deref()).create(&self.key_file)?;
         let origin = applicant.origin();
         *stage = Stage::HasKey(applicant.into());
         if origin == KeyOrigin::New {
@@ -152,7 +175,7 @@ impl FirstRun {
     }
 
     fn fetch_voucher(&self, key: &SecretKey) {
-        while !self.peers.is_empty() && self.applicant(|it| it.identity().enrolment.is_none()) == Some(true) {
+        while !self.peers.is_empty() && !self.has_ended.load(Ordering::SeqCst) {
             let failure = match kestrel_phone::fetch_voucher(&self.network, key, &self.peers, ASK_PEERS_FOR) {
                 Ok(None) => continue,
                 Ok(Some(voucher)) => self.accept(EnrolmentText::Voucher(voucher.into())).err().map(|it| it.to_string()),

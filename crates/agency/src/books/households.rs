@@ -3,7 +3,7 @@
 //! A household that looks like an earlier one is *doubtful*, and gets no grant until a person has decided. The earlier one is
 //! paid as usual, so nobody can stop a neighbour's grant by giving her number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::Address;
 use rusqlite::{Connection, OptionalExtension, Row, named_params, params};
@@ -244,6 +244,16 @@ impl Books {
             }
         }
         Ok(tally)
+    }
+
+    /// How many of these payees the register lacks. If it is empty, the agency does not use it, and none counts.
+    pub fn count_strangers(&self, payees: &[Address]) -> Result<usize> {
+        let registered =
+            BTreeSet::from_iter(self.list("SELECT address FROM households", [], |row| row.get::<_, String>(0))?);
+        if registered.is_empty() {
+            return Ok(0);
+        }
+        Ok(payees.iter().filter(|payee| !registered.contains(&payee.to_string())).count())
     }
 
     /// The accounts that get no grant, whatever a file says.

@@ -91,10 +91,10 @@ impl Books {
         })
     }
 
-    /// The body of one of those.
-    pub fn proposed_body(&self, id: u32) -> Result<Vec<u8>> {
-        let query = "SELECT body FROM proposals WHERE id = ? AND state = 'waiting'";
-        self.db.query_row(query, [id], |row| row.get(0)).optional()?.ok_or(GONE)
+    /// The body of one of those. What is shown to a person must be a file, since JSON may hold a password's hash.
+    pub fn proposed_body(&self, id: u32, is_shown: bool) -> Result<Vec<u8>> {
+        let query = "SELECT body FROM proposals WHERE id = ? AND state = 'waiting' AND NOT (? AND summary IS NOT NULL)";
+        self.db.query_row(query, params![id, is_shown], |row| row.get(0)).optional()?.ok_or(GONE)
     }
 
     /// Uses a proposal up, and returns its body, if `who` may approve it and it is for this very call.

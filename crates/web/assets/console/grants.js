@@ -87,9 +87,9 @@ async function dryRun(round, outcome) {
 
 /**
  * How the file was read, and what looks like a mistake.
- * @param {{columns: ?object, amounts: ?object, warnings: object[]}} plan
+ * @param {{columns: ?object, amounts: ?object, warnings: object[], strangers: number}} plan
  */
-export function summary({ columns, amounts, warnings }) {
+export function summary({ columns, amounts, warnings, strangers }) {
   const warning = ({ code, rows, lines, column }) => {
     const where = lines.join(", ") + (rows > lines.length ? `… (${count(rows)})` : "");
     return note("care", "warning", t(`warning-${code}`, { lines: where, column: column ?? "" }));
@@ -98,6 +98,7 @@ export function summary({ columns, amounts, warnings }) {
     columns && h("p.soft", {}, t(columns.in_cents ? "read-cents" : "read-units", { address: columns.address, amount: columns.amount })),
     amounts && h("p.soft", {}, t("spread", { smallest: money(amounts.smallest), median: money(amounts.median), largest: money(amounts.largest) })),
     warnings.map(warning),
+    strangers > 0 && note("care", "warning", t("warning-strangers", { count: count(strangers) })),
   ];
 }
 

@@ -6,7 +6,7 @@ import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
 import { pay, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
-import { attempt, card, state } from "./parts.js";
+import { attempt, card, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
 
@@ -69,12 +69,13 @@ function section(proposal, outcome) {
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
     return [h("b", {}, sums), plan.due && fileSummary(plan), approveButton];
   });
+  const fileButton = subject === "grants" && h("button", { onclick: attempt(outcome, () => save(`proposal-${id}.csv`, `proposals/${id}`, {}, outcome)) }, t("proposal-file"));
   const decline = attempt(outcome, () => call(`proposals/${id}`, { method: "DELETE" }).then(() => note("plain", "no", t("declined"))));
   return h("section.stack.branch.proposal", {},
     h("b", {}, `#${id} ${callName(`${method} ${target}`)}`),
     h("span.soft", {}, t("prepared-by", { name: by, time: when(time) })),
     h("dl", {}, facts(proposal).map(([key, value]) => [h("dt", {}, key), h("dd", {}, value)])),
-    h("div.row.choices", {}, needsDryRun ? h("button", { onclick: dryRun }, t("check")) : approveButton, role !== "viewer" && h("button", { onclick: decline }, t("decline"))),
+    h("div.row.choices", {}, needsDryRun ? h("button", { onclick: dryRun }, t("check")) : approveButton, fileButton, role !== "viewer" && h("button", { onclick: decline }, t("decline"))),
     review,
   );
 }

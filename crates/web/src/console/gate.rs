@@ -38,9 +38,14 @@ enum Needs {
 /// A call that changes anything and is not listed here is refused, so that a new one cannot become a way round.
 fn needs(method: &Method, path: &str) -> Needs {
     match (method.as_str(), path.strip_prefix("/v1/").unwrap_or(path)) {
-        ("GET" | "HEAD", "rounds/{id}/report.csv" | "export/balances.csv" | "export/grants.csv" | "export/log.csv") => {
-            Needs::LoggedViewer
-        }
+        (
+            "GET" | "HEAD",
+            "rounds/{id}/report.csv"
+            | "export/balances.csv"
+            | "export/grants.csv"
+            | "export/log.csv"
+            | "proposals/{id}",
+        ) => Needs::LoggedViewer,
         ("GET" | "HEAD", "households" | "households/{address}" | "cash-outs" | "kiosks" | "rounds" | "staff") => {
             Needs::Viewer
         }
@@ -100,7 +105,7 @@ pub(super) async fn check(
             );
         }
         (Needs::DryRun, Some(id)) => {
-            set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id)).await?);
+            set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id, false)).await?);
         }
         (Needs::Officer | Needs::LoggedViewer, _) => {
             console.office.books(move |books, _| books.record_call(&person, &made, now())).await?;

@@ -57,6 +57,8 @@ pub(super) struct DryRun {
     faults: Vec<BadRow>,
     /// What looks like a mistake, but would be paid.
     warnings: Vec<Oddity>,
+    /// How many of the grants that are due would go to accounts that the register lacks, if it has any.
+    strangers: usize,
     /// Whether paying would start a programme.
     new_programme: bool,
     /// Which columns were read.
@@ -152,7 +154,9 @@ pub(super) async fn check(
     due.sort_unstable();
     let spread =
         |last: usize| Spread { smallest: due[0].cents(), median: due[last / 2].cents(), largest: due[last].cents() };
+    let payees = Vec::from_iter(plan.due.iter().map(|due| due.order.to));
     Ok(Json(DryRun {
+        strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
         due: total(due.iter().copied()),
         paid: total(plan.paid.into_iter()),
         reserve: console.reserve().await?,

@@ -90,7 +90,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(staff::session, staff::sign_in, staff::sign_out))
         .routes(routes!(staff::list, staff::change))
         .routes(routes!(staff::hash))
-        .routes(routes!(staff::decline))
+        .routes(routes!(staff::file, staff::decline))
         .routes(routes!(staff::log))
         .routes(routes!(rounds::list))
         .routes(routes!(rounds::report))

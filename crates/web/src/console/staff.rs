@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
+use super::books::BYTES;
 use super::exports::CSV;
 use super::{Console, now};
 
@@ -198,6 +199,19 @@ pub(super) async fn decline(
     };
     console.office.books(move |books, _| books.decline(&who, id, now())).await?;
     list(State(console)).await
+}
+
+/// The file of a round that waits for approval
+#[utoipa::path(get, path = "/v1/proposals/{id}", operation_id = "proposed_file", responses(
+    (status = 200, description = "As it was prepared", body = Vec<u8>, content_type = "application/octet-stream"),
+    (status = 422, description = "It no longer waits, or is no file"),
+))]
+pub(super) async fn file(
+    State(console): State<Arc<Console>>,
+    Path(id): Path<u32>,
+) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    Ok((BYTES, console.office.books(move |books, _| books.proposed_body(id, true)).await?))
 }
 
 /// The whole log of who did what

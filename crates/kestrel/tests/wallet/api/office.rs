@@ -98,6 +98,9 @@ fn examine_the_staff(api: &mut Examiner) {
     let signed_in = |api: &Examiner, line: &str| api.request(line).header("Kestrel-Session", session.as_str().unwrap());
     let id = api.check(signed_in(api, "post /v1/staff").json(&json!({ "people": people })), 403)["number"].take();
     assert!(!api.check(signed_in(api, "get /v1/staff"), 200).to_string().contains("argon2"));
+    api.check(signed_in(api, &format!("get /v1/proposals/{id}")), 422);
+    let round = api.check(signed_in(api, "post /v1/grants?programme=June").body("a file"), 403)["number"].take();
+    assert_eq!(api.send(signed_in(api, &format!("get /v1/proposals/{round}")), 200).0.text().unwrap(), "a file");
     api.check(signed_in(api, &format!("delete /v1/proposals/{id}")), 200);
     api.send(signed_in(api, "get /v1/export/log.csv"), 200);
     assert_eq!(api.check(signed_in(api, "get /v1/session"), 200)["member"]["name"], "A");
