@@ -100,6 +100,7 @@ def measure(office: Office, addresses: list[str]) -> list[str]:
     office.open_pages(addresses[-1], "after a round")
 
     report = office.call("rounds/1/report.csv", label="round's report")
+    statement = office.call("export/statement.csv", label="statement")
     balances = office.call("export/balances.csv", label="closing balances")
     office.call("recalls/check", {"before": 2**40}, "uncollected grants")
     office.call("books/restore", office.call("books/backup", label="backup"), "restore")
@@ -115,6 +116,7 @@ def measure(office: Office, addresses: list[str]) -> list[str]:
     checks = {
         "the register": due == office.ask("households")["tally"]["households"],
         "the report": report.count(b",uncollected,") == due,
+        "the statement": statement.count(b",May,") == due,
         "the balances": balances.count(b"\n") == len(addresses) + 2,
         "the bank's file": bank.count(b",20.00,") * 2000
         == batch["cents"]

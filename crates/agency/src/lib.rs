@@ -5,7 +5,7 @@
 //! | [`books`] | households, kiosks and rounds, in SQLite |
 //! | [`Allowance`] | how many more a kiosk may enrol |
 //! | [`grants`] | reading a file of grants, and finding which are due |
-//! | [`PaidGrant`], [`spreadsheet`] | what has become of each grant, and writing reports |
+//! | [`PaidGrant`], [`Statement`], [`spreadsheet`] | what has become of each grant, and writing reports |
 //! | [`catalogue`] | the names of programmes and mints |
 //! | [`Money`] | where all the money is |
 //! | [`cash_out`] | what stalls have handed back, and retiring it |
@@ -36,6 +36,7 @@ mod money;
 mod postings;
 mod shortfalls;
 pub mod spreadsheet;
+mod statement;
 
 pub use allowance::{Allowance, Exhausted};
 pub use caps::{CapSearch, Caps};
@@ -46,6 +47,7 @@ pub use grant_states::{PaidGrant, RowState, round_report};
 pub use losses::{Debtor, DoubleSpend, Loss, LossSearch, Losses, losses_csv};
 pub use money::{Money, sure_reserve};
 pub use postings::Postings;
+pub use statement::{Statement, StatementRow};
 
 /// A cheat can owe more than all the money there is.
 fn sum(cents: impl IntoIterator<Item = u64>) -> u64 {

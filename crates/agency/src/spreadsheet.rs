@@ -18,9 +18,14 @@ impl Spreadsheet {
         sheet
     }
 
+    /// Starts a later part of one.
+    pub fn continued() -> Self {
+        Self { out: csv::Writer::from_writer(Vec::new()), is_for_machine: false }
+    }
+
     /// Starts one for another program to read. It has only titles, and account numbers stay as they are.
     pub fn for_machine(titles: &[&str]) -> Self {
-        let mut sheet = Self { out: csv::Writer::from_writer(Vec::new()), is_for_machine: true };
+        let mut sheet = Self { is_for_machine: true, ..Self::continued() };
         sheet.row(titles);
         sheet
     }

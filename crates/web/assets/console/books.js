@@ -9,12 +9,14 @@ import { attempt, card, field, save, table, today } from "./parts.js";
 
 /** @typedef {{id: number, programme: string, time: number, rows: number, cents: number}} Round */
 
+const DAY_S = 86_400;
+
 /**
  * @param {string[]} _parts
  * @param {(draw: () => unknown) => void} watch
  */
 export function books(_parts, watch) {
-  return [roundsCard(watch), h("div.pair", {}, h("div.screen", {}, backupCard(), currencyCard(watch)), endingCard())];
+  return [roundsCard(watch), statementCard(), h("div.pair", {}, h("div.screen", {}, backupCard(), currencyCard(watch)), endingCard())];
 }
 
 /** @param {(draw: () => unknown) => void} watch */
@@ -30,6 +32,17 @@ function roundsCard(watch) {
     show(list, rows.length ? table(["programme", "date", "rows#", "amount#", "actions"], rows) : h("p.soft", {}, t("no-rounds")));
   });
   return card("rounds", t("rounds"), h("p.soft", {}, t("rounds-mean")), list, outcome);
+}
+
+function statementCard() {
+  const [first, last] = [0, 1].map(() => h("input", { type: "date", required: true, value: today() }));
+  const outcome = h("div.stack", { role: "status" });
+  const onsubmit = attempt(outcome, () => {
+    const period = `from=${Math.max(0, first.valueAsNumber / 1000)}&until=${Math.max(0, last.valueAsNumber / 1000 + DAY_S)}`;
+    return save(`grants-${first.value}-to-${last.value}.csv`, `export/statement.csv?${period}`, {}, outcome);
+  });
+  const fields = h("fieldset.fields", {}, field(t("first-day"), first), field(t("last-day"), last));
+  return card("statement", t("statement"), h("p.soft", {}, t("statement-means")), h("form.stack", { onsubmit }, fields, h("button", {}, icon("in"), t("statement-save")), outcome));
 }
 
 function backupCard() {

@@ -85,10 +85,17 @@ export function download(name, blob) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-/** Fetches `/v1/PATH` as a file to keep. Meanwhile `progress`, if it is given, shows that something is happening. */
+/** Fetches `/v1/PATH` as a file to keep. Meanwhile `progress`, if it is given, shows how much has come. */
 export async function save(name, path, options, progress) {
-  if (progress) show(progress, h("progress"));
-  download(name, await (await request(path, options)).blob());
+  const draw = (bytes) => progress && show(progress, h("progress"), bytes > 0 && h("span.soft", {}, t("megabytes", { count: Math.floor(bytes / 1e6) })));
+  let bytes = 0;
+  draw(bytes);
+  const transform = (part, out) => {
+    draw((bytes += part.length));
+    out.enqueue(part);
+  };
+  const { body } = await request(path, options);
+  download(name, await new Response(body.pipeThrough(new TransformStream({ transform }))).blob());
 }
 
 /** The date, for a file's name. */

@@ -98,7 +98,7 @@ pub(super) fn may_export(device: &Device<Folder>) -> Result<(), Problem> {
 }
 
 /// One turn on the device's thread for each part. An error breaks the answer off, so it cannot pass for a whole file.
-fn parts<R: Send + 'static, T: Send + 'static>(
+pub(super) fn parts<R: Send + 'static, T: Send + 'static>(
     handle: Handle,
     reader: R,
     step: fn(&mut R, &Device<Folder>) -> Option<T>,

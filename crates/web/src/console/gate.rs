@@ -43,6 +43,7 @@ fn needs(method: &Method, path: &str) -> Needs {
             "rounds/{id}/report.csv"
             | "export/balances.csv"
             | "export/grants.csv"
+            | "export/statement.csv"
             | "export/log.csv"
             | "proposals/{id}",
         ) => Needs::LoggedViewer,

@@ -94,6 +94,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(staff::log))
         .routes(routes!(rounds::list))
         .routes(routes!(rounds::report))
+        .routes(routes!(rounds::statement))
         .routes(routes!(books::settings, books::change_settings))
         .routes(routes!(books::back_up))
         .routes(routes!(books::restore))

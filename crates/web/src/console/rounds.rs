@@ -4,16 +4,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_agency::books::RoundSummary;
 use kestrel_agency::grants::{Grant, Kind, Name, Outcome};
-use kestrel_agency::{PaidGrant, round_report};
+use kestrel_agency::{PaidGrant, Statement, round_report};
+use kestrel_node::Stopped;
 use kestrel_node::api::Problem;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
-use super::exports::CSV;
+use super::exports::{CSV, may_export, parts};
 use super::plan::Judge;
-use super::{Console, aside};
+use super::{Console, SLICE, aside};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Period {
+    /// In seconds since 1970.
+    #[serde(default)]
+    from: u64,
+    /// The first second that is left out.
+    until: Option<u64>,
+}
 
 /// The last hundred files that programmes have been asked to pay
 #[utoipa::path(get, path = "/v1/rounds", operation_id = "rounds", responses(
@@ -58,4 +73,29 @@ pub(super) async fn report(
     }
     let state_of = move |line| states.get(&line).copied().unwrap_or(Err(None));
     Ok((CSV, console.office.books(move |books, _| round_report(books, &round.programme, &rows, state_of)).await?))
+}
+
+/// Every final grant of a period, with its date, programme and household
+#[utoipa::path(get, path = "/v1/export/statement.csv", operation_id = "statement", params(Period), responses(
+    (status = 200, description = "It is broken off if it cannot be whole", body = String, content_type = "text/csv"),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn statement(
+    State(console): State<Arc<Console>>,
+    Query(Period { from, until }): Query<Period>,
+) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    let period = from..until.unwrap_or(u64::MAX);
+    let start = console.handle.with(|device| {
+        may_export(device)?;
+        Ok::<_, Problem>(Statement::start(device.agency_record()?.lattice, period))
+    });
+    let rows =
+        parts(console.handle.clone(), start.await??, |statement, device| statement.step(device.lattice(), SLICE));
+    let lines = rows.try_filter(|rows| std::future::ready(!rows.is_empty())).and_then(move |rows| {
+        let office = console.office.clone();
+        async move { office.books(move |books, _| Statement::lines(books, &rows)).await.map_err(|_| Stopped) }
+    });
+    Ok((CSV, Body::from_stream(stream::iter([Ok(Statement::header())]).chain(lines))))
 }

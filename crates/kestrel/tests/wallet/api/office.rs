@@ -76,6 +76,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     assert_eq!(api.get(&format!("households/{stall}"), 200)["grants"][0]["cents"], 5);
     assert_eq!(api.get("rounds", 200)[0]["rows"], 1);
     api.file("get /v1/rounds/1/report.csv", json!({}));
+    api.file("get /v1/export/statement.csv", json!({}));
     api.file("get /v1/export/balances.csv", json!({}));
     let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
     api.post("recalls", recall, 200);

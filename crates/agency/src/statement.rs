@@ -1,0 +1,97 @@
+//! Every final grant between two dates, as a donor asks for it. It is read from the chain, so it needs no round in the books.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody};
+use kestrel_wallet::names::{AgencyPayment, Series};
+
+use crate::PaidGrant;
+use crate::books::{Books, Error};
+use crate::grants::Kind;
+use crate::spreadsheet::{self, Spreadsheet};
+
+/// Reads the agency's anchored chain, a slice at a time.
+pub struct Statement {
+    /// In seconds since 1970.
+    period: Range<u64>,
+    /// The sequence numbers that are left.
+    blocks: Range<u32>,
+}
+
+/// One grant in it.
+pub struct StatementRow {
+    series: Series,
+    payee: Address,
+    grant: PaidGrant,
+}
+
+impl Statement {
+    /// Of the grants that are final now, and that the agency's clock dated within `period`.
+    pub fn start(lattice: &Lattice<impl BlockStore>, period: Range<u64>) -> Self {
+        let agency = lattice.account(&lattice.network().agency_address());
+        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)) }
+    }
+
+    /// The grants among the next `most` blocks. None after the last.
+    pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> Option<Vec<StatementRow>> {
+        let agency = lattice.account(&lattice.network().agency_address()).filter(|_| !self.blocks.is_empty())?;
+        let (count, mut rows) = (most.min(self.blocks.len()), Vec::new());
+        for at in lattice.winners(agency).iter_from(self.blocks.start).take(count) {
+            if let LocalBody::Send { minute, .. } = lattice.fields(at).body
+                && self.period.contains(&(u64::from(minute) * 60))
+                && let Some(payment @ AgencyPayment { name: Some(name), .. }) = AgencyPayment::at(lattice, at)
+                && Kind::Programme.includes(&name.series)
+            {
+                let (payee, grant) = (lattice.address(payment.to), PaidGrant::of(lattice, &payment));
+                rows.push(StatementRow { series: name.series, payee, grant });
+            }
+        }
+        self.blocks.start += count as u32;
+        Some(rows)
+    }
+
+    /// The file's first lines.
+    pub fn header() -> Vec<u8> {
+        let columns = [
+            ("date", "#date"),
+            ("programme", "#activity+name"),
+            ("household", "#beneficiary+name"),
+            ("place", "#loc+name"),
+            ("people", "#reached+individuals"),
+            ("address", "#beneficiary+code"),
+            ("amount", "#value"),
+            ("currency", "#currency+code"),
+            ("state", "#status"),
+            ("payment", "#meta+payment"),
+        ];
+        Spreadsheet::new(&columns).finish()
+    }
+
+    /// The lines of these rows.
+    pub fn lines(books: &Books, rows: &[StatementRow]) -> Result<Vec<u8>, Error> {
+        let (catalogue, currency, _reading) = (books.catalogue()?, books.currency()?, books.one_moment()?);
+        let (mut sheet, mut programmes) = (Spreadsheet::continued(), BTreeMap::new());
+        for StatementRow { series, payee, grant } in rows {
+            let programme = programmes.entry(series).or_insert_with(|| catalogue.name_of(series).unwrap_or_default());
+            let details = books.household(payee)?.map(|household| household.details);
+            let people = details.as_ref().map(|details| details.members.to_string()).unwrap_or_default();
+            let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));
+            let (payee, amount, id) =
+                (payee.to_string(), spreadsheet::amount(grant.amount.cents()), grant.id.to_string());
+            sheet.row([
+                date.as_str(),
+                programme,
+                &details.name,
+                &details.place,
+                &people,
+                &payee,
+                &amount,
+                &currency,
+                grant.state,
+                &id,
+            ]);
+        }
+        Ok(sheet.finish())
+    }
+}
