@@ -34,3 +34,18 @@ Threshold signatures would bind the holder of the key too, but the agency's key 
 ## The voucher as a QR code
 The first code held the whole voucher, in 81 modules a side, and the fake camera often failed to read it. On clean pictures of random codes at 39 sizes, from 300 to 680 pixels
 of a frame of 720, the decoder read that one at 59 to 77% of the sizes. Without the key, which the phone has, it has 69 modules and was read at 90 to 92%. Making the code larger on the screen did not help.
+
+## At 400,000 households
+`bench/console.py`, one run of a dev build at low priority, on 32 cores with a load of about 90. So these are upper bounds. 10,000 stalls were owed money, and 4,768 records were doubtful.
+
+| Call | Seconds, worst of three |
+|---|---|
+| The slowest page: the programmes just after a restart | 0.34 |
+| The overview; a search; cashing out; the kiosks | 0.23; 0.22; 0.14; 0.09 |
+| One household, and every other page | under 0.01 |
+
+The long jobs ran once each: the register as a file 1.5 s, its dry run 6.9, paying it 120, the round's report 8.4, closing balances 3.0, a backup 2.4, a restore 1.3, and a batch for 10,000 stalls 0.5.
+The slowest list of 6,667 households took 9.6 s to enter, without its decryption.
+
+## A wrong name
+The books were first called `books.sqlite`. A ledger takes that file for a database of its first format, and refused to start after one enrolment had been tried at its console.
