@@ -31,8 +31,9 @@ const MOST_HOPS: u8 = 16;
 const MOST_LOST: usize = 16;
 /// The lists of one kind that are kept have this many times as many entries in all as one may have.
 const KEPT_LISTS: usize = 4;
-/// A neighbour is sent so many lists of one kind at once.
+/// A neighbour is sent so many lists of one kind at once. A list counts once more for each so many entries.
 const SENT_BURST: u32 = 16;
+const ENTRIES_A_LIST: usize = 64;
 /// After a list, a link gets no other for a further [`Timer::ErrandListGap`] for each so many entries. While a large mesh's lists
 /// settle, they change with every hop.
 const ENTRIES_A_GAP: usize = 8;
@@ -250,7 +251,7 @@ impl Lists {
         }
         let gaps = if self.kind == ErrandKind::LostChain { 1 } else { 1 + merged.len() / ENTRIES_A_GAP };
         (sent.digest, sent.next_at) = (digest, clock.now() + Timer::ErrandListGap.period() * gaps as u32);
-        self.sent_to.spend(clock.now(), neighbour, 1);
+        self.sent_to.spend(clock.now(), neighbour, 1 + (merged.len() / ENTRIES_A_LIST) as u64);
         Some(merged)
     }
 }
