@@ -78,8 +78,9 @@ impl Heartbeats {
         self.streak > 0
     }
 
-    pub fn has_heard_any(&self) -> bool {
-        self.newest.is_some()
+    /// When the newest came.
+    pub fn heard_at(&self) -> Option<Duration> {
+        Some(self.newest.as_ref()?.at)
     }
 
     /// A walker can bring one heartbeat to a village that is cut off. Only a path brings the next in time.
