@@ -273,6 +273,19 @@ impl Mesh {
         }
     }
 
+    /// Makes a slow link so many times as fast, for the messages that wait on it too.
+    pub fn speed_up(&mut self, a: usize, b: usize, factor: u32) {
+        let (peer, now) = (self.link_between(a, b), self.now);
+        let hasten = |at: &mut Duration| *at = now + at.saturating_sub(now) / factor;
+        for ends in [(a, b), (b, a)] {
+            let link = self.rates.get_mut(&ends).expect("it is a slow link");
+            link.bytes_a_second *= factor;
+            [&mut link.busy_until, &mut link.urgent_until].into_iter().for_each(hasten);
+        }
+        self.flying.iter_mut().filter(|(_, on, ..)| *on == peer).for_each(|(at, ..)| hasten(at));
+        self.flying.make_contiguous().sort_by_key(|(at, ..)| *at);
+    }
+
     pub fn stop_meddling(&mut self) {
         self.meddle(|_, _, message| vec![message]);
     }

@@ -38,10 +38,10 @@ impl Catchment {
     /// For a while people pay so many times as often as at the peak, and the roads carry such a part of their bytes. The peak goes on.
     pub(super) fn overload(&mut self, load: usize, slowdown: u32) {
         let (rate, began) = (self.settings.rate, self.mesh.now);
-        self.set_road_rate(ROAD_RATE / slowdown);
+        self.map.roads.iter().for_each(|(near, far)| self.mesh.limit_rate(*near, *far, ROAD_RATE / slowdown));
         self.trade(load * rate, self.settings.seconds, |_, _| {});
         self.print("while overloaded", began);
-        self.set_road_rate(ROAD_RATE);
+        self.map.roads.iter().for_each(|(near, far)| self.mesh.speed_up(*near, *far, slowdown));
         for window in 1..=6 {
             let began = self.mesh.now;
             self.trade(rate, WINDOW_SECONDS, |_, _| {});
@@ -57,9 +57,5 @@ impl Catchment {
             );
         }
         self.payments.clear();
-    }
-
-    fn set_road_rate(&mut self, bytes_a_second: u32) {
-        self.map.roads.iter().for_each(|(near, far)| self.mesh.limit_rate(*near, *far, bytes_a_second));
     }
 }
