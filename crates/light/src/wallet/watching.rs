@@ -247,8 +247,14 @@ impl LightWallet {
             }
             // Every wallet of a cut-off village carries this block, and none is waiting for it.
             let is_only_carried = self.payments.get(id).is_none() && !self.is_answerable_for(&id.account);
-            if watch.confirmed_at.is_some() && is_only_carried && self.reach.claimed != Some(Destination::Ledger) {
+            let is_stranded = watch.confirmed_at.is_some() && self.reach.claimed != Some(Destination::Ledger);
+            if is_stranded && is_only_carried {
                 return self.watches.idle_pause();
+            }
+            // Nothing becomes final there, and the node reports a rival by itself.
+            let is_applied = watch.theirs().is_some_and(|theirs| theirs.verdict == Verdict::Applied);
+            if is_stranded && is_applied && (is_claimed_or_own || self.payments.get(id).is_none()) {
+                return Timer::IdleQuery.period();
             }
             return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();
         }
