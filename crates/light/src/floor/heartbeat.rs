@@ -20,6 +20,8 @@ pub struct Heartbeat {
     pub minute: u32,
     /// How many it has signed before in that minute.
     pub serial: u32,
+    /// The number of its last checkpoint.
+    pub checkpoint: u64,
     /// The ledger's.
     pub signature: Signature,
 }
@@ -78,6 +80,11 @@ impl Heartbeats {
         self.streak > 0
     }
 
+    /// The newest, unless it has lapsed.
+    pub fn live(&self) -> Option<Heartbeat> {
+        if self.is_live() { Some(self.newest.as_ref()?.heartbeat) } else { None }
+    }
+
     /// When the newest came.
     pub fn heard_at(&self) -> Option<Duration> {
         Some(self.newest.as_ref()?.at)
@@ -102,7 +109,11 @@ impl Heartbeats {
         if !is_news || clock.now() < link.ignored_until {
             return;
         }
-        if network.ledger().signed(Domain::Heartbeat, &subject(network, number), &heartbeat.signature) {
+        if network.ledger().signed(
+            Domain::Heartbeat,
+            &subject(network, number, heartbeat.checkpoint),
+            &heartbeat.signature,
+        ) {
             self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: Some(peer) });
             self.streak = self.streak.saturating_add(1);
         } else {
@@ -112,7 +123,7 @@ impl Heartbeats {
 
     /// The ledger calls this in each flush while it serves. A new link gets a heartbeat of its own, since those behind it may
     /// have seen the last one lapse.
-    pub fn beat(&mut self, clock: &Clock, network: &Network, key: &SecretKey, minute: u32) {
+    pub fn beat(&mut self, clock: &Clock, network: &Network, key: &SecretKey, minute: u32, checkpoint: u64) {
         self.streak = u32::MAX;
         let last = self.newest.as_ref();
         let is_for_all = last.is_none() || clock.expired(Timer::Heartbeat, self.told_all_at);
@@ -122,8 +133,8 @@ impl Heartbeats {
             return;
         }
         let serial = last.filter(|last| last.heartbeat.minute == minute).map_or(0, |last| last.heartbeat.serial + 1);
-        let signature = key.sign(Domain::Heartbeat, &subject(network, (minute, serial)));
-        let heartbeat = Heartbeat { minute, serial, signature };
+        let signature = key.sign(Domain::Heartbeat, &subject(network, (minute, serial), checkpoint));
+        let heartbeat = Heartbeat { minute, serial, checkpoint, signature };
         self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: None });
         for link in self.links.values_mut() {
             if link.has_had_new && !is_for_all {
@@ -153,7 +164,7 @@ impl Heartbeats {
     /// The live heartbeat, for each neighbour that has not had it.
     pub fn take_due(&mut self) -> Vec<(Peer, Heartbeat)> {
         let mut due = Vec::new();
-        let Some(&Newest { heartbeat, .. }) = self.newest.as_ref().filter(|_| self.is_live()) else { return due };
+        let Some(heartbeat) = self.live() else { return due };
         for (peer, link) in &mut self.links {
             if link.told != heartbeat.number() && link.heard != heartbeat.number() {
                 link.told = heartbeat.number();
@@ -164,6 +175,6 @@ impl Heartbeats {
     }
 }
 
-fn subject(network: &Network, (minute, serial): Number) -> Hash {
-    network.subject(&[minute.to_le_bytes(), serial.to_le_bytes()].concat())
+fn subject(network: &Network, (minute, serial): Number, checkpoint: u64) -> Hash {
+    network.subject(&[&minute.to_le_bytes()[..], &serial.to_le_bytes(), &checkpoint.to_le_bytes()].concat())
 }

@@ -155,9 +155,9 @@ impl Floor {
     }
 
     /// The ledger signs a heartbeat if one is due. Any other device sees whether its last still proves anything.
-    pub fn review_heartbeat(&mut self, clock: &Clock, network: &Network) {
+    pub fn review_heartbeat(&mut self, clock: &Clock, network: &Network, last_checkpoint: u64) {
         if self.own == Some(Destination::Ledger) {
-            self.heartbeats.beat(clock, network, &self.key, self.minute);
+            self.heartbeats.beat(clock, network, &self.key, self.minute, last_checkpoint);
         } else {
             self.heartbeats.review(clock, self.distances().reaches(Destination::Ledger));
         }
@@ -166,6 +166,11 @@ impl Floor {
     /// Whether heartbeats prove that the ledger is in reach.
     pub fn hears_ledger(&self) -> bool {
         self.heartbeats.is_steady()
+    }
+
+    /// The ledger's last checkpoint, by a heartbeat that has not lapsed.
+    pub fn ledger_checkpoint(&self) -> Option<u64> {
+        Some(self.heartbeats.live()?.checkpoint)
     }
 
     /// When the last heartbeat came. All devices hear it within seconds of each other.
