@@ -158,3 +158,13 @@ fn a_parent_that_draws_circuits_and_then_stalls_them_is_passed_over() {
     mesh.meddle(|from, _, message| if from == KIOSKS[0] { Vec::new() } else { vec![message] });
     settles_everywhere_within(&mut mesh, 100, &[KIOSKS[3]]);
 }
+
+#[test]
+fn full_nodes_open_no_probes_while_the_ledger_has_nothing_to_sign() {
+    let mut mesh = road(&[0, 1, 2, 3], 1);
+    mesh.meddle(|_, _, message| {
+        assert!(!matches!(message, Message::Light(Light::Circuit(_, Cell::Probe(..)))));
+        vec![message]
+    });
+    mesh.throughout(400, |mesh| is_chain(mesh));
+}
