@@ -143,6 +143,11 @@ impl Watches {
         self.set(id, watch, watch.due_at);
     }
 
+    /// Whether there are enough to fill a query by themselves.
+    pub fn are_many(&self) -> bool {
+        self.watches.len() >= IDLE_BLOCKS
+    }
+
     /// How long a block may go unmentioned when nothing is awaited of it. The more there are, the longer that is, so that
     /// a long partition does not cost ever more radio.
     pub fn idle_pause(&self) -> Duration {

@@ -253,7 +253,8 @@ impl LightWallet {
             }
             // Nothing becomes final there, and the node reports a rival by itself.
             let is_applied = watch.theirs().is_some_and(|theirs| theirs.verdict == Verdict::Applied);
-            if is_stranded && is_applied && (is_claimed_or_own || self.payments.get(id).is_none()) {
+            let is_unawaited = is_claimed_or_own || self.payments.get(id).is_none();
+            if is_stranded && is_applied && is_unawaited && self.watches.are_many() {
                 return Timer::IdleQuery.period();
             }
             return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();
