@@ -26,6 +26,16 @@ All on virtual time, one run each, before wallets were served by their nearest f
 
 The jam has no heal, so it shows the first three changes together. The heals have all four.
 
+### Overload
+`one_gateway` with 500 phones, once wallets were served by their nearest full node. The load lasts 60 s, and the peak then goes on. Each figure counts the payments that were over 15 s old and not final on both phones.
+
+| So long after the load | 30 s | 60 s | 90 s | 120 s |
+|---|---|---|---|---|
+| Twice the peak (`PHASES=overload`) | 0 | 0 | 0 | 0 |
+| The peak, on roads at a tenth of their rate (`PHASES=slow`) | 72 | 11 | 4 | 0 |
+
+The aim was none after 60 s, so the second row misses. A shortage of processor time cannot be shown on virtual time, and was not run.
+
 ## What failed
 - Carriers at first offered nothing while heartbeats came, owners waited five minutes, and each flooder beyond eight counted thirty times. Four tests in which liars silence every route then missed their limits.
   No wallet can tell that from congestion. What differs is the number of blocks, so the limit moved to the taker, where a few blocks spread as fast as ever.

@@ -35,7 +35,19 @@ The price is that a liar who is her only neighbour can stop her until she does.
 | | Final on a light payer, s | 22.5, 40.7 | 22.4, 39.5 | |
 
 A heartbeat is 69 bytes on each link. This step buys safety and saves nothing yet: few wallets' routes pass through a kiosk, and it answers only their idle watches.
-The gain needs routes that end at the nearest full node. Stamps cost 8 B/s for each certified node, since their challenges seldom fall in the same second. A shared beat would make that 8 B/s for all.
+The gain needs routes that end at the nearest full node. Stamps cost 8 B/s for each certified node, since their challenges seldom fall in the same second.
+
+### An idle road
+`VILLAGES=12 FULL=56 PHASES=idle` has 67 full nodes behind the gateway. The aim was 500 B/s on the busiest road link, and headers are not counted here.
+
+| | B/s |
+|---|---|
+| Before | 313 |
+| Routine challenges are timed by the heartbeat, less each node's round trip, so that they merge | 298 |
+| A heartbeat names the last checkpoint, and a node that has counted it opens no probes | 154 |
+| Floor: one stamp every 12.5 s, and the heartbeat | about 30 |
+
+We had guessed that stamps were most of the cost. Probes were.
 
 ## What failed
 A heartbeat at first came back to life when the distance became finite again. A false distance then held up a village that had just been cut off, which two tests forbid. So a lapse is final, and the ledger signs a new heartbeat for each new link.
