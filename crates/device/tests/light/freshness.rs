@@ -28,12 +28,15 @@ fn age(mesh: &Mesh, node: usize) -> u64 {
     mesh[node].age(mesh.now).map_or(u64::MAX, |age| age.as_secs())
 }
 
-/// Counts the reports that the kiosk signs in the gateway's place, and drops the messages to it that are `is_lost`.
+/// Counts the reports and renewals that the kiosk signs in the gateway's place, and drops the messages to it that are `is_lost`.
 fn count_kiosk_reports(mesh: &mut Mesh, is_lost: fn(&Message) -> bool) -> Rc<Cell<u32>> {
     let (count, kiosk) = (Rc::new(Cell::new(0)), mesh.address(KIOSK));
     let (counter, network) = (count.clone(), mesh.town.fixture.network.clone());
     let mut checks = Vec::new();
     mesh.meddle(move |_, to, message| {
+        if let Message::Light(Light::Renewal(signer, _)) = &message {
+            counter.set(counter.get() + u32::from(kiosk.0.starts_with(signer)));
+        }
         // Any certified node answers these.
         if let Message::Light(Light::Query { query, .. }) = &message
             && query.question.is_check()

@@ -156,3 +156,43 @@ fn an_empty_disk_is_not_restored_by_the_shortcut_alone() {
     mesh.join(PAYER, JUNCTION);
     mesh.throughout(300, |mesh| !mesh[PAYER].may_sign());
 }
+
+#[test]
+fn renewals_spare_an_idle_wallet_her_periodic_queries() {
+    let (mut mesh, watches) = (village('G'), Rc::new(RefCell::new(0)));
+    let counter = watches.clone();
+    mesh.meddle(move |from, _, message| {
+        *counter.borrow_mut() += u32::from(from == STALL && matches!(message, Message::Light(Light::Query { .. })));
+        vec![message]
+    });
+    mesh.wait(1200);
+    assert!(watches.take() <= 2);
+    let paid = mesh.pay(GATEWAY, STALL, 5);
+    mesh.within(5, |mesh| mesh.is_final(STALL, &paid));
+}
+
+/// The junction keeps one report from the stall, and treats the renewals that would show that in one of three ways.
+#[test]
+fn a_relay_cannot_hide_a_report_behind_renewals() {
+    for (skipped, is_late) in [(0, false), (1, false), (0, true)] {
+        let mut mesh = village('G');
+        mesh.wait(600);
+        let (mut has_hidden, mut renewals, mut held) = (false, 0, Vec::new());
+        mesh.meddle(move |_, to, message| match message {
+            Message::Light(Light::Query { .. }) if to == JUNCTION => {
+                has_hidden = true;
+                vec![message]
+            }
+            Message::Light(Light::Report(..)) if to == STALL && !has_hidden => Vec::new(),
+            Message::Light(Light::Renewal(..)) if to == STALL => {
+                renewals += 1;
+                let earlier = if is_late { std::mem::replace(&mut held, vec![message]) } else { vec![message] };
+                if renewals > skipped { earlier } else { Vec::new() }
+            }
+            _ => vec![message],
+        });
+        let paid = mesh.pay(GATEWAY, STALL, 5);
+        mesh.throughout(5, |mesh| !mesh.is_final(STALL, &paid));
+        mesh.within(120, |mesh| mesh.is_final(STALL, &paid));
+    }
+}

@@ -101,7 +101,7 @@ impl Link {
     /// Takes out the oldest admitted query, if it is too old or there are too many.
     pub fn pop_excess(&mut self, clock: &Clock) -> Option<u32> {
         let (since, _) = *self.admitted.first()?;
-        let must_go = self.admitted.len() > MOST_FLOWS || clock.now() > since + Timer::QueryLifetime.period();
+        let must_go = self.admitted.len() > MOST_FLOWS || clock.now() > since + 2 * Timer::RenewedWatch.period();
         if must_go { self.admitted.pop_first().map(|(_, label)| label) } else { None }
     }
 

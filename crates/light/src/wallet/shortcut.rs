@@ -89,12 +89,19 @@ impl Shortcut {
         }
     }
 
+    /// The gateway, or a fresh certified node, has renewed the watch.
+    pub fn note_renewal(&mut self, clock: &Clock) {
+        if self.routed_since.is_some() {
+            self.fresh_at = Some(clock.now());
+        }
+    }
+
     /// Whether an unanswered query there is to be given up.
     pub fn has_failed(&self, clock: &Clock) -> bool {
         !self.is_open || clock.now() < self.avoided_until
     }
 
-    /// Whether a fresh certified node has lately answered there.
+    /// Whether a fresh certified node has lately answered there, or the watch has been renewed.
     pub fn is_serving(&self, clock: &Clock) -> bool {
         self.fresh_at.is_some_and(|at| clock.now() < at + Timer::QueryLifetime.period())
     }

@@ -115,6 +115,7 @@ fn kind_of(message: &Message) -> &'static str {
         },
         Message::Light(Light::Report(_, report)) if report.evidence.is_empty() => "bare reports",
         Message::Light(Light::Report(..)) => "reports with proofs",
+        Message::Light(Light::Renewal(..)) => "renewals",
         Message::Light(Light::Cancel(_) | Light::Closed(_)) => "cancels",
         Message::Light(Light::Offer(_)) => "offers",
         Message::Light(Light::Want(_) | Light::Supply(..)) => "supplies",
