@@ -16,3 +16,44 @@ A second instance of the router finds the nearest full node, and a watch follows
 | Following the circuits' branches backwards | It needs no announcements. But the circuits are down exactly when a road heals, which is when the watches must stay at home. |
 | A distance vector, as in the floor | It counts to infinity, loops meanwhile, and would need its own defence against liars. |
 | One table of open requests in place of routes, hedges and the floor | It is not needed for these figures, and would have to learn again what 244 tests pin down. It was not built. |
+
+## Each step's gain
+`one_gateway` on virtual time: 1,000 phones, five certified nodes besides the gateway, seed 1, and one payment a second elsewhere. Each figure is one run. Bytes are those of messages on both trunk roads, outward. Times are the p99.
+Rows include those above them. From the fourth on, urgent messages overtake others, and the mesh has [the cures for congestion](congestion-is-not-silence.md) too.
+
+| | Idle, B/s | Peak, B/s | Peak: final, s | Heal, s | Morning: can pay, s | Aid day, s |
+|---|---|---|---|---|---|---|
+| Before | 3,058 | 19,399 | 30.0 | 45.6 | 41.5 | 61.1 |
+| Shortcuts to certified nodes, and no head query for a lost link | 1,034 | 7,930 | 11.3 | 20.4 | 7.2 | 13.5 |
+| A key crosses a link once; each check goes at once; uncertified nodes serve too | | 6,512 | 13.1 | 15.4 | 6.8 | |
+| Blocks are pushed up circuits; no hedges on shortcuts | | 5,916 | 10.5 | 20.0 | 7.1 | 19.2 |
+| Renewals | 83 | | | | | |
+| Floor | 0 | about 30 | | | 6 | |
+
+The peak stays far above its floor. A third of it is the circuits, and the rest is checks, and the wallets of the villages next to the gateway's, for whom it is the nearest node.
+With no certified node but the gateway, the third row's peak was 6,325 B/s, and final took 18.8 s.
+
+### The cold join
+All 989 light wallets start on empty disks within 10 s. Shortcuts alone did not cure this. On real processes, with 400,000 accounts, 466 were still out after 80 s, against 475 before, and the roads stayed full.
+
+| | Until she can pay, p99, s | Sent by each phone, KB |
+|---|---|---|
+| Shortcuts | 66.8 | 296 |
+| An unrestored wallet does not offer its `open`, and the cures for congestion | 55.9 | 170 |
+| No hedges on shortcuts; a first watch counts as large; no shortcut that is longer than the route | 38.6 | 82 |
+| A watch leaves the gateway when a shortcut appears; a kiosk holds for 45 s, not 20 | 30.2 | 64 |
+
+## What failed
+- **Hedges on shortcuts.** A watch that a kiosk held looked overdue to every relay. 240 such watches crossed links 50,778 times.
+- **The nearest node of any kind.** An uncertified node's wallets must still hear a certified one every two minutes, which meant the gateway. Aid day then cost the trunks 44 KB/s in place of 38, and the peak's p99 was 23 s. Certified nodes now come first.
+- **Asking less often when idle** would have been free, but a relay that withholds reports would have been found out as much later. A renewal keeps the bound of 120 s.
+
+## One payment left behind
+After a cut, one payment was often a minute later than the rest. A new route can overtake the answer of a node that was still cut off. The relay passed that answer over, and never used the link again for that query.
+`a_query_whose_answer_is_overtaken…` shows it. We have not shown that this was the cause in the runs on real processes.
+
+## What remains
+- A broken path still makes each wallet behind it repeat her watch. That is now about 350 bytes over a few links, so a watch that resumes was not built.
+- Routes count links and not load, so one link of a road can take most of its traffic.
+- A false shortcut delays finality by 30 s once in five minutes, and by up to 60 s just after a heal. A false route costs about 10 s.
+- Head queries and checks all go to the gateway, at about 180 bytes outward each.

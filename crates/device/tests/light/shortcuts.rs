@@ -106,18 +106,26 @@ fn an_uncertified_node_that_hides_a_payment_delays_it_by_one_periodic_query() {
 
 #[test]
 fn a_false_shortcut_delays_one_payment_and_not_the_next() {
-    let mut mesh = Mesh::new("LGllllFll");
-    let lie = Route { destination: kestrel_light::Destination::Ledger, path: vec![[7; 4]] };
+    let (mut mesh, drawn) = (Mesh::new("LGlllllll"), Rc::new(RefCell::new(0)));
+    mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, 4, JUNCTION, STALL, PAYER]);
+    mesh.wait(60);
+    let (lie, counter) = (Route { destination: kestrel_light::Destination::Ledger, path: vec![[7; 4]] }, drawn.clone());
     mesh.meddle(move |from, to, message| match message {
         Message::Light(Light::Hello(_)) if from == KIOSK => vec![message, Light::Shortcut(Some(lie.clone())).into()],
+        Message::Light(Light::Query { .. }) if to == KIOSK => {
+            *counter.borrow_mut() += 1;
+            Vec::new()
+        }
         _ if from == KIOSK || to == KIOSK => Vec::new(),
         _ => vec![message],
     });
-    mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, 4, JUNCTION, STALL, PAYER, KIOSK]);
+    mesh.join(PAYER, KIOSK);
+    mesh.wait(1);
     for seconds in [35, 3, 3] {
         let paid = mesh.pay(PAYER, STALL, 5);
         mesh.within(seconds, |mesh| is_final(mesh, &paid));
     }
+    assert!(drawn.take() > 0);
 }
 
 #[test]
