@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_lattice::{BlockId, Ref};
 use kestrel_light::Destination;
 use kestrel_store::Disk;
-use kestrel_sync::{Clock, Relinking, Timer};
+use kestrel_sync::{Clock, Peer, Relinking, Timer};
 use kestrel_wallet::full::Lag;
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
@@ -134,16 +134,8 @@ impl<D: Disk> Full<D> {
         let (clock, counted) = (&cx.clock, self.lattice.last_checkpoint().0);
         let signed = self.roots.newest().map_or(0, |root| root.number);
         let is_merging = self.is_merging(cx) || self.sessions.awaits_described_answer();
-        let is_ledger_in_reach = cx.best_node_in_reach() == Some(Destination::Ledger);
-        let ahead = || cx.neighbours.keys().copied().filter(|peer| self.gossip.tip(*peer) > Some(counted));
-        let is_offered = is_ledger_in_reach || ahead().next().is_some();
-        // One peer's description must not end the wait for another's backlog, and none is whole once disputes are ignored.
-        let has_described = |peer| self.sessions.has_described(&cx.address_of(peer));
-        let is_described = is_merging
-            && self.lag_watch.disputes.spent < Timer::ClaimedCheckpoints.period()
-            && self.sessions.are_bundles_described()
-            && ahead().all(has_described)
-            && (!is_ledger_in_reach || cx.router.next_hop().is_some_and(has_described));
+        let is_offered = cx.best_node_in_reach() == Some(Destination::Ledger) || self.peers_ahead(cx).next().is_some();
+        let is_described = is_merging && self.is_backlog_described(cx);
         let watch = &mut self.lag_watch;
         watch.follow(clock, counted, signed);
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
@@ -180,6 +172,22 @@ impl<D: Disk> Full<D> {
         self.lattice.await_backlog(waits_from.is_some());
         watch.lag.update(is_overdue || has_backlog, waits_from, is_described);
     }
+
+    fn peers_ahead(&self, cx: &Context<D>) -> impl Iterator<Item = Peer> {
+        let counted = self.lattice.last_checkpoint().0;
+        cx.neighbours.keys().copied().filter(move |peer| self.gossip.tip(*peer) > Some(counted))
+    }
+
+    /// Whether it has reconciled with everybody who gives it cause to wait, and still heeds what they dispute. One peer's
+    /// description must not end the wait for another's backlog.
+    fn is_backlog_described(&self, cx: &Context<D>) -> bool {
+        let has_described = |peer| self.sessions.has_described(&cx.address_of(peer));
+        let is_ledger_in_reach = cx.best_node_in_reach() == Some(Destination::Ledger);
+        self.lag_watch.disputes.spent < Timer::ClaimedCheckpoints.period()
+            && self.sessions.are_bundles_described()
+            && self.peers_ahead(cx).all(has_described)
+            && (!is_ledger_in_reach || cx.router.next_hop().is_some_and(has_described))
+    }
 }
 
 impl LagWatch {
@@ -195,6 +203,9 @@ impl LagWatch {
         }
         if self.disputes.has_lapsed(clock) {
             self.disputes = Wait::default();
+        }
+        if [&self.download, &self.hearsay, &self.disputes].iter().all(|wait| wait.has_lapsed(clock)) {
+            self.progress = DownloadProgress::default();
         }
         self.counted = counted;
         if signed > counted {

@@ -100,6 +100,18 @@ fn village_with_backlog(kind: char, meanwhile: impl FnOnce(&mut Mesh)) -> Mesh {
     mesh
 }
 
+/// The village has all the checkpoints. The town has a backlog since, in which the payer has spent all.
+pub fn village_with_unanchored_backlog() -> Mesh {
+    let mut mesh = village('F', |_| {});
+    mesh.join(TOWN, NODE);
+    mesh.wait(30);
+    mesh.cut(TOWN, NODE);
+    make_backlog(&mut mesh);
+    spend_all(&mut mesh);
+    mesh.publish_to(TOWN);
+    mesh
+}
+
 #[test]
 fn a_stall_that_is_taking_in_a_backlog_does_not_accept_spent_money() {
     let mut mesh = village_with_backlog('F', spend_all);
@@ -167,13 +179,7 @@ fn nor_does_a_pause_that_ends_its_links_end_the_wait_of_a_payment() {
 
 #[test]
 fn nor_does_one_whose_backlog_has_no_checkpoint() {
-    let mut mesh = village('F', |_| {});
-    mesh.join(TOWN, NODE);
-    mesh.wait(30);
-    mesh.cut(TOWN, NODE);
-    make_backlog(&mut mesh);
-    spend_all(&mut mesh);
-    mesh.publish_to(TOWN);
+    let mut mesh = village_with_unanchored_backlog();
     begin_download(&mut mesh);
     let send = mesh.pay(PAYER, NODE, 49);
     mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, &send));

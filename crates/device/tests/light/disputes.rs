@@ -10,7 +10,7 @@ use kestrel_wallet::history::Advice;
 
 use super::behind::{
     LIGHT_STALL, NODE, PAYER, STRANGER, TOWN, advice, begin_download, finish_download, is_accepted, make_backlog,
-    spend_all, village,
+    spend_all, village, village_with_unanchored_backlog,
 };
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
@@ -107,13 +107,7 @@ fn an_undisputed_payment_is_accepted_at_once_during_a_merge() {
 
 #[test]
 fn a_rival_that_is_signed_after_the_reconciliation_is_disputed_for_as_long_as_the_backlog_keeps_coming() {
-    let mut mesh = village('F', |_| {});
-    mesh.join(TOWN, NODE);
-    mesh.wait(30);
-    mesh.cut(TOWN, NODE);
-    make_backlog(&mut mesh);
-    spend_all(&mut mesh);
-    mesh.publish_to(TOWN);
+    let mut mesh = village_with_unanchored_backlog();
     mesh.configure(TOWN, Config { inline_bytes: 1024, piece_bytes: 256, ..Config::DEFAULT });
     mesh.configure(NODE, Config { least_backlog_rate: 20, ..Config::DEFAULT });
     mesh.limit_rate(TOWN, NODE, 150);
