@@ -23,6 +23,34 @@ follows a cheat's money follows theirs too (`lattice/src/rule/disputes.rs`, `syn
 
 The first two are passed on to other full nodes, and certified nodes tell their light wallets.
 
+## Results
+`bench/merge.py --stall` on the standard link, with both nodes on four cores of a machine that ran other cases beside them. The time to warnings is that of a sample of 200 doomed payments at the slower end.
+Every other doomed payment was then asked about once, and none lacked a warning. The floor is about 8 s: a handshake and the reconciliation.
+
+| Full size, one run each (seed 84213) | Warned before* | Warned | Proved | A stall's advice | Agreed | Heap |
+|---|---|---|---|---|---|---|
+| `halves` as forged | 12.5 s | **11.1 s** (10.7 with no stall) | 16.5 s | 0.03 s | 431 s | 465 MB |
+| The ends got their blocks in bundles | 430 s | 8.5 s | 426 s | 0.02 s | 428 s | 458 MB |
+| One valley had a gateway | 651 s | 9.0 s | with the bundle | not recorded | not waited for | |
+| `forks`, with 10,000 forks (seed 30977) | | 17.4 s | **64 s** | | 201 s | 117 MB |
+
+\* At 4dd88e3a, with another seed and tool. Bold figures miss the aims of 10 s and 60 s. The dumps of `forks` were checked. There was no time to check those of `halves` at this size, whose digests agreed.
+
+As forged is the slowest to warn. We guess that it is because each end then packs its fork points and takes in the other's, and did not trace that.
+In `halves` 0.2 to 0.4% of the sound payments are disputed too, and in `forks` 10 to 14%.
+
+| A tenth, old and new in turn (seeds 66041 to 66043), dumps checked | Warned | Proved | A stall's advice | Agreed | KB on the link |
+|---|---|---|---|---|---|
+| As forged, old | 4.4-4.7 s | 5.3-6.0 s | 41-42 s | 46.4-48.5 s | 690-691 |
+| As forged, new | 4.1-4.6 s | **7.3-9.2 s** | 0.01-0.05 s | 44.3-46.2 s | 690-692 |
+| In bundles, old | 43-45 s | 44-46 s | 39-40 s | 45.1-46.2 s | 675-676 |
+| In bundles, new | 4.4-5.0 s | 42-43 s | 0.02-0.16 s | 43.5-44.3 s | 673-681 |
+| One valley anchored, new (one run on a busy machine, seed 9317) | 3.9 s | 107 s | 0.02 s | 109 s | 1,978 |
+
+The named forks alone give the warnings, and the list of touched accounts alone gives the stall's advice. Neither costs bytes that we could measure.
+"Proved" got worse as forged. It is timed after the pass over all doomed payments, each of which now makes a search, so part of that is the benchmark's own.
+Lifting the cap on fork points changes nothing on `halves`. On `forks` it sends about 730 KB (calculated), and we did not time that case without it.
+
 ## Options
 | Option | Why not |
 |---|---|
@@ -42,7 +70,8 @@ neighbour's. Now the general wait ends only if every peer that gives cause for i
 
 ## What remains
 - The general wait is not deleted. It still holds at a node that fetches a bundle with no reconciliation: the bridge's neighbours, a node that has restarted, and a stand-in.
-  They get the forks from the bridge, but not the list of accounts that the backlog touches.
+  They get the forks from the bridge, but not the accounts that the backlog touches. Passing those on unsigned would let a relay end a wait. They should read them from the bundle's own
+  table and bases, about 300 KB that could be fetched first.
 - A node that meets a stranger who already has a fitting bundle does not reconcile, and hears only of the disputes that the stranger still has open.
 - A start forgets all disputes.
 
