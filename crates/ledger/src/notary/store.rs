@@ -52,7 +52,12 @@ impl NotaryStore for SqliteStore {
             let row = params![ledger.0, *number as i64, entry];
             transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?.execute(row)?;
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        // Otherwise SQLite does this once its log is long, in the middle of a vote, and at all notaries at once.
+        if !entries.is_empty() {
+            self.0.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
+        }
+        Ok(())
     }
 
     fn entry(&mut self, ledger: Address, number: u64) -> Result<Vec<u8>, DatabaseError> {
