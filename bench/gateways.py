@@ -54,6 +54,10 @@ def fingerprint(lines):
     return sum(int.from_bytes(hashlib.blake2b(line.encode(), digest_size=16).digest(), "big") for line in lines)
 
 
+def has_final(status, blocks):
+    return status and status["blocks"] - status["provisional"] >= blocks
+
+
 class Share:
     def __init__(self, binary, coordinator, share, folder):
         self.binary, self.url, self.folder, self.nodes = binary, f"http://{coordinator}/", folder, []
@@ -111,8 +115,10 @@ class Share:
             for node in [node for node, until in dead.items() if now >= until]:
                 del dead[node]
                 node.start()
-            while phase == "drained" and behind and rig.is_settled(behind[-1].status(), plan["blocks"]):
+            while phase == "drained" and behind and has_final(behind[-1].status(), plan["blocks"]):
                 behind.pop()
+            if not behind:
+                self.report["caught_up"] = True
             if not behind and (view := rig.agreed(self.nodes)):
                 self.report["digest"] = view["digest"]
             time.sleep(0.1 * plan["shares"] ** 0.5)

@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
 """Settlement over satellite uplinks: what it costs in bytes, and how long it takes.
 
-    settle.py KESTREL CASE... [--scale F] [--gateways N] [--crash-every S] [--seed N]
+    settle.py KESTREL CASE... [--scale F] [--gateways N] [--crash-every S] [--paying N] [--seed N]
 
 same     every gateway holds the whole three-day backlog (12 million blocks at scale 1)
 relayed  the same, but it came to them in bundles, so their folders are half the size
 valleys  each holds its own valley's backlog, and the first three quarters of the next valley's
 history  a gateway that was away fetches settled history: 23 payments and one checkpoint a second
 peak     230 payments a second, from one phone behind each gateway; one payment in 20 is followed until it is final
+day      one gateway's uplink for --day seconds, while the rest of the valley pays 23 times a second; use --paying 4
+
+With --paying, two light wallets behind each of so many gateways trade until every gateway has the backlog. In
+`day` all are behind the one gateway, and four pairs pay as often as a catchment does.
 
 Enrolments and grants are settled beforehand. "One copy" is what a lone gateway with the whole backlog uploads over a
 quick link that loses nothing. Bytes are counted on the wire, headers and acknowledgements included, until every
@@ -34,15 +38,17 @@ from pathlib import Path
 
 import busy
 import economy
+import paying
 import rig
 import rule
-from gateways import Coordinator, Share, fingerprint
+from gateways import Coordinator, Share, fingerprint, has_final
+from paying import RADIO
 
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
-RADIO = {"rate": 20_000, "delay_s": 0.025}
 PEAK, FOLLOWED, PATIENCE_S, CLIENTS = 230, 20, 120, 7
-CASES = ("same", "relayed", "valleys", "history", "peak")
+CASES = ("same", "relayed", "valleys", "history", "peak", "day")
+WARM_UP_S = 90
 
 
 class Rows(list):
@@ -51,21 +57,30 @@ class Rows(list):
     writerow = list.append
 
 
+def wallets(args):
+    """The accounts that pay during a backlog. They come after the residents and the gateways."""
+    first = args.accounts + 1 + args.gateways
+    return range(first, first + 2 * args.paying)
+
+
 def trade(args, case):
     """The grants, and each side's rows. Side `whole` has every payment."""
     rng, grants = random.Random(args.seed), Rows()
     world = economy.Economy(args.accounts, rng)
     everyone = economy.Side("all", {}, grants)
-    for who in sorted(world.residents):
+    for who in [*sorted(world.residents), *wallets(args)]:
         everyone.pay(0, economy.AGENCY, who, economy.GRANT)
 
-    def among(people, payments, seconds):
+    def among(people, payments, seconds, start=1):
         side = economy.Side("", everyone.balances, Rows())
-        side.trade(world, people, payments, 1, 1 + seconds)
+        side.trade(world, people, payments, start, start + seconds)
         return side.out
 
     if case == "peak":
         return grants, {"whole": []}
+    if case == "day":
+        seconds = WARM_UP_S + args.day
+        return grants, {"whole": among(world.residents, (seconds + 5) * args.elsewhere, seconds, int(time.time()))}
     if case == "history":
         return grants, {"whole": among(world.residents, args.history * PAYMENTS_A_SECOND, args.history)}
     payments, count = int(BACKLOG * args.scale), economy.VALLEYS
@@ -89,9 +104,9 @@ class Run:
         self.folder.mkdir(parents=True)
         if not self.forged.exists():
             self.write_trace()
-            flags = ["--settled"] if case in ("history", "peak") else []
+            flags = {"history": ["--settled"], "peak": ["--settled"], "day": ["--settled-all"]}.get(case, [])
             keys = [*self.keys, *self.payers]
-            rig.forge(args.kestrel, self.trace, folder / "forging", keys, flags, certified=keys)
+            rig.forge(args.kestrel, self.trace, folder / "forging", [*keys, *wallets(args)], flags, certified=keys)
             (folder / "forging").rename(self.forged)
         self.addresses, self.whole = rig.addresses(self.forged), "relayed" if case == "relayed" else "whole"
         self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else [self.whole]
@@ -185,16 +200,33 @@ class Run:
             threading.Thread(target=share.run, daemon=True).start()
         rig.wait_for(lambda: coordinator.all("started"), args.limit, "start")
         await_signing(ledger)
-        figures = self.watch(ledger, coordinator, links, until=lambda status: rig.is_settled(status, coordinator.plan["blocks"]))
+        crowd = paying.Crowd(ledger, self.start_wallets(self.gateways), args.seed)
+        figures = self.watch(ledger, coordinator, links, until=lambda status: has_final(status, coordinator.plan["blocks"]))
         lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, self.whole)
-        figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("digest"))
-        rule.require(set(coordinator.all("digest")) == {ledger.status()["digest"]}, "the digests differ")
+        figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("caught_up"))
+        figures |= crowd.stop()
+        self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
+        in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
+        rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
+        rig.wait_for(lambda: set(coordinator.all("digest") or ()) == {ledger.status()["digest"]}, 120, "equal digests")
         coordinator.phase = "over"
         dumps, one_copy = rig.wait_for(lambda: coordinator.all("dump"), args.limit, "dumps"), lone.result()[2]
         for way in ("up", "up_when_drained"):
             figures[f"copies_{way}"] = round(figures[way] / one_copy, 2)
         figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
         return ledger, dumps, figures | {"one_copy": one_copy}
+
+    def start_wallets(self, gateways):
+        people, count = [], self.args.paying
+        for i, key in enumerate(wallets(self.args)):
+            radio = rig.Link(gateways[i // 2 * len(gateways) // count], **RADIO, loss=self.args.loss, seed=i)
+            radio.up = True
+            node = rig.Node(self.args.kestrel, self.forged, self.folder / f"wallet-{i}", key)
+            node.flags += ["--light", "--peer", radio.address]
+            self.nodes.append(node)
+            node.start()
+            people.append(paying.Person(key, self.addresses[key], node))
+        return list(zip(people[::2], people[1::2]))
 
     def watch(self, ledger, coordinator, links, until):
         """Takes a backlog's run into its next phase, and to the end of that."""
@@ -233,6 +265,34 @@ class Run:
         figures = self.drain(ledger, gateways, links, ledger.status()["blocks"])
         return ledger, self.close(ledger, gateways), figures
 
+    def day(self):
+        ledger, (gateway,), links = self.star("ledger", self.ledger_folder("all"), ["all"], self.uplink)
+        blocks, links[0].up = ledger.status()["blocks"], True
+        others = rig.Node(self.args.kestrel, self.forged, shutil.copytree(self.forged / "all", self.folder / "others"), self.keys[1], "replay")
+        others.flags += [self.forged / "whole", "--ledger", f"{rig.HOST}:{ledger.port}"]
+        self.nodes.append(others)
+        others.start(stdin=subprocess.PIPE)
+        rig.wait_for(lambda: (others.status() or {}).get("peers"), 600, "start")
+        crowd = paying.Crowd(ledger, self.start_wallets([gateway]), self.args.seed)
+        others.process.stdin.write(f"{self.args.elsewhere}\n".encode())
+        others.process.stdin.flush()
+
+        def counts():
+            link = links[0]
+            return [ledger.status()["blocks"], *(counted[way] for counted in (link.bytes, link.packets) for way in (link.far, link.near))]
+
+        time.sleep(WARM_UP_S)
+        before, early = counts(), len(crowd.payments)
+        time.sleep(self.args.day)
+        new_blocks, up, down, *packets = (late - early for early, late in zip(before, counts()))
+        figures = crowd.stop(skipped=early) | {"up": up, "down": down, "blocks_a_second": round(new_blocks / self.args.day, 1)}
+        figures["MB_a_day"] = {way: round(figures[way] * economy.DAY / self.args.day / 1e6, 1) for way in ("up", "down")}
+        figures["packets_a_second"] = [round(count / self.args.day, 2) for count in packets]
+        self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
+        self.drain(ledger, [gateway], links, blocks + self.new_blocks + 2 * len(self.paid))
+        self.payments = new_blocks // 2
+        return ledger, self.close(ledger, [gateway]), figures
+
     def peak(self):
         sides, loss = ["all"] * self.args.gateways, {"loss": self.args.loss}
         ledger, gateways, links = self.star("ledger", self.ledger_folder("all"), sides, self.uplink)
@@ -267,9 +327,9 @@ class Run:
         return ledger, self.close(ledger, gateways), figures
 
     def measure(self):
-        ledger, dumps, figures = {"history": self.history, "peak": self.peak}.get(self.case, self.backlog)()
+        ledger, dumps, figures = {"history": self.history, "peak": self.peak, "day": self.day}.get(self.case, self.backlog)()
         ledger.stop()
-        gateways = 1 if self.case == "history" else self.args.gateways
+        gateways = 1 if self.case in ("history", "day") else self.args.gateways
         for way in ("up", "down"):
             figures[f"{way}_a_payment"] = round(figures[way] / self.payments, 2)
         figures["down_a_payment_a_gateway"] = round(figures["down"] / self.payments / gateways, 2)
@@ -341,8 +401,11 @@ if __name__ == "__main__":
     cli.add_argument("--scale", type=float, default=0.02, help="of the accounts and the backlog")
     cli.add_argument("--history", type=int, default=3600, help="seconds of it")
     cli.add_argument("--peak", type=int, default=120, help="seconds of it")
+    cli.add_argument("--day", type=int, default=240, help="seconds of it")
+    cli.add_argument("--elsewhere", type=int, default=PAYMENTS_A_SECOND, help="payments a second in `day`")
     cli.add_argument("--gateways", type=int, default=60)
     cli.add_argument("--crash-every", type=float, default=2, help="seconds between kills until the backlog has drained")
+    cli.add_argument("--paying", type=int, default=0, help="gateways with people behind them, during a backlog")
     cli.add_argument("--rate", type=float, default=10_000, help="of an uplink, in bytes a second each way")
     cli.add_argument("--loss", type=float, default=0.02)
     cli.add_argument("--seed", type=int, default=1)
@@ -355,6 +418,8 @@ if __name__ == "__main__":
     args = cli.parse_args()
     if "valleys" in args.cases and args.gateways < economy.VALLEYS:
         cli.error(f"each of the {economy.VALLEYS} valleys needs a gateway")
+    if args.paying and args.shares:
+        cli.error("--paying needs the gateways on this machine")
     args.accounts = max(240, int(RESIDENTS * args.scale))
     for case in args.cases:
         with tempfile.TemporaryDirectory() as scratch:
