@@ -15,7 +15,7 @@ use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::Evidence;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
-use kestrel_sync::{Peer, Timer};
+use kestrel_sync::{Peer, Timer, session};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::signatures::SignatureRequests;
@@ -99,6 +99,9 @@ pub(crate) struct GatewayLink {
     question: Option<bool>,
     /// At both ends: the last [`GatewayMessage::Halt`].
     pub halt: Option<Halt>,
+    /// See [`crate::uplink::defer_statuses`].
+    pub deferred_status: Option<session::Status>,
+    pub was_calm: bool,
 }
 
 impl<D: Disk> Device<D> {

@@ -5,11 +5,15 @@
 
 use std::time::{Duration, Instant};
 
+use crate::delayed_ack::SATELLITE;
+
 /// What IPv4 and UDP add to a datagram. The link carries these too.
 const HEADERS: usize = 28;
 
 /// Fewer bytes than this are not worth a report. It also keeps reports from causing reports.
 const LEAST_BYTES: u32 = 1000;
+/// The same by satellite, where a report and its acknowledgement are paid for.
+const LEAST_PAID_BYTES: u32 = 4000;
 /// On a fast link, this many bytes are reported without waiting.
 const MOST_BYTES: u32 = 24_000;
 const LONGEST_GAP: Duration = Duration::from_millis(200);
@@ -72,7 +76,9 @@ impl Reporter {
         let fresh = self.latest.bytes.wrapping_sub(self.reported_bytes);
         // Over a satellite, a few reports a round trip are as good as many, and each is paid for.
         let waited = now - self.reported_at >= LONGEST_GAP.min(round_trip / 2).max(round_trip * 2 / 5);
-        if fresh < LEAST_BYTES || !(waited || fresh >= MOST_BYTES || self.reports < PROMPT_REPORTS) {
+        let is_paid = round_trip >= SATELLITE && self.reports >= PROMPT_REPORTS;
+        let least = if is_paid { LEAST_PAID_BYTES } else { LEAST_BYTES };
+        if fresh < least || !(waited || fresh >= MOST_BYTES || self.reports < PROMPT_REPORTS) {
             return None;
         }
         (self.reported_at, self.reported_bytes) = (now, self.latest.bytes);

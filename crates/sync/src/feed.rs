@@ -1,8 +1,12 @@
 //! How checkpoints spread: each node subscribes to one peer, which pushes them as they start to count.
 //!
-//! Whoever counts a checkpoint holds all that it anchors. So the next one can be packed as a bundle with no comparing
+//! Whoever counts a checkpoint holds all that it anchors. So the next one can be packed with no comparing
 //! first, and under no signature but the ledger's. That is a few bytes a block, which a satellite link can carry at a
 //! peak that gossip cannot. It is only a shortcut: [`crate::gossip`] fetches whatever does not come this way.
+
+mod delta;
+mod pace;
+mod past;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,6 +15,7 @@ use std::time::Duration;
 use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
+use self::pace::Pace;
 use crate::bundle::{self, Draft};
 use crate::gossip::Gossip;
 use crate::{Clock, MissingSet, Peer, Role, Timer};
@@ -21,6 +26,8 @@ const CLEAR_LEAD: u64 = 3;
 const WINDOW: u64 = 8;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
 const LARGEST: usize = 32 << 10;
+/// So many checkpoints at once show that the ledger is pacing its pushes.
+pub(crate) const PACED: u64 = 3;
 /// After a push has failed, so many come with all their blocks.
 const FULL_PUSHES: u32 = 10;
 
@@ -40,6 +47,8 @@ pub enum Message {
     Subscribe(Option<(u64, Form)>),
     /// The checkpoints after this number, and their blocks, as a bundle.
     Push(u64, Vec<u8>),
+    /// The same, in the smaller form that suits ordinary payments.
+    Delta(u64, Vec<u8>),
 }
 
 /// One node's part in the spread of checkpoints.
@@ -50,11 +59,11 @@ pub struct Feed {
     /// Our count when we were first seen to be behind, and the time then.
     behind: Option<(u64, Duration)>,
     /// Subscribers mostly want the same bytes, so those that reach the present count are kept.
-    packed: BTreeMap<(u64, Form), Vec<u8>>,
+    packed: BTreeMap<(u64, Form), Message>,
     packed_to: u64,
     left_behind: Vec<Peer>,
-    /// When a push last made a checkpoint count.
-    fed_at: Option<Duration>,
+    /// When a push last made a checkpoint count, and the silence after it that shows that they have stopped.
+    fed_at: Option<(Duration, Timer)>,
     /// The blocks below this came over a [`Timer::Gossiped`] ago. The next such mark follows, with its time.
     gossiped: u32,
     mark: (u32, Duration),
@@ -75,6 +84,9 @@ struct Link {
     left_at: Option<u64>,
     /// When subscribing to it last came to nothing. Anybody can claim to be ahead.
     failed_at: Option<Duration>,
+    pace: Pace,
+    /// Whether it lacks checkpoints that are waiting for its next push.
+    is_waiting: bool,
 }
 
 impl Source {
@@ -106,33 +118,57 @@ impl Feed {
     pub fn receive(&mut self, clock: &Clock, lattice: &mut Lattice<impl BlockStore>, peer: Peer, message: Message) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let counted = lattice.last_checkpoint().0;
-        match message {
-            Message::Subscribe(subscription) => link.subscription = subscription,
-            Message::Push(after, bundle) => {
-                let Some(source) = self.source.as_mut().filter(|it| it.peer == peer && after <= counted) else {
-                    return;
-                };
-                let (form, is_admitted) = (source.form(), bundle::admit_small(lattice, &bundle, 0).is_ok());
-                source.full_pushes = if is_admitted { source.full_pushes.saturating_sub(1) } else { FULL_PUSHES };
-                let now_counted = lattice.last_checkpoint().0;
-                if now_counted > counted {
-                    (link.failed_at, self.fed_at) = (None, Some(clock.now()));
-                }
-                if source.form() != form {
-                    self.out.push((peer, Message::Subscribe(Some((now_counted, source.form())))));
-                }
+        let source = self.source.as_mut().filter(|source| source.peer == peer);
+        let (source, is_admitted) = match (message, source) {
+            (Message::Subscribe(subscription), _) => return link.subscription = subscription,
+            (Message::Push(after, bytes), Some(source)) if after <= counted => {
+                (source, bundle::admit_small(lattice, &bytes, 0).is_ok())
             }
+            (Message::Delta(after, bytes), Some(source)) if after <= counted => {
+                (source, bytes.len() <= LARGEST && delta::admit(lattice, after, &bytes).is_some())
+            }
+            _ => return,
+        };
+        let (form, now_counted) = (source.form(), lattice.last_checkpoint().0);
+        source.full_pushes = if is_admitted { source.full_pushes.saturating_sub(1) } else { FULL_PUSHES };
+        if now_counted > counted {
+            let silence = if now_counted - counted >= PACED { Timer::PacedSilence } else { Timer::FeedSilence };
+            (link.failed_at, self.fed_at) = (None, Some((clock.now(), silence)));
+        }
+        if source.form() != form {
+            self.out.push((peer, Message::Subscribe(Some((now_counted, source.form())))));
         }
     }
 
+    /// A peer has brought so many new blocks.
+    pub fn note_brought(&mut self, peer: Peer, blocks: u32) {
+        self.links.entry(peer).and_modify(|link| link.pace.note_brought(blocks));
+    }
+
+    /// Whether a peer's pushes have several checkpoints each.
+    pub fn is_paced(&self, clock: &Clock, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.pace.is_paced(clock))
+    }
+
+    /// Whether a peer is to hear of the newest checkpoints only with its next push.
+    pub fn is_waiting(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_waiting)
+    }
+
     /// The messages that are due. `gossip` knows how far each peer has counted, and which blocks it has been told of.
-    pub fn poll(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, gossip: &Gossip) -> Vec<(Peer, Message)> {
+    pub fn poll(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<impl BlockStore>,
+        gossip: &mut Gossip,
+    ) -> Vec<(Peer, Message)> {
         let is_pushing = self.role.relays_blocks() && self.links.values().any(|link| link.subscription.is_some());
         if is_pushing && self.gossiped < lattice.len() && clock.expired(Timer::Gossiped, self.mark.1) {
             (self.gossiped, self.mark) = (self.mark.0, (lattice.len(), clock.now()));
         }
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
-            self.push(lattice, gossip, peer);
+            self.push(clock, lattice, gossip, peer);
+            gossip.withhold_tip(peer, self.is_waiting(peer));
         }
         self.choose_source(clock, lattice.last_checkpoint().0, |peer| gossip.tip(peer).unwrap_or(0));
         std::mem::take(&mut self.out)
@@ -150,7 +186,7 @@ impl Feed {
 
     /// Whether checkpoints are arriving.
     pub fn is_flowing(&self, clock: &Clock) -> bool {
-        self.fed_at.is_some_and(|at| !clock.expired(Timer::FeedSilence, at))
+        self.fed_at.is_some_and(|(at, silence)| !clock.expired(silence, at))
     }
 
     /// The peer that they are arriving from, which is therefore nearer the ledger.
@@ -158,25 +194,33 @@ impl Feed {
         self.source.as_ref().filter(|_| self.is_flowing(clock)).map(|source| source.peer)
     }
 
-    fn push(&mut self, lattice: &Lattice<impl BlockStore>, gossip: &Gossip, peer: Peer) {
-        let Some(Link { subscription: Some((sent, form)), left_at, .. }) = self.links.get_mut(&peer) else { return };
+    fn push(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, gossip: &Gossip, peer: Peer) {
+        let Some(Link { subscription, left_at, pace, is_waiting, .. }) = self.links.get_mut(&peer) else { return };
+        *is_waiting = false;
+        let Some((sent, form)) = subscription else { return };
         let (ours, theirs) = (lattice.last_checkpoint().0, gossip.tip(peer).unwrap_or(0));
         let wanted @ (after, form) = (theirs.max(*sent), *form);
         if after >= ours || after - theirs >= WINDOW || *left_at == Some(after) {
             return;
         }
+        if self.role == Role::Ledger
+            && !pace.is_due(clock, ours, lattice.anchored_since(after).map_or(0, Iterator::count))
+        {
+            *is_waiting = true;
+            return;
+        }
         if self.packed_to != ours || self.packed.len() > WINDOW as usize {
             (self.packed, self.packed_to) = (BTreeMap::new(), ours);
         }
-        let bundle = self.packed.get(&wanted).cloned().or_else(|| {
+        let push = self.packed.get(&wanted).cloned().or_else(|| {
             let was_gossiped = |at: Ref| form == Form::Lean && at.0 < self.gossiped && !gossip.is_deferred(at);
-            let bundle = pack(lattice, after, was_gossiped).filter(|bundle| bundle.len() <= LARGEST)?;
-            self.packed.insert(wanted, bundle.clone());
-            Some(bundle)
+            let push = pack(lattice, after, was_gossiped)?;
+            self.packed.insert(wanted, push.clone());
+            Some(push)
         });
-        if let Some(bundle) = bundle {
+        if let Some(push) = push {
             *sent = ours;
-            self.out.push((peer, Message::Push(after, bundle)));
+            self.out.push((peer, push));
         } else {
             *left_at = Some(after);
             self.left_behind.push(peer);
@@ -211,19 +255,20 @@ impl Feed {
     }
 }
 
-/// The checkpoints after a number, unless that is too far back. Each account's blocks are left out up to the last one
+/// The checkpoints after a number, unless that is too far back or too much. Each account's blocks are left out up to the last one
 /// that `was_gossiped` under its own signature, since that brought them all.
-fn pack(lattice: &Lattice<impl BlockStore>, after: u64, was_gossiped: impl Fn(Ref) -> bool) -> Option<Vec<u8>> {
+fn pack(lattice: &Lattice<impl BlockStore>, after: u64, was_gossiped: impl Fn(Ref) -> bool) -> Option<Message> {
     let mut blocks: Vec<Ref> = lattice.anchored_since(after)?.collect();
     blocks.sort_unstable();
     let gossiped = blocks.iter().filter(|at| was_gossiped(**at) && lattice.signed(**at).is_some());
     let heads: BTreeMap<_, _> = gossiped.map(|at| (lattice.fields(*at).account, *at)).collect();
+    if heads.is_empty()
+        && let Some(delta) = delta::encode(lattice, after).filter(|delta| delta.len() <= LARGEST)
+    {
+        return Some(Message::Delta(after, delta));
+    }
     blocks.retain(|at| heads.get(&lattice.fields(*at).account).is_none_or(|head| at > head));
-    Some(
-        Draft::extract(
-            lattice,
-            &MissingSet { mark: lattice.len(), blocks, checkpoint: after, ..MissingSet::default() },
-        )
-        .encode(),
-    )
+    let missing = MissingSet { mark: lattice.len(), blocks, checkpoint: after, ..MissingSet::default() };
+    let bundle = Draft::extract(lattice, &missing).encode();
+    if bundle.len() <= LARGEST { Some(Message::Push(after, bundle)) } else { None }
 }

@@ -21,7 +21,7 @@ fn fate_of(enrolments: u64) -> (bool, bool) {
     let (mut feed, clock) = (Feed::new(Role::Ledger), Clock::default());
     feed.link_up(subscriber);
     feed.receive(&clock, &mut lattice, subscriber, Message::Subscribe(Some((0, Form::Full))));
-    let sent = feed.poll(&clock, &lattice, &Gossip::new(Role::Ledger, &[0; 32]));
+    let sent = feed.poll(&clock, &lattice, &mut Gossip::new(Role::Ledger, &[0; 32]));
     let is_pushed = sent.iter().any(|(_, said)| matches!(said, Message::Push(..)));
     (is_pushed, feed.take_left_behind() == [subscriber])
 }

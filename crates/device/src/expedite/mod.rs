@@ -10,7 +10,7 @@ mod queue;
 
 use std::time::Duration;
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Run};
 use kestrel_light::Destination;
 use kestrel_proof::{Builder, Evidence, FullProver, Prover};
 use kestrel_store::Disk;
@@ -59,7 +59,7 @@ impl<D: Disk> Device<D> {
             let Ok(verified) = self.role.admit(&mut self.cx, peer, evidence.clone()) else { return };
             self.note_own_blocks(&verified);
         }
-        if self.hop_to_ledger().is_some_and(|next_hop| next_hop != peer) {
+        if self.hop_to_ledger().is_some_and(|next_hop| next_hop != peer) && !self.has_uploaded(&evidence) {
             self.expediter.push(self.cx.clock.now(), Some(peer), evidence);
         }
     }
@@ -77,7 +77,9 @@ impl<D: Disk> Device<D> {
             };
             for (id, part) in self.expediter.late.take_due(&self.cx.clock, is_absent) {
                 let evidence = self.evidence_to_expedite(&id, part);
-                self.expediter.push(self.cx.clock.now(), None, evidence);
+                if !self.has_uploaded(&evidence) {
+                    self.expediter.push(self.cx.clock.now(), None, evidence);
+                }
             }
         } else {
             self.expediter.late.lose_route();
@@ -87,6 +89,13 @@ impl<D: Disk> Device<D> {
                 self.cx.send(peer, Message::Expedited(evidence));
             }
         }
+    }
+
+    /// Whether this is a gateway whose gossip has these blocks. They only look late, since the ledger is pacing its pushes.
+    fn has_uploaded(&self, evidence: &Evidence) -> bool {
+        let (Some(full), Some(uplink)) = (self.full(), self.hop_to_ledger()) else { return false };
+        let is_held = |run: &Run| run.last_id(full.lattice.network()).is_ok_and(|id| full.lattice.find(&id).is_some());
+        full.gossip.is_paced(uplink) && !full.sessions.is_paused_by(uplink) && evidence.runs.iter().all(is_held)
     }
 
     fn review_late_blocks(&mut self) {

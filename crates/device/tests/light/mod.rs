@@ -47,6 +47,7 @@ mod routes;
 mod shortcuts;
 mod stand_in_attacks;
 mod standings;
+mod thin_uplink;
 mod third_audit;
 mod tip_check;
 mod tree;

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
 
-use super::{BACKLOG, Form, Message, Name, WINDOW, Want, serve};
+use super::upload::{Uploads, expected_want};
+use super::{BACKLOG, Message, Name, WINDOW, Want, serve};
+use crate::feed::PACED;
 use crate::{Clock, Peer, Role, Timer};
 
 /// A block that has made no more hops than this is near, and is never deferred.
@@ -57,6 +59,10 @@ struct Link {
     /// When it was last told of any, and how many checkpoints counted at the last poll.
     told_at: Option<Duration>,
     counted: u64,
+    /// Whether the last checkpoints came several at a time.
+    is_paced: bool,
+    /// If it is the ledger.
+    uploads: Option<Uploads>,
 }
 
 /// Whether the mesh is wide, judged by how few of the new blocks are near.
@@ -74,8 +80,11 @@ impl Announcer {
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address, role: Role) {
-        let (queue, left_to_feed, is_urgent, is_on_hold, told_at, counted) = Default::default();
-        self.links.insert(peer, Link { address, role, queue, left_to_feed, is_urgent, is_on_hold, told_at, counted });
+        let (queue, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced) = Default::default();
+        let uploads = if role == Role::Ledger { Some(Uploads::default()) } else { None };
+        let link =
+            Link { address, role, queue, left_to_feed, is_urgent, is_on_hold, told_at, counted, is_paced, uploads };
+        self.links.insert(peer, link);
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -88,8 +97,18 @@ impl Announcer {
     }
 
     /// A peer has shown that it holds this block.
-    pub fn cancel(&mut self, peer: Peer, at: Ref) {
-        self.links.entry(peer).and_modify(|link| _ = link.queue.remove(&at));
+    pub fn cancel(&mut self, peer: Peer, at: Ref, name: &Name) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.queue.remove(&at);
+        if let (Some(uploads), Name::Short { .. }) = (&mut link.uploads, name) {
+            uploads.note_duplicate();
+        }
+    }
+
+    pub fn note_wanted(&mut self, peer: Peer, blocks: usize) {
+        if let Some(uploads) = self.links.get_mut(&peer).and_then(|link| link.uploads.as_mut()) {
+            uploads.note_wanted(blocks);
+        }
     }
 
     pub fn hold(&mut self, peer: Peer, is_on_hold: bool) {
@@ -98,6 +117,10 @@ impl Announcer {
 
     pub fn drop_held(&mut self, peer: Peer) {
         self.links.get_mut(&peer).into_iter().filter(|link| link.is_on_hold).for_each(|link| link.queue.clear());
+    }
+
+    pub fn is_paced(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_paced)
     }
 
     pub fn is_deferred(&self, at: Ref) -> bool {
@@ -117,31 +140,36 @@ impl Announcer {
             self.route(clock, lattice, upstream, &news);
         }
         self.links.values_mut().for_each(|link| link.release(clock, lattice, upstream.is_some()));
-        let parent = upstream.filter(|peer| peer.is_circuit());
-        let upstream = upstream.filter(|_| self.width.is_wide);
-        self.release(clock, lattice, upstream.is_some());
+        let is_wide = upstream.is_some() && self.width.is_wide;
+        self.release(clock, lattice, is_wide);
         self.width.judge(lattice.len());
 
         let counted = lattice.last_checkpoint().0;
         for (&peer, link) in &mut self.links {
-            // In a wide mesh, what is not urgent shares a datagram with the `Tip` of the next checkpoint.
-            let has_company = std::mem::replace(&mut link.counted, counted) != counted && upstream.is_some();
-            let timer = if upstream.is_none() || link.is_urgent { Timer::Announce } else { Timer::LazyAnnounce };
+            let has_new_tip = link.counted != counted;
+            if has_new_tip {
+                link.is_paced =
+                    link.role == Role::Ledger && counted.saturating_sub(link.counted) >= PACED && link.counted > 0;
+                link.counted = counted;
+            }
+            link.is_paced &= upstream.is_some();
+            // What is not urgent shares a datagram with the `Tip` of the next checkpoint.
+            let timer = match (link.is_urgent, link.is_paced, is_wide) {
+                (false, true, _) => Timer::LazyUpload,
+                (false, false, true) => Timer::LazyAnnounce,
+                _ => Timer::Announce,
+            };
+            let has_company = has_new_tip && (is_wide || link.is_paced);
             if link.queue.is_empty() || link.is_on_hold {
                 continue;
             }
             if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
-                let names = link.take(lattice, &self.salt_key, most_far);
+                let is_parent = upstream == Some(peer) && peer.is_circuit();
+                let is_unasked = is_parent || link.uploads.as_ref().is_some_and(Uploads::are_welcome);
+                let (names, wants) = link.take(lattice, &self.salt_key, most_far, is_unasked);
                 (link.told_at, link.is_urgent) = (Some(clock.now()), !link.queue.is_empty());
-                let are_plain =
-                    names.len() <= WINDOW && names.iter().all(|(name, _)| matches!(name, Name::Short { .. }));
-                if parent == Some(peer) && are_plain {
-                    let want = |(name, _): (Name, u8)| Want { name, from: name.slot().1, form: Form::Compact };
-                    let runs = serve::answer(lattice, &Vec::from_iter(names.into_iter().map(want)), link.role);
-                    out.extend(runs.into_iter().map(|runs| (peer, runs)));
-                } else if !names.is_empty() {
-                    out.push((peer, Message::Have(names)));
-                }
+                out.extend((!names.is_empty()).then_some((peer, Message::Have(names))));
+                out.extend(serve::answer(lattice, &wants, link.role).into_iter().map(|runs| (peer, runs)));
             }
         }
     }
@@ -162,7 +190,9 @@ impl Announcer {
             let is_upward = !link.role.relays_blocks() || Some(*peer) == upstream;
             let is_urgent = is_fork || is_upward || payee == Some(link.address);
             if is_urgent {
-                link.add(news.at, news.hops, true);
+                // Nobody waits for a receive to be final.
+                let can_wait = link.is_paced && !is_fork && matches!(record.body, LocalBody::Receive { .. });
+                link.add(news.at, news.hops, !can_wait);
             } else if is_deferred {
                 continue;
             } else if !peer.is_circuit() || upstream.is_none() {
@@ -207,14 +237,23 @@ impl Link {
 
     /// Names every block of a forked account in full, and of any other only the last, which brings the rest with it.
     /// Far blocks past `most_far` stay queued, the furthest first, and most are anchored before their turn comes.
-    fn take(&mut self, lattice: &Lattice<impl BlockStore>, salt_key: &[u8; 32], most_far: usize) -> Vec<(Name, u8)> {
-        let (mut names, mut heads) = (Vec::new(), BTreeMap::<Acct, _>::new());
+    /// Those that go unasked are returned apart.
+    fn take(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        salt_key: &[u8; 32],
+        most_far: usize,
+        is_unasked: bool,
+    ) -> (Vec<(Name, u8)>, Vec<Want>) {
+        let (mut names, mut wants) = (Vec::new(), Vec::new());
+        let (mut heads, mut firsts) = (BTreeMap::<Acct, _>::new(), BTreeMap::new());
         for (at, hops) in std::mem::take(&mut self.queue).into_iter().filter(|(at, _)| is_news(lattice, *at)) {
             let account = lattice.fields(at).account;
             if lattice.is_forked(account) {
                 names.push((Name::Whole(lattice.id(at)), hops));
             } else {
                 heads.insert(account, (hops, at));
+                firsts.entry(account).or_insert(at);
             }
         }
         let mut heads: Vec<_> = heads.into_values().collect();
@@ -222,11 +261,18 @@ impl Link {
         let near = heads.partition_point(|(hops, _)| *hops <= NEAR);
         let later = heads.split_off(near.saturating_add(most_far).min(heads.len()));
         self.queue.extend(later.into_iter().map(|(hops, at)| (at, hops)));
+        // A bundle is the cheaper way for a backlog, and a peer asks for one if it hears of many blocks.
+        let is_unasked = is_unasked && heads.len() <= WINDOW && names.is_empty();
         for (hops, at) in heads {
             let id = lattice.id(at);
-            names.push((Name::short(&id, blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0]), hops));
+            let name = Name::short(&id, blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0]);
+            if is_unasked {
+                wants.push(expected_want(lattice, name, firsts[&lattice.fields(at).account]));
+            } else {
+                names.push((name, hops));
+            }
         }
-        names
+        (names, wants)
     }
 }
 

@@ -33,6 +33,7 @@ struct Link {
     /// The last number that it has claimed, and the last that it was told.
     tip: Option<u64>,
     told: Option<u64>,
+    is_tip_withheld: bool,
     /// The number signed twice that it has been shown.
     shown: Option<u64>,
     requests: Requests<()>,
@@ -54,7 +55,8 @@ impl Checkpoints {
 
     pub fn link_up(&mut self, now: Duration, peer: Peer) {
         let requests = Requests::new(Timer::CheckpointRequest);
-        self.links.insert(peer, Link { tip: None, told: None, shown: None, requests, tried_at: now });
+        self.links
+            .insert(peer, Link { tip: None, told: None, is_tip_withheld: false, shown: None, requests, tried_at: now });
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -63,6 +65,10 @@ impl Checkpoints {
 
     pub fn tip(&self, peer: Peer) -> Option<u64> {
         self.links.get(&peer)?.tip
+    }
+
+    pub fn withhold_tip(&mut self, peer: Peer, is_withheld: bool) {
+        self.links.entry(peer).and_modify(|link| link.is_tip_withheld = is_withheld);
     }
 
     pub fn uncounted(&self) -> Option<u64> {
@@ -135,7 +141,8 @@ impl Checkpoints {
         let (counted, hash) = lattice.last_checkpoint();
         for (&peer, link) in &mut self.links {
             link.requests.expired(clock);
-            if link.told.replace(counted) != Some(counted) {
+            if !link.is_tip_withheld && link.told != Some(counted) {
+                link.told = Some(counted);
                 out.push((peer, Message::Tip { number: counted, hash: short(&hash) }));
             }
             if lattice.equivocation().is_some_and(|number| link.shown.replace(number) != Some(number)) {

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `name`, `compact` | short forms of a block's id and of a run |
 //! | `announce` | whom to tell of a new block, and when |
+//! | `upload` | when to send the ledger a block unasked |
 //! | `fetch` | which peer to ask for which block |
 //! | `serve` | answering such a request |
 //! | `admit`, `orphans` | taking in the answer, and what it lacks |
@@ -25,6 +26,7 @@ mod orphans;
 mod refusals;
 mod serve;
 mod sources;
+mod upload;
 
 use std::collections::BTreeSet;
 
@@ -51,6 +53,7 @@ const BACKLOG: usize = 8192;
 
 /// One node's gossip with all its peers.
 pub struct Gossip {
+    role: Role,
     announcer: Announcer,
     fetcher: Fetcher,
     checkpoints: Checkpoints,
@@ -73,6 +76,7 @@ impl Gossip {
     /// Gossip with no peers. `seed` is secret.
     pub fn new(role: Role, seed: &[u8; 32]) -> Self {
         Self {
+            role,
             announcer: Announcer::new(role, seed),
             fetcher: Fetcher::default(),
             checkpoints: Checkpoints::new(role),
@@ -154,6 +158,11 @@ impl Gossip {
         }
     }
 
+    /// Keeps news of the last checkpoint from a peer that is about to be pushed it, or lets that go again.
+    pub fn withhold_tip(&mut self, peer: Peer, is_withheld: bool) {
+        self.checkpoints.withhold_tip(peer, is_withheld);
+    }
+
     /// What [`Gossip::pause`] last said.
     pub fn is_paused(&self, peer: Peer) -> bool {
         self.paused.contains(&peer)
@@ -163,6 +172,11 @@ impl Gossip {
     /// caller must get them in some cheaper way.
     pub fn drop_backlog(&mut self, peer: Peer, most: usize) -> bool {
         self.fetcher.drop_backlog(peer, most)
+    }
+
+    /// Whether this peer is the ledger, and its checkpoints are coming several at a time.
+    pub fn is_paced(&self, peer: Peer) -> bool {
+        self.announcer.is_paced(peer)
     }
 
     /// Whether this block has been announced only towards the ledger.
@@ -194,16 +208,27 @@ impl Gossip {
             Message::Have(names) => {
                 for (name, hops) in names {
                     match name.find(lattice) {
-                        Some(at) => self.announcer.cancel(peer, at),
+                        Some(at) => self.announcer.cancel(peer, at, &name),
                         None => self.fetcher.offer(clock.now(), peer, name, hops.saturating_add(1)),
                     }
                 }
             }
             Message::Want(wants) => {
+                self.announcer.note_wanted(peer, wants.len());
                 let answers = serve::answer(lattice, &wants, Role::of(lattice.network(), &link.address));
                 self.out.extend(answers.into_iter().map(|answer| (peer, answer)));
             }
-            Message::Runs(answers) => self.admit(clock, lattice, sender, |it| it.take_answers(answers))?,
+            Message::Runs(answers) => {
+                if self.role == Role::Ledger {
+                    let is_held = |name: &&Name| matches!(name, Name::Short { .. }) && name.find(lattice).is_some();
+                    let held = answers.iter().map(|(name, _)| name).filter(is_held);
+                    let held = Vec::from_iter(held.map(|name| (*name, u8::MAX)));
+                    if !held.is_empty() {
+                        self.out.push((peer, Message::Have(held)));
+                    }
+                }
+                self.admit(clock, lattice, sender, |it| it.take_answers(answers))?
+            }
             Message::Refused { opens, block } => {
                 self.admit(clock, lattice, sender, |it| it.take_refused(opens, *block))?
             }

@@ -48,6 +48,13 @@ pub struct Status {
     pub(super) backlog: Option<u32>,
 }
 
+impl Status {
+    /// Whether it has nothing to say but its digest and its backlog.
+    pub fn is_calm(&self) -> bool {
+        self.caught_up && !self.busy && !self.pause_gossip
+    }
+}
+
 /// A session is a reconciliation, and then each end's request and the other's answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame {

@@ -1,0 +1,93 @@
+//! An ordinary day on an uplink, where every datagram is paid for.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kestrel_device::Message;
+use kestrel_sync::gossip;
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const SATELLITE: Duration = Duration::from_millis(700);
+
+fn join_by_satellite(mesh: &mut Mesh, gateway: usize) {
+    mesh.join(LEDGER, gateway);
+    mesh.delay(LEDGER, gateway, SATELLITE);
+    mesh.delay(gateway, LEDGER, SATELLITE);
+}
+
+/// The ledger gets ten payments each second from a valley that has no devices here.
+fn trade_elsewhere(mesh: &mut Mesh, seconds: u64) {
+    for _ in 0..seconds {
+        (0..10).for_each(|_| _ = mesh.town.send(4, 0, 1));
+        mesh.publish_to(LEDGER);
+        mesh.wait(1);
+    }
+}
+
+/// Counts the messages to and from the ledger, by what `kind` makes of them.
+fn count(
+    mesh: &mut Mesh,
+    kind: fn(&Message) -> Option<(&'static str, usize)>,
+) -> Rc<RefCell<BTreeMap<&'static str, usize>>> {
+    let counts = Rc::new(RefCell::new(BTreeMap::new()));
+    let counter = Rc::clone(&counts);
+    mesh.meddle(move |from, to, message| {
+        if let Some((kind, count)) = kind(&message).filter(|_| [from, to].contains(&LEDGER)) {
+            *counter.borrow_mut().entry(kind).or_default() += count;
+        }
+        vec![message]
+    });
+    counts
+}
+
+#[test]
+fn checkpoints_come_five_at_a_time_and_a_payment_is_still_final_on_both_phones_in_8_s() {
+    let (mut mesh, payer, payee) = (Mesh::new("LGll"), 2, 3);
+    join_by_satellite(&mut mesh, GATEWAY);
+    mesh.chain(&[GATEWAY, payer, payee]);
+    trade_elsewhere(&mut mesh, 80);
+    for cents in 20..28 {
+        mesh.pay(payer, payee, cents);
+        trade_elsewhere(&mut mesh, 2);
+    }
+    trade_elsewhere(&mut mesh, 20);
+    let counts = count(&mut mesh, |message| match message {
+        Message::Feed(_) => Some(("pushes", 1)),
+        Message::Light(kestrel_light::Message::Root(_)) => Some(("roots", 1)),
+        Message::Gossip(gossip::Message::Tip { .. }) | Message::Session(_) => Some(("tips and statuses", 1)),
+        Message::Gossip(gossip::Message::Runs(_)) | Message::Age(_) => None,
+        Message::Light(kestrel_light::Message::Heartbeat(_)) => None,
+        _ => Some(("others", 1)),
+    });
+    for cents in 2..12 {
+        let paid = mesh.pay(payer, payee, cents);
+        trade_elsewhere(&mut mesh, 8);
+        assert!(mesh.is_final(payer, &paid) && mesh.is_final(payee, &paid), "payment {cents}");
+        trade_elsewhere(&mut mesh, 3);
+    }
+    let counts = counts.borrow();
+    assert!(counts["pushes"] <= 23 && counts["roots"] <= 23 && counts["tips and statuses"] <= 5 * 23, "{counts:?}");
+    assert!(!counts.contains_key("others"), "{counts:?}");
+}
+
+#[test]
+fn two_gateways_in_one_mesh_do_not_both_upload_every_block() {
+    let (mut mesh, phones) = (Mesh::new("LGGFF"), [3, 4]);
+    [1, 2].into_iter().for_each(|gateway| join_by_satellite(&mut mesh, gateway));
+    mesh.chain(&[3, 1, 2, 4]);
+    mesh.wait(20);
+    let counts = count(&mut mesh, |message| match message {
+        Message::Gossip(gossip::Message::Runs(runs)) => Some(("runs", runs.len())),
+        _ => None,
+    });
+    for turn in 0..200 {
+        mesh.pay(phones[turn % 2], 5, 1);
+        mesh.wait(1);
+    }
+    let runs = counts.borrow()["runs"];
+    assert!((200..=260).contains(&runs), "{runs} runs for 200 payments");
+}

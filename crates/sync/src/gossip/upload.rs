@@ -1,0 +1,41 @@
+//! Sending the ledger a block without announcing it first.
+//!
+//! That saves two datagrams and a round trip of the satellite. But several gateways in one mesh would each send every block.
+//! So a gateway does it only while the ledger has lately wanted far more of its blocks than it has turned out to hold.
+
+use kestrel_lattice::{BlockStore, Lattice, Ref};
+
+use super::{Form, Name, Want};
+
+/// A block that the ledger has asked for earns one point, up to this many.
+const MOST_POINTS: u32 = 16;
+/// One that it held already costs so many, which is also what it takes to send any unasked.
+const DUPLICATE: u32 = 8;
+
+/// How well one gateway's uploads have been received.
+#[derive(Default)]
+pub(super) struct Uploads {
+    points: u32,
+}
+
+impl Uploads {
+    pub fn note_wanted(&mut self, blocks: usize) {
+        self.points = MOST_POINTS.min(self.points + blocks as u32);
+    }
+
+    pub fn note_duplicate(&mut self) {
+        self.points = self.points.saturating_sub(DUPLICATE);
+    }
+
+    pub fn are_welcome(&self) -> bool {
+        self.points >= DUPLICATE
+    }
+}
+
+/// The request that a peer would make for this block. `first` is the earliest of its account that it has not been told of.
+pub(super) fn expected_want(lattice: &Lattice<impl BlockStore>, name: Name, first: Ref) -> Want {
+    // A block that has no proof of its own is never announced.
+    let is_unannounced = |at: &Ref| !lattice.is_anchored(*at) && lattice.stored_proof(*at).is_none();
+    let from = lattice.lineage(first).skip(1).take_while(is_unannounced).last().unwrap_or(first);
+    Want { name, from: lattice.fields(from).seq, form: Form::Compact }
+}
