@@ -43,7 +43,7 @@ class Payment:
 
 
 class Crowd:
-    """Each pair's first pays its second at random times, from when both may sign, and whether or not earlier payments are final."""
+    """Once both may sign, each pair's first pays its second at random times, and waits for no earlier payment."""
 
     def __init__(self, ledger: rig.Node, pairs: list[tuple[Person, Person]], seed: int) -> None:
         self.ledger, self.is_over = ledger, threading.Event()
@@ -69,21 +69,23 @@ class Crowd:
             self.payments.append(payment)
             self.followers.append(follower)
 
-    def stop(self, skipped: int = 0) -> dict[str, object]:
-        """Waits for every payment. Times are [p50, p99, worst] in seconds, until it is final on both phones.
-        The first so many are `skipped`."""
+    def stop(self) -> None:
+        """Waits for every payment."""
         self.is_over.set()
         for thread in self.payers:
             thread.join()
         for thread in self.followers:
             thread.join()
 
+    def figures(self, skipped: int) -> dict[str, object]:
+        """Of all payments but the first so many: [p50, p99, worst] in seconds, until each is final on both phones."""
+
         def spread(times: list[float]) -> list[float]:
             return [busy.quantile(times, share) for share in (0.5, 0.99, 1)] if times else []
 
         timed = self.payments[skipped:]
         return {
-            "paid_meanwhile": len(timed),
+            "payments": len(timed),
             "anchored_to_final_s": spread([it.time_of("payer", "payee") - it.time_of("ledger") for it in timed]),
             "pay_to_final_s": spread([it.time_of("payer", "payee") - it.ordered_at for it in timed]),
         }

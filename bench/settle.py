@@ -202,9 +202,11 @@ class Run:
         await_signing(ledger)
         crowd = paying.Crowd(ledger, self.start_wallets(self.gateways), args.seed)
         figures = self.watch(ledger, coordinator, links, until=lambda status: has_final(status, coordinator.plan["blocks"]))
+        paid_until_drained = len(crowd.payments)
         lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, self.whole)
         figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("caught_up"))
-        figures |= crowd.stop()
+        crowd.stop()
+        figures |= {"people": crowd.figures(0), "people_after_the_crashes": crowd.figures(paid_until_drained)}
         self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
@@ -285,7 +287,8 @@ class Run:
         before, early = counts(), len(crowd.payments)
         time.sleep(self.args.day)
         new_blocks, up, down, *packets = (late - early for early, late in zip(before, counts()))
-        figures = crowd.stop(skipped=early) | {"up": up, "down": down, "blocks_a_second": round(new_blocks / self.args.day, 1)}
+        crowd.stop()
+        figures = {"people": crowd.figures(early), "up": up, "down": down, "blocks_a_second": round(new_blocks / self.args.day, 1)}
         figures["MB_a_day"] = {way: round(figures[way] * economy.DAY / self.args.day / 1e6, 1) for way in ("up", "down")}
         figures["packets_a_second"] = [round(count / self.args.day, 2) for count in packets]
         self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
