@@ -75,10 +75,22 @@ The aim is at most 100 ms more at the p99 to final. With a round trip of 20 ms a
 | 52, at once | 627 693 | 1,128 1,224 |
 | 97 to 99, at once, after the change below | 950 1,029, 853 953, 886 1,010, 944 1,030 | 3,489 2,206; 1,341 1,456; 1,501 2,137; 1,663 1,656 |
 
-So the aim was met only in the quietest pair, and is not shown. Under load a round trip of 2 ms cost nearly as much as one of 20 ms, and in the quietest run it cost 21 ms at the median. That points to waits for a core, and not to the line.
+So the aim was met only in the quietest pair. Under load a round trip of 2 ms cost nearly as much as one of 20 ms, and in the quietest run it cost 21 ms at the median. That points to waits for a core, and not to the line.
 A wrong guess was that the link's pacer starts too slowly: the first votes were no more than 25 ms slower than the rest.
 A chosen entry no longer waits for the device's thread before its commit, nor a proposal for that thread's flush. The gain of that was lost in the noise.
-If the aim is missed on a quiet machine, send the proposal right behind the request for a promise, which would hide its 10 to 15 ms on the line.
+
+On a quiet machine, with a release build, two pairs of 30 s at a time and fresh seeds:
+
+| Notaries | Added at the median, ms | Added at the p99, ms |
+|---|---|---|
+| leave their write-ahead log to SQLite | 45 to 74 | 51, 61, 73, 134, 158, 224 |
+| empty it after each released entry | 45 to 55 | 41, 41, 42, 47, 90, 103 |
+
+The median is the two round trips. In so short a run the p99 is the one slowest checkpoint. SQLite copies its log into the database when that reaches 4 MB, inside a commit, and all four notaries write the same bytes,
+so they did that in the same vote. That cause was reasoned and not traced, and the second row's build also has the [thin uplink](thin-uplink.md), in both halves of each pair.
+The earlier plan, to send the proposal right behind the request for a promise, could have hidden only 15 ms, and was not built. Nor was Fast Paxos, whose one round trip waits for the slowest of all four.
+
+On that machine `notaries`, `two-ledgers`, `failover` and `failover-process` all held, run at once.
 
 ## A memory image told an old head
 The ledger answered head queries for 3 s after a quorum had said, within 2 s, that nothing later was released. A memory image's clock has stood still, so for up to 5 s it could tell a wallet

@@ -69,8 +69,9 @@ fn checkpoints_come_five_at_a_time_and_a_payment_is_still_final_on_both_phones_i
         assert!(mesh.is_final(payer, &paid) && mesh.is_final(payee, &paid), "payment {cents}");
         trade_elsewhere(&mut mesh, 3);
     }
+    // Here the ledger signs twice a second, so in 110 s a push is due every 4.5 s.
     let counts = counts.borrow();
-    assert!(counts["pushes"] <= 23 && counts["roots"] <= 23 && counts["tips and statuses"] <= 5 * 23, "{counts:?}");
+    assert!(counts["pushes"] <= 25 && counts["roots"] <= 25 && counts["tips and statuses"] <= 5 * 25, "{counts:?}");
     assert!(!counts.contains_key("others"), "{counts:?}");
 }
 
