@@ -1,0 +1,46 @@
+# A thinner uplink on an ordinary day
+
+## The problem
+A gateway should use at most 25 MB of satellite a day, and its people's payments should still be final on both phones within 15 s at p99. It used about 110 MB. **It now uses 39, so the aim is missed.**
+
+`bench/settle.py day --paying 4` measures it on real processes. The valley pays 23 times a second all day, and the gateway's own people 0.4 times. The uplink has 10 KB/s, a round trip of 1.4 s and 2% loss.
+Bytes are those on the wire, scaled to a day. The wallets are one link from the gateway, so a road would add its own seconds. Each row is one run of a debug build on a busy machine, checked against the rule.
+
+## The floor
+| MB a day, by calculation, at 400,000 accounts | |
+|---|---|
+| Everybody's payments, at about 46 bits: payer 15, payee 17, amount 10, receive 3, and their order 1 | 11.5 |
+| The gateway's own 66,000 blocks, each with its signature | 6.4 |
+| A checkpoint's and a root's signature every 5 s | 2.9 |
+| One datagram each way every 5 s | 2.1 |
+| **In all, with no ping, challenge, heartbeat or loss, and with uploads waiting up to 5 s too** | **23** |
+
+So a gateway that holds every block within seconds has almost no room under 25 MB.
+
+## Each change
+| Accounts | Code | Seconds | Up, MB | Down, MB | Datagrams a second | Pay to final on both phones: median, worst |
+|---|---|---|---|---|---|---|
+| 20,000 | before | 180 | 36.7 | 72.8 | 7.7 | 3.9 s, 5.3 s |
+| 20,000 | deltas and unasked uploads, before pacing sets in | 45 | 34.6 | 49.7 | 6.7 | 3.3 s, 5.2 s |
+| 20,000 | with pacing | 180 | 14.2 | 21.0 | 2.5 | 4.8 s, 9.7 s |
+| 20,000 | and no lone status, and fewer reports | 180 | 12.9 | 20.6 | 2.0 | 4.9 s, 10.7 s |
+| **400,000** | the same | 300 | **13.8** | **24.8** | 2.1 | 4.8 s, 10.2 s (p99 9.7 s, of 117) |
+
+The first two changes were not run apart, but one acts on the way down and the other on the way up. The second row also pays for [expedited heads](../crates/device/src/expedite/mod.rs), as the first does, and the later rows do not.
+At 230 payments a second among 20,000 accounts the whole downlink is 1.2 KB/s, or 5.1 bytes a payment, and a road carries 20 KB/s.
+
+- **Deltas** (`sync/src/feed/delta.rs`). A bundle learns its model from its contents, and a push has too few. A delta names an account by its place among those that are anchored, weighted by the length of its chain,
+  and a receive by its place among the unclaimed sends. It keeps no state between pushes, so one delta serves every subscriber, and circuits get it too.
+- **Pacing** (`feed/pace.rs`). The tip, the root and the status wait with the push, and a gateway's receives wait for its reply.
+- **Unasked uploads** (`gossip/upload.rs`) gain few bytes, but save a round trip, which pays for some of the pacing.
+
+## What failed, and wrong guesses
+- Pacing every link under steady load made a lone catchment's payments miss their 3 s. A gateway that has brought a quarter of a push's blocks now gets it at once.
+- One longer silence for every feed delayed the gossip that takes over when checkpoints stop. It is now longer only after a push of several checkpoints.
+- Two gateways in one mesh uploaded 1.33 copies when one wanted block was enough to begin sending unasked. It now takes eight.
+- We expected payload to dominate. Even now a third of the bytes are headers, and a trace of the datagrams showed a lone status and a lone report in each beat, each with its acknowledgement.
+- Fetching others' blocks in batches of minutes, and proving one's own from the root, was not built: two Merkle proofs for each own payment come to about 43 MB.
+
+## What is left
+By estimate: pings after 2 s of silence take 2 MB, and challenges and heartbeats 3. Naming a payee among the payer's recent ones would save 2, and sending a root without its hash 0.5.
+Sending blocks only with the reply to a push would save 4, and add up to 5 s.
