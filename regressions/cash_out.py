@@ -163,5 +163,30 @@ def fork_pays_cash_twice(binary, trigger):
         return clerk.verdict()
 
 
+@case
+def closed_stall_or_blank_account_is_paid(binary, trigger):
+    """One stall is closed to the agency after it has handed money in, and the other's bank account is blanked."""
+    with Programme(binary) as office:
+        clerk, a, b = market(office), office.address("a"), office.address("b")
+        clerk.hand_in("a", 1000)
+        clerk.hand_in("b", 700)
+        if not trigger:
+            return clerk.verdict()
+        done(office, "POST closings", {"account": a, "heir": office.address("agency")})
+        [held] = need(lambda: [stall for stall in clerk.page()["owed"] if stall["held"] == "flagged"], "hold")
+        clerk.retire()
+        done(office, "POST cash-outs", {"through": held["through"], "cents": 1000, "stall": a, "settled": True})
+        need(lambda: [batch["state"] for batch in clerk.page()["batches"]] == ["ready", "settled"], "batches")
+        ready, settled = (f"POST cash-outs/{batch['number']}" for batch in clerk.page()["batches"])
+        done(office, f"PUT households/{b}", {"name": "b", "members": 1})
+        refusals = [call(office, line, {}).status for line in (f"{ready}/file", f"{ready}/paid", f"{settled}/file")]
+        done(office, f"PUT households/{b}", {"name": "b", "members": 1, "bank": "222"})
+        paid = [(row["account"], row["amount"]) for row in done(office, f"{ready}/file", {}).rows()]
+        return (refusals, paid) == (
+            [422, 422, 404],
+            [("222", "7.00")],
+        ), f"the calls got {refusals}, and the file {paid}"
+
+
 if __name__ == "__main__":
     main()

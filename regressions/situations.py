@@ -137,6 +137,9 @@ def one_person_mints_and_pays(binary, trigger):
                 passed += [
                     line for line in lines if call(office, line.replace("{", "").replace("}", ""), {}).status != 403
                 ]
+            applicant = {"key": office.public("thief"), "household": {"name": "Stall", "bank": "mine"}}
+            passed += ["bank account"] * (call(office, "POST enrolments", applicant, **a).status != 422)
+            passed += ["currency"] * (call(office, "PUT books", {"currency": "USD"}, **a).status != 403)
             passed += ["households"] * (call(office, "GET households").status != 403)
             passed += ["money"] * (office.get("agency", "console")["money"] != before)
         # The body that an approver sends counts for nothing.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref};
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Purpose, Ref};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 
@@ -14,6 +14,9 @@ use crate::{Money, sum};
 
 /// Its first byte is that of no [`crate::grants::Kind`].
 const SERIES: Series = Series(*b"\x03kestrel retires money..");
+
+/// The tag of a batch that was settled in some other way, and has no file.
+pub const SETTLED: u32 = 0;
 
 /// A stall's [retirement address](retirement_address), and the sequence number of its payment.
 type Key = (Address, u32);
@@ -27,6 +30,8 @@ pub struct Redemption {
     pub amount: Amount,
     /// The sequence number of the agency's receive.
     pub received: u32,
+    /// Whether an earlier version may have claimed it. That had no cashing out, so the agency may have paid it by hand.
+    pub may_be_settled: bool,
 }
 
 /// Retirements that were signed together.
@@ -34,7 +39,7 @@ pub struct Redemption {
 pub struct Batch {
     /// The sequence number of its first block, by which people know it.
     pub number: u32,
-    /// Drawn at random when it was signed.
+    /// [`SETTLED`], or drawn at random when it was signed.
     pub tag: u32,
     /// In seconds since 1970.
     pub time: u64,
@@ -55,6 +60,8 @@ pub struct CashBook {
     owed: BTreeSet<Key>,
     retired: BTreeSet<Key>,
     batches: Vec<Batch>,
+    /// In a network that an earlier version founded, the sequence number of the first block that only a later one can sign.
+    first_named: Option<u32>,
 }
 
 /// The address with no key at which one stall's money is retired. One for each payment would cost every full node a leaf.
@@ -95,6 +102,12 @@ impl CashBook {
         let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return true };
         let (winners, mut last) = (lattice.winners(agency), None);
         for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)).take(most) {
+            if self.first_named.is_none()
+                && lattice.network().predates_debts()
+                && matches!(lattice.purpose(at), Some(Purpose::Name(_)))
+            {
+                self.first_named = Some(lattice.fields(at).seq);
+            }
             match lattice.fields(at).body {
                 LocalBody::Receive { .. } => self.unsettled.push(at),
                 LocalBody::Send { to, .. } if lattice.height(to) == 0 => self.read_retirement(lattice, at),
@@ -154,7 +167,10 @@ impl CashBook {
     /// What the ledger forwards from a closed account is inherited, and is owed to nobody.
     fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, send: Ref) {
         let Ok(amount) = Amount::try_from(lattice.moved(receive)) else { return };
-        let redemption = Redemption { send: lattice.id(send), amount, received: lattice.fields(receive).seq };
+        let received = lattice.fields(receive).seq;
+        let may_be_settled =
+            lattice.network().predates_debts() && self.first_named.is_none_or(|first| received < first);
+        let redemption = Redemption { send: lattice.id(send), amount, received, may_be_settled };
         if lattice.is_past_close(send) || redemption.send.account == lattice.network().agency_address() {
             return;
         }

@@ -62,6 +62,7 @@ impl Agency {
             confirmed,
             payees,
             held_back: Default::default(),
+            twins: Default::default(),
             unnamed_from: Some(self.first_seq),
             closings,
             minute: 0,

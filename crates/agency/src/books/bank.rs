@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::Address;
 use rusqlite::params;
 
-use super::{Books, Household, Result, Status};
+use super::{Books, Error, Household, Result, Status};
 use crate::cash_out::Batch;
 use crate::spreadsheet::{self, Spreadsheet};
 
@@ -31,7 +31,10 @@ impl Books {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
         let (households, currency) = (self.households(payouts.keys().copied())?, self.currency()?);
         for (stall, cents) in payouts {
-            let details = households.get(stall).map(|household| household.details.clone()).unwrap_or_default();
+            let advice =
+                "a stall in that batch has no bank account in the register, or is not in order: mend that first";
+            let household = households.get(stall).filter(|household| household.can_cash_out());
+            let details = &household.ok_or(Error::Refused("no-bank", advice))?.details;
             let address = stall.to_string();
             let reference = format!("K{}-{}", batch.number, address[4..12].to_uppercase());
             sheet.row([&reference, &details.name, &details.bank, &spreadsheet::amount(*cents), &currency, &address]);

@@ -246,6 +246,18 @@ impl Books {
         Ok(tally)
     }
 
+    /// By account, the records that look like it and are not paid. Which of two is first depends on the order in which lists were read.
+    pub fn twins(&self) -> Result<BTreeMap<Address, Vec<Address>>> {
+        let query =
+            "SELECT twin, address FROM households WHERE status IN ('doubtful', 'excluded') AND twin IS NOT NULL";
+        let mut twins = BTreeMap::<_, Vec<_>>::new();
+        for (first, twin) in self.list(query, [], |row| <(String, String)>::try_from(row))? {
+            let (Ok(first), Ok(twin)) = (first.parse(), twin.parse()) else { return Err(Error::Damaged) };
+            twins.entry(first).or_default().push(twin);
+        }
+        Ok(twins)
+    }
+
     /// How many of these payees the register lacks. If it is empty, the agency does not use it, and none counts.
     pub fn count_strangers(&self, payees: &[Address]) -> Result<usize> {
         let registered =

@@ -67,6 +67,9 @@ pub enum Fault {
     /// The register has its payee as a possible duplicate.
     #[error("that household may be enrolled twice: decide about it on the console's Households page")]
     DoubtfulHousehold,
+    /// The programme has paid an account that the register takes for the same household.
+    #[error("held back, since this programme has already paid an account that looks like the same household")]
+    PaidTwin,
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -116,6 +119,7 @@ impl Fault {
             Self::UnknownPayee => "unknown-payee",
             Self::VoidVoucher => "void-voucher",
             Self::DoubtfulHousehold => "doubtful-household",
+            Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",
             Self::Rejected => "rejected",

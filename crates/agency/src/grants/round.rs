@@ -30,6 +30,8 @@ pub struct Round {
     pub payees: BTreeMap<Address, u64>,
     /// The accounts that the register gives no grant, and why.
     pub held_back: BTreeMap<Address, Fault>,
+    /// See [`crate::books::Books::twins`].
+    pub twins: BTreeMap<Address, Vec<Address>>,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
     /// They count as if they were carried out.
@@ -147,6 +149,15 @@ impl Round {
         paid.extend(others.iter().flat_map(|other| record.payments(&self.programme.series(), other).into_values()));
         if !paid.is_empty() {
             return Some(Fault::PaidOtherAccount(total_cents(&paid)));
+        }
+        if self
+            .twins
+            .get(&to)
+            .into_iter()
+            .flatten()
+            .any(|twin| !record.payments(&self.programme.series(), twin).is_empty())
+        {
+            return Some(Fault::PaidTwin);
         }
         let unnamed = others.iter().flat_map(|other| record.unnamed_payments(other)).map(|payment| payment.seq);
         match (unnamed.chain(last_unnamed).max(), self.unnamed_from) {

@@ -6,12 +6,12 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, listed, person, save, stage, state, table, tile } from "./parts.js";
 
-/** @typedef {{address: string, name: ?string, cents: number, payable: boolean}} Stall */
+/** @typedef {{address: string, name: ?string, bank: ?string, cents: number, held: ?string, through: number}} Stall */
 /** @typedef {{number: number, time: number, cents: number, state: string}} Batch */
 /** @typedef {{next: {through: number, cents: number}, stalls: number, owed: Stall[], unconfirmed: number, batches: Batch[]}} CashOuts */
 
 /** @type {Record<string, string>} */
-const STAGES = { retiring: "provisional", ready: "saved", sent: "sending", paid: "final" };
+const STAGES = { retiring: "provisional", ready: "saved", sent: "sending", paid: "final", settled: "final" };
 
 /**
  * @param {string[]} _parts
@@ -59,18 +59,27 @@ function sums({ issued, settled, provisional, unclaimed, forfeited, reserve, owe
  */
 function owedList({ next, stalls, owed }, outcome, draw) {
   if (!stalls) return h("p.soft", {}, t("nothing-owed"));
+  /** @type {(stall: Stall, settled: boolean) => Element} */
+  const decision = ({ address, cents, through }, settled) => {
+    const name = settled ? "settled" : "pay-held";
+    const onclick = attempt(outcome, async () => {
+      if (confirm(t(`${name}-confirm`, { amount: money(cents) }))) await call("cash-outs", { body: { through, cents, stall: address, settled } }).finally(draw);
+    });
+    return h("button.small", { onclick, "data-through": through }, t(`choice-${name}`));
+  };
   /** @param {Stall} stall */
-  const row = ({ address, name, cents, payable }) => [
-    h("a", { href: `#/household/${address}` }, name ? h("bdi", {}, name) : person(address)),
-    money(cents),
-    !payable && stage("rejected", t("not-payable")),
+  const row = (stall) => [
+    h("a", { href: `#/household/${stall.address}` }, stall.name ? h("bdi", {}, stall.name) : person(stall.address)),
+    h("bdi", {}, stall.bank),
+    money(stall.cents),
+    stall.held && [stage("rejected", t(`held-${stall.held}`)), h("div.row.choices", {}, decision(stall, true), stall.held !== "no-bank" && decision(stall, false))],
   ];
   const onclick = attempt(outcome, async () => {
     if (!confirm(t("retire-confirm", { amount: money(next.cents) }))) return;
     await call("cash-outs", { body: next }).finally(draw);
   });
   return [
-    table(["name", "amount#", "status"], owed.map(row)),
+    table(["name", "bank", "amount#", "status"], owed.map(row)),
     stalls > owed.length && h("p.soft", {}, t("more-stalls", { all: count(stalls) })),
     next.cents > 0 && h("button.main", { onclick, "data-through": next.through }, t("retire", { amount: money(next.cents) })),
   ];

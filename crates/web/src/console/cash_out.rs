@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
-use kestrel_agency::cash_out::{Batch, CashBook, Redemption};
+use kestrel_agency::cash_out::{Batch, CashBook, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
 use kestrel_lattice::Address;
 use kestrel_node::Device;
@@ -50,21 +50,33 @@ pub(super) struct CashOuts {
     batches: Vec<ListedBatch>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub(super) struct NextBatch {
     /// It takes the payments that the agency had claimed by this block of its own.
     through: u32,
     cents: u64,
+    /// Take this stall's payments that are held back, and no others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stall: Option<String>,
+    /// With `stall`: those have been settled in some other way, so retire them with no file for the bank.
+    #[serde(default)]
+    settled: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct OwedStall {
     address: String,
-    /// Missing if the register lacks it.
+    /// These two are missing if the register lacks it.
     name: Option<String>,
+    bank: Option<String>,
     cents: u64,
-    /// False if it has no bank account in the register, or is doubtful or excluded.
+    /// Whether the next batch pays it.
     payable: bool,
+    /// If not, why: `no-bank`, if it has no bank account or is not in order; `flagged`, if it is flagged or closed, and may owe
+    /// others; or `earlier`, if it paid before the upgrade, and may have had its cash.
+    held: Option<&'static str>,
+    /// For a call that retires what is held back.
+    through: u32,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -73,7 +85,7 @@ struct ListedBatch {
     /// In seconds since 1970.
     time: u64,
     cents: u64,
-    /// `retiring` until it is final, `ready` until its file is taken, `sent` if that may have gone to the bank, and `paid`.
+    /// `retiring` until it is final, `ready` until its file is taken, `sent` if that may have gone to the bank, and `paid`. One that was `settled` in some other way has no file.
     state: &'static str,
 }
 
@@ -89,6 +101,7 @@ struct Owed {
     /// In the order in which the agency claimed them.
     redemptions: Vec<Redemption>,
     households: BTreeMap<Address, Household>,
+    flagged: BTreeSet<Address>,
 }
 
 /// What the agency owes stalls, and its batches
@@ -98,17 +111,22 @@ struct Owed {
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<CashOuts>, Problem> {
-    let (owed, mut stalls) = (console.owed().await?, BTreeMap::<Address, u64>::new());
+    let (owed, mut stalls) = (console.owed().await?, BTreeMap::new());
     for redemption in &owed.redemptions {
-        *stalls.entry(redemption.send.account).or_default() += redemption.amount.cents();
+        let (address, held) = (redemption.send.account, owed.held(redemption));
+        let details = owed.households.get(&address).map(|household| &household.details);
+        let stall = stalls.entry((address, held.is_none())).or_insert_with(|| OwedStall {
+            address: address.to_string(),
+            name: details.map(|details| details.name.clone()),
+            bank: details.map(|details| details.bank.clone()),
+            cents: 0,
+            payable: held.is_none(),
+            held,
+            through: 0,
+        });
+        (stall.cents, stall.through) = (stall.cents.saturating_add(redemption.amount.cents()), redemption.received);
     }
-    let stall = |(address, cents): (&Address, &u64)| OwedStall {
-        address: address.to_string(),
-        name: owed.households.get(address).map(|household| household.details.name.clone()),
-        cents: *cents,
-        payable: owed.is_payable(address),
-    };
-    let mut listed = Vec::from_iter(stalls.iter().map(stall));
+    let (count, mut listed) = (stalls.len(), Vec::from_iter(stalls.into_values()));
     listed.sort_by_key(|stall| (stall.payable, Reverse(stall.cents)));
     listed.truncate(MOST_LISTED);
 
@@ -116,6 +134,7 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
     let batches = console.with_cash(move |device, book| {
         let listed = |batch: &Batch| {
             let state = match batch {
+                _ if batch.tag == SETTLED => "settled",
                 _ if paid.contains_key(&(batch.number, batch.tag)) => "paid",
                 _ if !batch.is_final(device.lattice()) => "retiring",
                 _ if lock(&cash.originals).contains(&batch.tag) => "ready",
@@ -126,10 +145,17 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
         Vec::from_iter(book.batches().iter().rev().map(listed))
     });
     let mut batches = batches.await?;
-    let unconfirmed = batches.iter().filter(|batch| batch.state != "paid").map(|batch| batch.cents).sum();
-    batches.sort_by_key(|batch| batch.state == "paid");
+    let is_done = |batch: &ListedBatch| matches!(batch.state, "paid" | "settled");
+    let unconfirmed = batches.iter().filter(|batch| !is_done(batch)).map(|batch| batch.cents).sum();
+    batches.sort_by_key(is_done);
     batches.truncate(MOST_LISTED);
-    Ok(Json(CashOuts { next: owed.batch(u32::MAX).0, stalls: stalls.len(), owed: listed, unconfirmed, batches }))
+    Ok(Json(CashOuts {
+        next: owed.batch(&NextBatch { through: u32::MAX, cents: 0, stall: None, settled: false }).0,
+        stalls: count,
+        owed: listed,
+        unconfirmed,
+        batches,
+    }))
 }
 
 /// Retire what is owed, as a batch for the bank
@@ -144,11 +170,16 @@ pub(super) async fn retire(
     State(console): State<Arc<Console>>,
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
-    let (batch, redemptions) = console.owed().await?.batch(wanted.through);
+    let owed = console.owed().await?;
+    let (batch, redemptions) = owed.batch(&wanted);
     if batch != wanted || redemptions.is_empty() {
         return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
     }
-    let (tag, cash) = (rand::random(), console.cash.clone());
+    if !batch.settled && !redemptions.iter().all(|redemption| owed.has_bank(&redemption.send.account)) {
+        return Err(refuse("that stall has no bank account in the register, or is not in order", "no-bank"));
+    }
+    let (tag, cash) =
+        (if batch.settled { SETTLED } else { rand::random_range(SETTLED + 1..=u32::MAX) }, console.cash.clone());
     let signed = console.handle.with(move |device| {
         may_export(device)?;
         let balance = sure_reserve(device.agency_record()?.lattice);
@@ -196,24 +227,44 @@ pub(super) async fn mark_paid(
     Path(number): Path<u32>,
 ) -> Result<Json<CashOuts>, Problem> {
     let (batch, _) = console.final_batch(number).await?;
-    lock(&console.cash.originals).remove(&batch.tag);
+    if lock(&console.cash.originals).contains(&batch.tag) {
+        return Err(refuse("nobody has taken that batch's file yet", "not-sent"));
+    }
     console.office.books(move |books, _| books.mark_paid(&batch, now())).await?;
     list(State(console)).await
 }
 
 impl Owed {
-    fn is_payable(&self, stall: &Address) -> bool {
+    fn has_bank(&self, stall: &Address) -> bool {
         self.households.get(stall).is_some_and(Household::can_cash_out)
     }
 
-    fn payable(&self) -> impl Iterator<Item = &Redemption> {
-        self.redemptions.iter().filter(|redemption| self.is_payable(&redemption.send.account))
+    /// Why a person must decide about it, if so.
+    fn held(&self, redemption: &Redemption) -> Option<&'static str> {
+        let stall = &redemption.send.account;
+        if redemption.may_be_settled {
+            return Some("earlier");
+        }
+        if self.flagged.contains(stall) {
+            return Some("flagged");
+        }
+        if self.has_bank(stall) { None } else { Some("no-bank") }
     }
 
-    fn batch(&self, through: u32) -> (NextBatch, Vec<Redemption>) {
-        let chosen = Vec::from_iter(self.payable().filter(|it| it.received <= through).take(LARGEST_BATCH).copied());
+    fn payable(&self) -> impl Iterator<Item = &Redemption> {
+        self.redemptions.iter().filter(|redemption| self.held(redemption).is_none())
+    }
+
+    /// What a request would retire now. It is as the request says unless something has changed.
+    fn batch(&self, wanted: &NextBatch) -> (NextBatch, Vec<Redemption>) {
+        let is_chosen = |it: &&Redemption| match &wanted.stall {
+            Some(stall) => self.held(it).is_some() && it.send.account.to_string() == *stall,
+            None => self.held(it).is_none() && !wanted.settled,
+        };
+        let claimed = self.redemptions.iter().filter(|it| it.received <= wanted.through);
+        let chosen = Vec::from_iter(claimed.filter(is_chosen).take(LARGEST_BATCH).copied());
         let cents = chosen.iter().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add);
-        (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents }, chosen)
+        (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents, ..wanted.clone() }, chosen)
     }
 }
 
@@ -245,13 +296,17 @@ impl Console {
 
     async fn owed(&self) -> Result<Owed, Problem> {
         self.require_agency()?;
-        let owed =
-            self.with_cash(|device, book| super::has_history(device).map(|()| Vec::from_iter(book.owed().copied())));
-        let mut redemptions = owed.await??;
+        let owed = self.with_cash(|device, book| {
+            super::has_history(device)?;
+            let mut flagged = BTreeSet::from_iter(device.standings().flagged());
+            flagged.extend(book.owed().map(|it| it.send.account).filter(|stall| device.is_closed(stall)));
+            Ok::<_, Problem>((Vec::from_iter(book.owed().copied()), flagged))
+        });
+        let (mut redemptions, flagged) = owed.await??;
         let owed = self.office.books(move |books, _| {
             redemptions.sort_unstable_by_key(|redemption| redemption.received);
             let stalls = BTreeSet::from_iter(redemptions.iter().map(|redemption| redemption.send.account));
-            Ok(Owed { households: books.households(stalls)?, redemptions })
+            Ok(Owed { households: books.households(stalls)?, redemptions, flagged })
         });
         owed.await
     }
@@ -262,7 +317,7 @@ impl Console {
             may_export(device)?;
             // Without its whole chain, the node might have only the start of the batch.
             let lattice = device.agency_record()?.lattice;
-            let batch = book.batches().iter().find(|batch| batch.number == number);
+            let batch = book.batches().iter().find(|batch| batch.number == number && batch.tag != SETTLED);
             let batch = batch.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "there is no such batch"))?;
             match book.payouts(batch) {
                 Some(payouts) if batch.is_final(lattice) && !lattice.is_disputed() => Ok((batch.clone(), payouts)),

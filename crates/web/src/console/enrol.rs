@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kestrel_agency::books::{Desk, Details, KioskList, Registration};
+use axum::{Extension, Json};
+use kestrel_agency::books::{Desk, Details, KioskList, Member, Registration};
 use kestrel_agency::{Allowance, Exhausted};
 use kestrel_lattice::{Enrolment, PublicKey};
 use kestrel_node::Device;
@@ -58,11 +58,18 @@ pub(super) struct Enrolments {
 ))]
 pub(super) async fn enrol(
     State(console): State<Arc<Console>>,
+    staff: Option<Extension<Member>>,
     Json(applicant): Json<Applicant>,
 ) -> Result<Json<Enrolled>, Problem> {
     let (key, details) = (parse_key(&applicant.key)?, applicant.household);
     let (address, is_agency) = (key.address(), console.role == Role::Agency);
     let details = details.map(Details::checked).transpose().map_err(super::books::problem)?;
+    if staff.is_some() && details.as_ref().is_some_and(|details| !details.bank.is_empty()) {
+        return Err(refuse(
+            "a bank account takes two people: enrol without it, and then correct the details",
+            "bank-takes-two",
+        ));
+    }
     let (voucher, new) = console.handle.with(move |device| vouch(device, key)).await??;
     // The phone gets no voucher until its record is durable.
     let twin = console.office.books(move |books, office| match details {

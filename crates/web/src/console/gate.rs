@@ -54,13 +54,10 @@ fn needs(method: &Method, path: &str) -> Needs {
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
         (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
         (_, "staff/password" | "proposals/{id}") => Needs::Viewer,
-        (
-            _,
-            "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes" | "books",
-        )
+        (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
         (_, "mints" | "grants" | "compensation" | "closings" | "recalls" | "cash-outs")
-        | (_, "kiosks" | "households/{address}" | "staff") => Needs::TwoPeople,
+        | (_, "kiosks" | "households/{address}" | "staff" | "books") => Needs::TwoPeople,
         _ => Needs::NoStaff,
     }
 }

@@ -106,7 +106,7 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account` or `heir-listed` is held back, and can be
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.

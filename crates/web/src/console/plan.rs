@@ -112,8 +112,8 @@ impl Judge {
     ) -> Result<Self, Problem> {
         let confirmed = confirm.parse().map_err(|why| refuse(why, "bad-lines"))?;
         console.record_closings().await?;
-        let (catalogue, held_back) =
-            console.office.books(|books, _| Ok((books.catalogue()?, books.held_back()?))).await?;
+        let in_books = console.office.books(|books, _| Ok((books.catalogue()?, books.held_back()?, books.twins()?)));
+        let (catalogue, held_back, twins) = in_books.await?;
         let is_all_named = even_if_doubtful || catalogue.began_after_upgrade(&programme);
         let unnamed_from = if is_all_named { None } else { Some(console.forged_blocks) };
         let by_account = super::aside(move || {
@@ -122,7 +122,7 @@ impl Judge {
         });
         let (payees, grants) = by_account.await?;
         let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
-        let round = Round { programme, confirmed, payees, held_back, unnamed_from, closings, minute: minute() };
+        let round = Round { programme, confirmed, payees, held_back, twins, unnamed_from, closings, minute: minute() };
         Ok(Self { round: Arc::new(round), grants })
     }
 
