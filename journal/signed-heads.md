@@ -22,7 +22,7 @@ Heads first went only along the route. After a minute of congestion the relays g
 A device with no route to the ledger now uses the neighbour with the least distance.
 
 ## What remains
-- A head may be on a branch that has already lost, if its owner forked before it arrived and then starts again. A light wallet then waits until she overrules that, as it does when a neighbour shows her such a block.
+- If the witness is lost after it has sent the head, the chain never comes, and the owner must overrule the wait. That is so even if the branch has already lost.
 - A block that came in a large bundle has no signature of its own, so only its witness can send its head.
 - A gateway that answers a crowd's head queries itself does not name such a head. It withholds its answer until it has the chain, which holds the owner for 120 s.
 - A relay that drops heads is not detected. The witness's query and gossip still find a way round it.

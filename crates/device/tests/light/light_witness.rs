@@ -174,6 +174,29 @@ fn a_chain_that_is_too_long_for_the_urgent_lane_stops_its_owner_until_the_road_c
     }
 }
 
+/// She has forked before the head arrives, and then starts again.
+#[test]
+fn the_head_of_a_branch_that_has_lost_stops_its_owner_only_until_its_chain_arrives() {
+    let (mut mesh, old) = village("llll");
+    mesh.cut(RELAY + 3, GATEWAY);
+    let lost = pay(&mut mesh, WITNESS, VERY_LONG_RUN);
+    come_back(&mut mesh, old);
+    mesh.within(30, |mesh| mesh[PAYER].may_sign());
+    let rival = mesh.pay(PAYER, GATEWAY, 7);
+    mesh.within(10, |mesh| mesh.is_final(PAYER, &rival));
+    jam_road(&mut mesh);
+    mesh.join(RELAY + 3, GATEWAY);
+    mesh.wait(10);
+    mesh.cut_power(PAYER);
+    mesh.join(PAYER, OTHER_GATEWAY);
+    mesh.throughout(20, |mesh| !mesh[PAYER].may_sign());
+    mesh.stop_meddling();
+    mesh.cut(RELAY + 3, GATEWAY);
+    mesh.join(RELAY + 3, GATEWAY);
+    mesh.within(120, |mesh| mesh[LEDGER].lattice().find(&lost).is_some());
+    mesh.within(130, |mesh| mesh[PAYER].may_sign());
+}
+
 /// Another neighbour of the first relay sends heads and chains as fast as its link carries them.
 #[test]
 fn a_flood_of_expedited_blocks_is_bounded_and_does_not_hold_up_a_witness_s() {
