@@ -29,4 +29,4 @@ A device with no route to the ledger now uses the neighbour with the least dista
 
 ## Tests
 `a_chain_that_is_too_long_for_the_urgent_lane…` and `a_flood_of_expedited_blocks…` are in `light_witness.rs`. `a_full_witness_behind_a_congested_road…` and `a_full_node_that_has_not_witnessed…` are in `delivery.rs`.
-The two tests that a prompt road carries nothing extra now count `Expedited` too.
+All but the flood, which needs the new message, fail at bf87313d. The two tests that a prompt road carries nothing extra now count `Expedited` too.
