@@ -23,3 +23,7 @@ A node takes that for a pause that has cost it a link, and waits 10 s.
 | | Told in another village, median and p99 | Median phone | p99 phone |
 |---|---|---|---|
 | Before | 14.8 s, and over 1% not at all | 1.9 MB | 87 MB |
+| After all four steps | 6.2 s, and over 1% not at all | 1.0 MB | 67 MB |
+
+So the radio is within its aim, and the time is not. "Not at all" means not within 30 s of the last payment. Lists of errands fell from 421 to 120 B/s over the whole run.
+We have not traced the payments that are left behind. One guess is those that stalls make: a stall's chain grows to hundreds of blocks, and a report across many links has room for only a small proof.
