@@ -43,6 +43,21 @@ All 989 light wallets start on empty disks within 10 s. Shortcuts alone did not 
 | No hedges on shortcuts; a first watch counts as large; no shortcut that is longer than the route | 38.6 | 82 |
 | A watch leaves the gateway when a shortcut appears; a kiosk holds for 45 s, not 20 | 30.2 | 64 |
 
+### Larger meshes
+Also on virtual time, and one run each. The largest was built before renewals. Phones start at 100 a second, so the mesh is not connected until over half of them have.
+
+| p99, s | Wanted | 2,500 phones, seed 2 | 6,667 phones, seed 3 |
+|---|---|---|---|
+| Cold join | 60 | 75 | 88 |
+| Peak: saved, payee told, final on both | 1, 5, 15 | 2.1, 17.7, 23.5 | 1.7, 16.2, 20.3 |
+| Peak: busiest road link, KB/s | 6 | 3.5 | 3.7 |
+| A cut heals | 30 | 27 | 19 |
+| Aid day | 60 | 23 | |
+| Morning | 15 | 10.7 | |
+
+The roads now have room, and the misses are latency. With 6,667 phones a payment is final at the gateway in 4 s at the median, and on both phones in 13. We suspect the depth of the tree of circuits, and have not traced it.
+A payee in another village hears of a payment only when it is final. In the cold join, a gateway's challenge names at most 256 accounts a second, which is 26 s for all.
+
 ## What failed
 - **Hedges on shortcuts.** A watch that a kiosk held looked overdue to every relay. 240 such watches crossed links 50,778 times.
 - **The nearest node of any kind.** An uncertified node's wallets must still hear a certified one every two minutes, which meant the gateway. Aid day then cost the trunks 44 KB/s in place of 38, and the peak's p99 was 23 s. Certified nodes now come first.
