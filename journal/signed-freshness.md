@@ -45,9 +45,11 @@ The gain needs routes that end at the nearest full node. Stamps cost 8 B/s for e
 | Before | 313 |
 | Routine challenges are timed by the heartbeat, less each node's round trip, so that they merge | 298 |
 | A heartbeat names the last checkpoint, and a node that has counted it opens no probes | 154 |
-| Floor: one stamp every 12.5 s, and the heartbeat | about 30 |
+| The shared beat is taken out again | 176 |
+| Floor: one stamp every 15 s, and the heartbeat | about 30 |
 
 We had guessed that stamps were most of the cost. Probes were.
+The beat came twice for each heartbeat, which is a fifth more often than a lone node challenged. A road with few full nodes then paid over a tenth more than one with a single node, which a test forbids. So it was reverted.
 
 ## What failed
 A heartbeat at first came back to life when the distance became finite again. A false distance then held up a village that had just been cut off, which two tests forbid. So a lapse is final, and the ledger signs a new heartbeat for each new link.

@@ -85,9 +85,8 @@ impl Heartbeats {
         if self.is_live() { Some(self.newest.as_ref()?.heartbeat) } else { None }
     }
 
-    /// When the newest came.
-    pub fn heard_at(&self) -> Option<Duration> {
-        Some(self.newest.as_ref()?.at)
+    pub fn has_heard_any(&self) -> bool {
+        self.newest.is_some()
     }
 
     /// A walker can bring one heartbeat to a village that is cut off. Only a path brings the next in time.

@@ -173,15 +173,10 @@ impl Floor {
         Some(self.heartbeats.live()?.checkpoint)
     }
 
-    /// When the last heartbeat came. All devices hear it within seconds of each other.
-    pub fn heartbeat_at(&self) -> Option<Duration> {
-        self.heartbeats.heard_at()
-    }
-
     /// Whether silence is more likely to be congestion than a cut. A device that has just started goes by its distance, until it
     /// has had time to hear a heartbeat.
     pub fn expects_answers(&self, clock: &Clock) -> bool {
-        let is_starting = self.distances().reaches(Destination::Ledger) && self.heartbeat_at().is_none();
+        let is_starting = self.distances().reaches(Destination::Ledger) && !self.heartbeats.has_heard_any();
         self.heartbeats.is_live() || is_starting && !clock.expired(Timer::LiveHeartbeat, Duration::ZERO)
     }
 

@@ -75,7 +75,7 @@ impl<D: Disk> Full<D> {
         } else {
             return;
         };
-        if !self.age.is_due(&cx.clock, upstream, pause) && !self.age.is_on_beat(&cx.clock, cx.floor.heartbeat_at()) {
+        if !self.age.is_due(&cx.clock, upstream, pause) {
             return;
         }
         let askers =
@@ -88,9 +88,7 @@ impl<D: Disk> Full<D> {
     }
 
     fn hear_response(&mut self, cx: &mut Context<D>, peer: Peer, response: Response) {
-        let Some(answered) = self.age.hear_response(cx.clock.now(), self.lattice.network(), peer, response) else {
-            return;
-        };
+        let Some(answered) = self.age.hear_response(self.lattice.network(), peer, response) else { return };
         if let Heads::Later(heads) = &answered.heads {
             heads.iter().for_each(|head| self.gossip.fetch(peer, *head));
         }

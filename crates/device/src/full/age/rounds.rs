@@ -18,8 +18,6 @@ pub(crate) struct Age {
     rounds: VecDeque<Round>,
     /// The link on which it last sent one, and when.
     last_sent: Option<(Peer, Duration)>,
-    /// The shortest time that a response has taken on that link.
-    round_trip: Option<Duration>,
     /// The last whose checkpoint has counted here.
     counted: Option<Contact>,
     /// The challenges that others have sent it.
@@ -58,7 +56,6 @@ impl Age {
             nonces: blake3::Hasher::new_keyed(seed).update(b"challenges of the ledger").finalize_xof(),
             rounds: VecDeque::new(),
             last_sent: None,
-            round_trip: None,
             counted: None,
             children: BTreeMap::new(),
         }
@@ -123,20 +120,6 @@ impl Age {
         }
     }
 
-    /// Whether it is time for the routine challenge. All nodes time theirs to reach the ledger together, twice for each
-    /// heartbeat, so that they merge and a road carries few.
-    pub(super) fn is_on_beat(&self, clock: &Clock, heartbeat_at: Option<Duration>) -> bool {
-        let (Some(heard_at), Some((_, sent_at)), Some(round_trip)) = (heartbeat_at, self.last_sent, self.round_trip)
-        else {
-            return false;
-        };
-        let period = Timer::Heartbeat.period() / 2;
-        let earliest = sent_at + Timer::Challenge.period() - period;
-        let phase = |time: Duration| Duration::from_millis((time.as_millis() % period.as_millis()) as u64);
-        // A beat comes one round trip before the heartbeat does, which has had to cross the same links.
-        clock.reached(earliest + phase(phase(heard_at) + period - phase(earliest + round_trip)))
-    }
-
     /// A challenge that stands for those of the children too. One that comes later must wait for the next.
     pub(super) fn challenge(&mut self, clock: &Clock, peer: Peer, accounts: Vec<(Address, u32)>) -> Challenge {
         let mut nonce = Digest::default();
@@ -147,22 +130,13 @@ impl Age {
             children.push(child);
         }
         let (challenge, sent_at) = (Challenge { digest: batch.digest(), accounts }, clock.now());
-        if self.last_sent.is_none_or(|(last_peer, _)| last_peer != peer) {
-            self.round_trip = None;
-        }
         self.last_sent = Some((peer, sent_at));
         self.rounds.push_back(Round { peer, sent_at, challenge: challenge.clone(), batch, children, checkpoint: None });
         challenge
     }
 
     /// A challenge gets one response, so false ones cost no more signature checks than true ones.
-    pub(super) fn hear_response(
-        &mut self,
-        now: Duration,
-        network: &Network,
-        peer: Peer,
-        response: Response,
-    ) -> Option<Answered> {
+    pub(super) fn hear_response(&mut self, network: &Network, peer: Peer, response: Response) -> Option<Answered> {
         let is_its = |it: &Round| it.peer == peer && it.challenge.digest == response.digest && it.checkpoint.is_none();
         let index = self.rounds.iter().position(is_its)?;
         if !response.is_authentic(network) {
@@ -171,7 +145,6 @@ impl Age {
         }
         let (round, Response { mut path, stamp, mut heads, .. }) = (&mut self.rounds[index], response);
         round.checkpoint = Some(stamp.checkpoint);
-        self.round_trip = Some(self.round_trip.unwrap_or(Duration::MAX).min(now - round.sent_at));
         if heads.digest(&round.challenge.accounts) != stamp.heads {
             heads = Heads::Unknown;
         }
