@@ -36,12 +36,12 @@ impl PaidGrant {
         Self { id: lattice.id(payment.at), amount: payment.amount, time, state }
     }
 
-    /// All that programmes have paid one account, the latest first.
-    pub fn all_to(record: &AgencyRecord<impl BlockStore>, payee: &Address) -> Vec<(Series, Self)> {
-        let mut grants = Vec::new();
+    /// All that programmes have paid one account, the latest first. An earlier version's payments have no series.
+    pub fn all_to(record: &AgencyRecord<impl BlockStore>, payee: &Address) -> Vec<(Option<Series>, Self)> {
+        let mut grants = Vec::from_iter(record.unnamed_payments(payee).map(|it| (None, Self::of(record.lattice, &it))));
         for series in record.totals().into_keys().filter(|series| Kind::Programme.includes(series)) {
             let payments = record.payments(&series, payee);
-            grants.extend(payments.values().map(|payment| (series, Self::of(record.lattice, payment))));
+            grants.extend(payments.values().map(|payment| (Some(series), Self::of(record.lattice, payment))));
         }
         grants.sort_by_key(|(_, grant)| std::cmp::Reverse(grant.id.seq));
         grants

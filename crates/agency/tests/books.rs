@@ -112,6 +112,19 @@ fn decisions_and_closings_outlast_a_list_that_is_read_again() {
 }
 
 #[test]
+fn a_household_that_loses_two_phones_is_paid_on_the_third() {
+    let mut office = Office::new();
+    for account in 1..=3 {
+        office.enrol(account, "Amal|A-777||");
+    }
+    office.import(false);
+    office.books.record_closings(&[(address(1), Some(address(2)))]).unwrap();
+    assert_eq!(Vec::from_iter(office.books.twins().unwrap()), [(address(2), vec![address(3)])]);
+    office.books.record_closings(&[(address(2), Some(address(3)))]).unwrap();
+    assert_eq!([1, 2, 3].map(|account| office.status(account)), [Status::Replaced, Status::Replaced, Status::Ok]);
+}
+
+#[test]
 fn two_kiosks_that_disagree_about_a_bank_account_hold_it_back_until_a_decision() {
     let mut office = Office::new();
     let report = |books: &mut Books, kiosk, bank: &str| {

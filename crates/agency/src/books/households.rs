@@ -184,14 +184,19 @@ impl Books {
             };
             if let Some(heir) = heir.map(|heir| heir.to_string()) {
                 let (status, doubt, twin) = (old.status, old.doubt.clone(), old.twin.clone());
-                match household(&db, &heir)? {
-                    None => write(&db, &Household { address: heir, ..old.clone() })?,
+                let takes_place = match household(&db, &heir)? {
+                    None => write(&db, &Household { address: heir.clone(), ..old.clone() }).map(|()| true)?,
                     Some(new)
                         if new.status == Status::Doubtful && new.twin.as_ref().is_none_or(|it| *it == old.address) =>
                     {
-                        write(&db, &Household { status, doubt, twin, ..new })?;
+                        write(&db, &Household { status, doubt, twin, ..new }).map(|()| true)?
                     }
-                    Some(_) => {}
+                    Some(new) => new.twin.as_ref() == Some(&old.address),
+                };
+                if takes_place {
+                    let update = "UPDATE households SET twin = ?1
+                                  WHERE status IN ('doubtful', 'excluded') AND twin = ?2 AND address != ?1";
+                    db.prepare_cached(update)?.execute([&heir, &old.address])?;
                 }
             }
             write(&db, &Household { status: Status::Replaced, ..old })?;

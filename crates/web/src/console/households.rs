@@ -62,7 +62,7 @@ pub(super) struct HouseholdReport {
 
 #[derive(Serialize, ToSchema)]
 struct ListedGrant {
-    /// Missing if the books lack its name.
+    /// Missing if the books lack its name, or an earlier version paid it.
     programme: Option<String>,
     id: String,
     cents: u64,
@@ -153,9 +153,9 @@ pub(super) async fn one(
         let record = record(device)?;
         let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));
         let (account, text) = (lattice.enrolled(&address), |account| lattice.address(account).to_string());
-        left_out.retain(|row| paid.iter().all(|(series, _)| *series != row.series()));
-        let grant = |(series, PaidGrant { id, amount, time, state })| ListedGrant {
-            programme: catalogue.name_of(&series),
+        left_out.retain(|row| paid.iter().all(|(series, _)| *series != Some(row.series())));
+        let grant = |(series, PaidGrant { id, amount, time, state }): (Option<_>, _)| ListedGrant {
+            programme: series.and_then(|series| catalogue.name_of(&series)),
             id: id.to_string(),
             cents: amount.cents(),
             time,
