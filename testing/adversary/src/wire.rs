@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use kestrel_lattice::{BlockId, PublicKey};
-use kestrel_light::{Destination, Item, Message as Light, Query, Route, Want};
+use kestrel_lattice::{BlockId, Network, PublicKey};
+use kestrel_light::{Destination, Item, Message as Light, Query, Route, Signers, Want};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_proof::{Base, Evidence};
@@ -19,6 +19,8 @@ pub struct Wire {
     link: LinkId,
     events: Events<PublicKey>,
     unread: VecDeque<Message>,
+    network: Network,
+    signers: Signers,
     is_up: bool,
     runtime: Runtime,
 }
@@ -34,7 +36,8 @@ impl Wire {
             let Ok(Some(Event::Up { link, .. })) = first else { panic!("the link never came up") };
             (links, link, events)
         });
-        Self { links, link, events, unread: VecDeque::new(), is_up: true, runtime }
+        let (network, signers) = (member.network.clone(), Signers::default());
+        Self { links, link, events, unread: VecDeque::new(), network, signers, is_up: true, runtime }
     }
 
     /// Dials a node as a light wallet that holds nothing of the node's account.
@@ -60,7 +63,7 @@ impl Wire {
     pub fn take<T>(&mut self, mut pick: impl FnMut(&Message) -> Option<T>) -> Option<T> {
         while let Ok(event) = self.events.try_recv() {
             match event {
-                Event::Message { link, bytes } if link == self.link => self.unread.extend(Message::decode(&bytes)),
+                Event::Message { link, bytes } if link == self.link => self.hear(&bytes),
                 Event::Down { .. } => self.is_up = false,
                 _ => {}
             }
@@ -68,6 +71,13 @@ impl Wire {
         let (index, picked) = self.unread.iter().enumerate().find_map(|(index, it)| Some((index, pick(it)?)))?;
         self.unread.remove(index);
         Some(picked)
+    }
+
+    fn hear(&mut self, bytes: &[u8]) {
+        match Message::decode(bytes) {
+            Some(Message::Light(light)) => self.unread.push_back(self.signers.lengthen(&self.network, light).into()),
+            other => self.unread.extend(other),
+        }
     }
 
     /// Waits for such a message. Returns None if the node hangs up first.
