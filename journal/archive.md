@@ -100,8 +100,19 @@ and a second claim of an old send were judged in 66 µs.
 We took that long step for the recomputing of old hashes, but a profile with 80,000 accounts gave those only 7% of a
 reconciliation. Half was walking back from every sixteenth winner, up to 15 reads for each account, which three steps each did:
 to find the base, to filter the suspects, and to confirm. Now a base that is only the `open` needs no walk, and the confirmation
-reuses the filter's fingerprints. **The filter's walk remains, in one step, so the longest step is not much shorter.** It was three
-quarters as long as the confirmation, by the profile. It needs slices, and the month was not run again.
+reuses the filter's fingerprints. The filter's walk remained, in one step.
+
+### Slices
+The filter, the reading of forked accounts, the listing of what the peer lacks and the sketch now go 25,000 reads at a time. The month was not run again. These are one day of the same
+example, with segments of 200,000 blocks and all that is settled archived. Each is three rounds each way, in turn, on a busy machine, less the time spent waiting for a core.
+
+| Longest step | Reconciling, whole | In slices | The sketch, whole | In slices |
+|---|---|---|---|---|
+| 40,000 accounts, 2 million blocks | 0.51-0.57 s | 0.07-0.09 s | 0.9-1.0 s | 0.03-0.04 s |
+| 400,000 accounts, 13 million blocks | 3.8-5.3 s | **3.4-3.5 s** | 1.6-1.8 s | 0.03-0.05 s |
+
+A profile shows one step of that length that is not sliced: the first, which hashes every account's head (`View::new`), at 8 µs for an archived one. Here every head is archived.
+A real node leaves its last 8 million blocks out of the archive, so only accounts that have been idle for two days cost that, whoever the peer is. That case was not measured, and the step still needs slices.
 
 ## What went wrong
 - We reckoned a settled block at 22 bytes, and worried about the disk. It is 20, and it was the writes that had no room.
@@ -124,7 +135,7 @@ But that took 518 s to settle after its peak, on an overloaded machine, and we d
   Witnessed blocks that no peer has are lost with it, as they are from a damaged log.
 - A start reads every file, to check it. On slow flash that alone would be over 5 s.
 - Without a snapshot, or after a new ledger key, the whole month is replayed in one go. We have not timed that.
-- A peer that is far behind needs a reconciliation for each million blocks, and its longest step is not sliced.
+- A peer that is far behind needs a reconciliation for each million blocks, and the first step of each is not sliced.
   One that claims to have forked over 4 million archived blocks is refused, and so would an honest peer be that had.
 - A block that is not anchored when its segment settles keeps its hash and signature for good, and so a node whose blocks
   settle far out of their order of arrival needs more disk. So does each receive that came before its send: about 170 bytes.
