@@ -1,20 +1,17 @@
 // Phones with no radio. Each sees the other's real screen, as a film that Chromium takes for its camera.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
-// Chromium plays 30 pictures a second, and the page shows four frames in that time.
-const PICTURES_A_FRAME = 8;
 
 /** Light wallets that have had their grants, and are then cut off from everything, each other included. */
 async function apart(t, accounts) {
   const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream"];
   const rig = new Rig(t, flags);
-  rig.film = join(rig.dir, "camera.mjpeg");
+  rig.film = join(rig.dir, "camera.y4m");
   flags.push(`--use-file-for-fake-video-capture=${rig.film}`);
   rig.forge([...accounts, 9].map((account) => `${TODAY},all,0,${account},5000,1`), [...accounts, 9]);
   const phones = await Promise.all(accounts.map((account) => rig.phone(account, { side: null, flags: ["--light"] })));
@@ -31,11 +28,11 @@ async function film(rig, page, frames = 1) {
   const pictures = new Map();
   const shown = () => page.locator(".qr path").getAttribute("d");
   await until(async () => {
-    const [before, picture, after] = [await shown(), await page.screenshot({ type: "jpeg" }), await shown()];
+    const [before, picture, after] = [await shown(), await page.screenshot(), await shown()];
     if (before === after) pictures.set(before, picture);
     return pictures.size === frames;
   });
-  writeFileSync(rig.film, Buffer.concat([...pictures.values()].flatMap((picture) => Array(PICTURES_A_FRAME).fill(picture))));
+  await rig.writeFilm(rig.film, [...pictures.values()]);
 }
 
 /** Films the answer that a page shows to a code. */

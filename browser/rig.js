@@ -76,6 +76,26 @@ export class Rig {
     return new Node(this, "ledger --network net/network.json --key net/keys/ledger.key", "net/ledger").start();
   }
 
+  /** Writes screenshots as a film for Chromium's fake camera, at four a second. It is raw, since that camera garbles some JPEGs. */
+  async writeFilm(path, screenshots) {
+    const darkroom = await this.open("about:blank");
+    const frames = [];
+    for (const png of screenshots) {
+      const grey = await darkroom.evaluate(async (address) => {
+        const picture = await createImageBitmap(await (await fetch(address)).blob());
+        const context = new OffscreenCanvas(picture.width, picture.height).getContext("2d");
+        context.drawImage(picture, 0, 0);
+        const { data } = context.getImageData(0, 0, picture.width, picture.height);
+        return btoa(Array.from({ length: data.length / 4 }, (_, at) => String.fromCharCode(data[4 * at + 1])).join(""));
+      }, `data:image/png;base64,${png.toString("base64")}`);
+      const luma = Buffer.from(grey, "base64");
+      frames.push(Buffer.from("FRAME\n"), luma, Buffer.alloc(luma.length / 2, 128));
+    }
+    await darkroom.close();
+    const [width, height] = [16, 20].map((at) => screenshots[0].readUInt32BE(at));
+    writeFileSync(path, Buffer.concat([Buffer.from(`YUV4MPEG2 W${width} H${height} F4:1 Ip A1:1 C420jpeg\n`), ...frames]));
+  }
+
   /** Opens a link in a browser of its own, which is a phone's unless `options` say otherwise. */
   async open(link, options = PHONE) {
     this.#browser ??= chromium.launch({ executablePath: findChromium(), args: this.#flags });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { readdirSync, rmSync, writeFileSync } from "node:fs";
+import { readdirSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -102,12 +102,12 @@ describe("the wallet", { concurrency: 3 }, () => {
 
   test("the live camera reads a request", async (t) => {
     const rig = new Rig(t);
-    const film = join(rig.dir, "camera.mjpeg");
+    const film = join(rig.dir, "camera.y4m");
     const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream", `--use-file-for-fake-video-capture=${film}`];
     const { rig: filming, stall, resident } = await market(t, { flags });
     const till = await rig.open(stall.link, { viewport: { width: 480, height: 720 }, hasTouch: true });
     await ask(till, "3");
-    writeFileSync(film, await till.screenshot({ type: "jpeg" }));
+    await rig.writeFilm(film, [await till.screenshot()]);
     const purse = await filming.open(resident.link);
     await tap(purse, /^Pay$/);
     await tap(purse, "Scan a code");
