@@ -15,6 +15,7 @@
 |---|---|---|
 | The release profile, stripped (an earlier prototype) | 29.7 MB | 13.7 MB |
 | `opt-level = "s"`, fat LTO, one code unit | 16.5 MB | 8.6 MB, and 9.0 for armv7 |
+| The same, once it had the programme's books and French | not measured | 9.2 MB, and 9.6 |
 
 The program still has the ledger, the console and the simulator in it. Leaving those out is the next step if it outgrows 10 MB. What the smaller code costs in speed was not measured.
 

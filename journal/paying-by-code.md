@@ -20,6 +20,7 @@ So the head request travels by code too. Its answer must repeat a challenge of t
 
 **What failed.**
 - The scanner shrank pictures to 720 pixels, which had been enough for a request. A 65-module code in a portrait frame was never read. It now tries 1,280 and 960 in turn.
+- The test of the live camera then failed 6 runs in 17 on a denser request. Trying eight sizes did not help. Chromium's fake camera garbles some JPEGs, and with raw frames 12 runs in 12 passed.
 - The `ur` crate allocates for as many fragments as a frame claims, up to 2^32, so the count is checked first. It also solves stored mixtures only when a plain fragment comes, so mixtures are fed first.
 
 **Fuzzing.** The target `code` mutates what lies under each frame's checksum. 21,135 random inputs in four minutes found nothing. That run had no coverage guidance.

@@ -23,6 +23,9 @@ So a link that carries a payment behaves as it always did, even at a resting rel
 The gateway's link was about 5 MB of the last step, and the spared pings about 2. What remains beside a gateway is mostly the ledger's heartbeat, which crosses each of these links both ways every 25 s. A ping alone costs 0.5 MB a link.
 Peers that are gone miss the target, since a probe must find a peer that is awake within 5 s. When cut off, the links cause about 50 wake-ups. The rest are the relay, which looks at each overdue query every 2 s.
 
+In `catchment.py --phones 200 --warm --phases idle,idle` (seed 48312), the median phone had 10 MB and 60 wake-ups in the second phase. That misses the 8 MB, and we did not split those bytes by purpose.
+The first phase had 24 MB and 222, since half of it falls in the minute for which a phone stays awake after the benchmark's last call.
+
 **A wrong guess.** We blamed the uplink for keeping the gateway awake. It was the console's own thread, which polled the device and so passed for a client.
 
 ## What resting could have broken
