@@ -104,6 +104,13 @@ impl Database for Postgres {
     /// The read is followed by a write on the same server. The log is replicated in order, so a standby that confirms one
     /// confirms both, and no standby follows a deposed primary.
     fn confirmed_tip(&mut self) -> Result<Tip, DatabaseError> {
+        // A lone server cannot have been deposed, and it may answer reads while every write hangs.
+        if self.replication != Replication::Required {
+            let tip = self.session.run(ANSWER_WITHIN, tip)?;
+            if tip == self.safe {
+                return Ok(tip);
+            }
+        }
         self.safe = self.session.run(ANSWER_WITHIN, async |primary| {
             let tip = tip(primary).await?;
             primary.client.batch_execute("BEGIN; UPDATE network SET agency = agency").await?;
