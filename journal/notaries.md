@@ -98,7 +98,8 @@ where its chain ends from an old state. The simulation's check excused just that
 
 No lease can cure it, and neither can a clock that counts a suspend, since the hypervisor decides what that reads. So the order of events does, as in Raft's read index. The device numbers each head query,
 and each batch of challenges that names accounts. A request to a notary remembers how many had come when it left, and a question is answered only after a quorum of later requests.
-With a shared database and no notaries, a later confirmed read or commit does the same. The check in the simulation now has no excuse.
+With a shared database and no notaries, a later confirmed read or commit does the same.
+A lone PostgreSQL server needs only a read: to require a write stopped owners who had just started whenever its writes hung. The check in the simulation now has no excuse.
 
 The cost is the wait for the ledger's next step, half a second on average, within the 6 s that an owner listens anyway. It deleted the lease, and the record of refused gateways that kept the lease alive.
 

@@ -90,8 +90,22 @@ gateways are identical, and not a live valley, where none are.
 - The ledger packs one bundle at a time, in 10 to 45 s, and a gateway needs three or four. Sixty gateways that all lack
   something different would keep it busy for over an hour. Here there were twelve different lacks.
 - Copying out checkpoints is not sliced, so one such bundle still stops the ledger's thread for seconds.
-- Nobody pays during these runs. The gossip and the feed are never held, but a checkpoint counts only after those before it.
-  So once a backlog is anchored, no payment is final at a gateway until it has downloaded that backlog: 40 minutes or more.
+- A checkpoint counts only after those before it. So once a backlog is anchored, no payment is final in a gateway's own lattice until it has downloaded that backlog: 40 minutes or more.
+
+### With people paying
+`settle.py valleys --scale 0.1 --paying 12` puts two light wallets behind each of twelve gateways, and each pair pays every 10 s until all gateways have the backlog. A gateway that is behind passes their
+queries to the ledger, which proves their payments from its state root. Both runs ended with all final, and passed the check. They used a debug build on a machine with a load of 65 to 160.
+
+| Code | Crashes | Drained | All final | Payments | Anchored to final on both phones: median, p99, worst | Copies up when drained | Copies up in all |
+|---|---|---|---|---|---|---|---|
+| as it is | 36 | 76 s | 454 s | 506 | 3.0 s, 17.9 s, 43.7 s | 2.01 | 4.5 |
+| a gateway that the ledger keeps waiting fetches nothing by gossip | 48 | 99 s | 667 s | 744 | 2.7 s, 13.7 s, 56.5 s | 2.49 | 7.1 |
+
+So the aim of 15 s is met at the median and not reliably at the p99, and that of two copies is missed. The worst payments were not traced, and the second run's came after the last crash. The full size was not run.
+
+Of the first run's 8.7 MB, the backlog itself was 2.1, sessions 1.7, the wallets' queries 0.7, announcements and requests 1.1, and the links' own traffic 2.8. The requests seem to be those of eight gateways that
+fetched a checkpoint whole, and then its heads by their whole ids. A wrong guess was that they did so while the ledger kept them waiting: the second row, under more load, has 3.8 MB of them.
+That change also let gateways that send nothing hold up the others for longer, and was reverted.
 
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
