@@ -64,6 +64,7 @@ from catchment_mesh import (
 )
 
 MOVE_S = 40
+AWAKE_S = 60  # Links keep their quick pace for so long after the last call.
 VALLEY_ACCOUNTS, VALLEY_RATE = 400_000, 230
 AVERAGE = 0.1
 SHARE_OF_PEAK = {"idle": 0, "peak": 1, "cut": 1, "audit": 0}
@@ -235,6 +236,7 @@ class Run:
         return await self.boot_all(lights, len(lights) / self.args.join_rate) | meter.read()
 
     async def idle(self) -> Json:
+        await asyncio.sleep(AWAKE_S)
         meter = Meter(self.mesh)
         await asyncio.sleep(self.args.idle)
         return {"misses": 0} | meter.read()

@@ -13,17 +13,23 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
+| | [wrong-answers-accounted-for](wrong-answers-accounted-for.md) | Each known wrong answer, and whether the new formats cure it. |
 | | [one-wallet](one-wallet.md) | Every owner should read one kind of wallet, with a full node as its nearest server. The first step is built. |
 | | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [named-grants](named-grants.md) | The agency's chain records which programme has paid which account, and a second row for an account needs a person's word. |
 | | [grant-files](grant-files.md) | The header settles a file's layout, and a number with two readings pays nothing. |
+| | [office](office.md) | Joining, the books, kiosks' terms, cashing out and staff. |
 | | [phone-crate](phone-crate.md) | Typed calls hold every safety rule, and the host provides the clock, the peers and the radio. |
+| | [paying-by-code](paying-by-code.md) | A QR code is a link that lasts for one flush. |
+| | [android-app](android-app.md) | A thin shell around the static program. |
+| | [short-meeting](short-meeting.md) | Two strangers pay over Bluetooth's rates in four round trips. |
 | | [clock-that-counts-sleep](clock-that-counts-sleep.md) | One clock that advances during a suspend, and waits that end on a phone that naps. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [archive](archive.md) | Settled history takes about 20 bytes a block, and leaves the heap. A whole month, measured. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
+| | [signed-heads](signed-heads.md) | A late block's signed head goes ahead of it, and stops an owner on an old disk. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
 | | [ledger-recovery](ledger-recovery.md) | Every start hears the gateways, and a restored ledger waits for all of them. After an equivocation, a new key repeats both sides. |
 | | [notaries](notaries.md) | Three of four notaries store each checkpoint first, by Paxos, so a start waits for no gateway. |
@@ -47,13 +53,18 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |
 | | [live-circuits](live-circuits.md) | Gossip goes up a tree of circuits, and the feed comes down. Nothing is batched. |
 | | [signed-freshness](signed-freshness.md) | A node speaks for the ledger only on a recent stamp, and a wallet that hears heartbeats accepts nothing unanswered. |
+| | [nearest-node](nearest-node.md) | A wallet's watch follows a second route to the nearest full node, and renewals replace idle queries. |
+| | [congestion-is-not-silence](congestion-is-not-silence.md) | While heartbeats come wallets carry only a trickle, and after a heal they leave a backlog to its suppliers. |
+| | [cut-off-valley](cut-off-valley.md) | What a valley of 600 phones costs while it trades with no gateway. |
 | | [lane-shares](lane-shares.md) | No lane of a link can starve another. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
+| | [disputes](disputes.md) | Verdicts first in a merge, and why slices by village were not built. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
 | | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |
 | **Links** | [pacing](pacing.md) | The rate follows when datagrams arrive, not their loss. |
 | | [link-start](link-start.md) | Proofs inside the handshake; noticing that a link has gone. |
+| | [resting-links](resting-links.md) | Idle links share one slow ping. |
 | | [versions](versions.md) | Versions in the certificate, and golden tests that find every message by themselves. |
 | | [live-path](live-path.md) | Checkpoints carry their blocks, so gossip need only reach a gateway. |
 | | [fetching](fetching.md) | One request for blocks, by whole id when it matters. Short names are only shortcuts. |
@@ -73,6 +84,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak: fewer wake-ups, and far news only towards the ledger. |
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |
 | | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
+| | [thin-uplink](thin-uplink.md) | The ledger pushes small deltas, several checkpoints at a time. |
 | **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |
 | | [provenance](provenance.md) | "Hand it over" asks what a payment would move without the known cheats. |
 | | [lost-keys](lost-keys.md) | A retry that may have been paid from a lost disk is refused, and says why. |
@@ -91,6 +103,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 |---|---|
 | B1 | [A replaced ledger key could forge anybody's payment](b01-replaced-ledger-key.md) |
 | B1 | [Owners waited for their last signatures](b01-waits-for-a-signature.md) |
+| B1 | [A wiped phone took a forged block for its own](b01-wiped-phone.md) |
 | B2 | [A wallet with an empty disk signed over its own saved payment](b02-lost-chain.md) |
 | B2 | [A wiped phone among light wallets alone could never pay again](b02-among-light-wallets.md) |
 | B2 | [A light wallet could not get back a long chain with one signature](b02-one-signature.md) |
