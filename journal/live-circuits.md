@@ -63,3 +63,7 @@ and a full node that holds a block which it has not witnessed while its circuit 
 | `a_long_run_that_never_reaches_the_gateway…` | The road drops the run from the start, and not after 10 s. | The stall used to send nothing in those 10 s. The limits are the same. It then needed `Checks::sweep`, which asks about a heap with no blocks once a query is lost. That also ended the known issue of a dead payer's last check. |
 | One in `third_audit.rs` | It matches `Join` as well as `Open`. | |
 | Two of false announcements, and those of `Optional` | Deleted with their messages. | |
+
+## Smaller cells
+`what_a_circuit_brings_is_not_carried_as_well` allows a merge through three wallets 15.95 s. It took 15.75 s, and 16.0 s once wallets no longer offered their `open`, which only shifted the order of messages.
+A relay passes a cell on only when it has all of it, so each of four links added 0.2 s with cells of 4 KB. With 2 KB the merge takes 15.7 s. About 10 KB of repeated reports still cross ahead of the bundle.

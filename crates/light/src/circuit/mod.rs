@@ -24,7 +24,7 @@ pub use tree::Join;
 pub use tunnel::{Broken, Heard, Side, Tunnel};
 
 /// The most bytes in a cell. A relay passes a cell on only once it has all of it, so they are small.
-const CELL_BYTES: usize = 4 << 10;
+const CELL_BYTES: usize = 2 << 10;
 
 /// Names a circuit on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
