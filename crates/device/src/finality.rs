@@ -28,8 +28,9 @@ pub(crate) struct EarlierFinality {
     pub certified_root: u64,
     /// The same from an uncertified node, which is only hearsay.
     pub claimed_root: u64,
-    /// The owner's last block, and the number of the newest state root, that the disk had. The first moves on as her blocks come back.
-    head_at_start: Option<BlockId>,
+    /// The numbers of the owner's last block and of the newest state root that the disk had. The first moves on as her blocks
+    /// come back.
+    seq_at_start: u32,
     root_at_start: u64,
     /// Whether a light wallet's disk had no leaf of hers that takes the place of the void ones.
     is_judging_again: bool,
@@ -117,11 +118,12 @@ impl<D: Disk> Device<D> {
 
     /// Call it once the role has the blocks of the wallet log.
     pub(crate) fn note_what_disk_had(&mut self) {
-        let (head, root) = (self.role.view().head(), self.state_root().map_or(0, |root| root.number));
+        let seq = self.role.view().last_block().map_or(0, |last| last.seq);
+        let root = self.state_root().map_or(0, |root| root.number);
         let is_judging_again = self.lacks_repeated_leaf();
         if let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account {
             (earlier.is_judging_again, earlier.has_overruled) = (is_judging_again, owner.has_overruled());
-            (earlier.head_at_start, earlier.root_at_start) = (head, root);
+            (earlier.seq_at_start, earlier.root_at_start) = (seq, root);
         }
         self.read_old_disk_record();
     }
@@ -140,11 +142,12 @@ impl<D: Disk> Device<D> {
         self.poll_claimed_checkpoints();
         let (last_repeat, was_withholding) = (self.last_repeat(), self.lacks_earlier_finality());
         let Some(Account { earlier_finality: earlier, owner, .. }) = &mut self.account else { return };
+        // She has no head while there is a gap in her chain, but the blocks beyond it are stored, and the next start will have them.
         if !owner.has_signed()
-            && let (Some(head), Some(at_start)) = (self.role.view().head(), earlier.head_at_start)
-            && head.seq > at_start.seq
+            && let Some(last) = self.role.view().last_block()
+            && last.seq > earlier.seq_at_start
         {
-            (earlier.is_old_disk, earlier.head_at_start) = (true, Some(head));
+            (earlier.is_old_disk, earlier.seq_at_start) = (true, last.seq);
             earlier.awaits_income = Some(returned_claims::Wait::default());
             // She may have been ready already. What has come back is no new payment, and no verdict so far was about it.
             // If she has signed in this run it is a rival of hers, and she may not be ready again for minutes.

@@ -59,6 +59,42 @@ fn her_balance_waits_for_the_send_even_across_a_restart() {
     }
 }
 
+/// The disk is older than her settled blocks, so what her witness gives back leaves a gap in her chain.
+#[test]
+fn her_balance_waits_if_she_restarts_while_her_returned_chain_has_a_gap() {
+    let mut mesh = Mesh::new("LGlFl");
+    let old = mesh.backup(OWNER);
+    mesh.chain(&[LEDGER, GATEWAY, OWNER]);
+    for (payer, payee) in [(GATEWAY, OWNER), (OWNER, GATEWAY)] {
+        let settled = mesh.pay(payer, payee, 7);
+        mesh.within(130, |mesh| mesh.is_final(OWNER, &settled) && mesh.is_claimed(payee, &settled));
+    }
+    mesh.wait(30);
+    mesh.cut_off(GATEWAY);
+    mesh.join(PAYER, OWNER);
+    let income = mesh.pay(PAYER, OWNER, 272);
+    mesh.within(100, |mesh| mesh.is_claimed(OWNER, &income));
+    mesh.cut_off(PAYER);
+    mesh.join(OWNER, WITNESS);
+    let paid = mesh.pay(OWNER, WITNESS, 389);
+    mesh.within(10, |mesh| mesh.is_saved(OWNER, &paid));
+
+    mesh.start_from(OWNER, old);
+    mesh.join(OWNER, WITNESS);
+    mesh.wait(4);
+    assert!(!mesh[OWNER].may_sign() && mesh[OWNER].keep_all());
+    mesh.cut_power(OWNER);
+    mesh.join(OWNER, WITNESS);
+    mesh.wait(3);
+    mesh.join(GATEWAY, OWNER);
+    mesh.throughout(200, |mesh| denies_nothing(mesh, &income));
+    assert!(mesh[OWNER].may_sign() && mesh.verdict(OWNER, &income).is_none());
+
+    mesh.join(PAYER, OWNER);
+    mesh.within(130, |mesh| mesh[OWNER].has_compared());
+    assert_eq!(mesh.balance(OWNER), TOLD);
+}
+
 #[test]
 fn she_trades_meanwhile_and_may_give_up_on_a_send_that_never_comes() {
     for kinds in ["LGFll", "LGlll"] {
