@@ -17,7 +17,7 @@ second `replace-ledger` brings the payment back, even from an archive. It also f
 **Why no format can cure a missed side.** Its node holds a payment under the old key's checkpoint, and then hears a handover that does not cover it. In one run nothing contradicts the payment.
 In another the payer has spent the same money on the side that the agency did bring, and that is final under the new key. The node has the same messages in both until it meets the rival, and the agency has the same
 in both until somebody brings it the missed side. If the node keeps the payment final, the second run has both halves of a double spend final, and a thief of the old key can cause that run at will.
-Keeping payers' signatures ([B1](b01-replaced-ledger-key.md#what-remains)) would stop such a payment from disappearing, but it would still have to become provisional.
+Keeping payers' signatures ([B1](b01-replaced-ledger-key.md)) would stop such a payment from disappearing, but it would still have to become provisional.
 
 **Tests.** `regressions/ledger.py a_new_key_drops_what_only_postgresql_has`, and `a_new_key_keeps_the_checkpoints_that_only_a_database_has` in `kestrel/tests/ledger/equivocation.rs`.
 
