@@ -27,6 +27,7 @@ from rigs.world import GRANT, Answer, Json, Phone, running
 
 PLACES = {"town": ["G", "a1", "a2"], "village": ["F", "b1", "b2", "b3"], "hamlet": ["c1", "c2", "c3"]}
 TRAVELLERS = {"t1": "village", "t2": "hamlet", "t3": "town"}
+RESTORED: set[str] = set()
 LAST_KNOWN: list[str] = []  # the sales whose payers could sign, and were shown no current balance
 
 
@@ -34,7 +35,8 @@ def sale(payer: Phone, payee: Phone, share: float, key: str) -> tuple[str | None
     """Returns what the payee is told, and the payment's id and amount."""
     balance = poll(payer.money, bool, 20).get("balance")
     wallet = payer.call("wallet") or {}
-    if balance is None and wallet.get("may_sign"):  # her page shows this, labelled, and lets her pay
+    # After a lost or old disk her page shows this, labelled, and lets her pay.
+    if balance is None and wallet.get("may_sign") and payer.name in RESTORED:
         balance = wallet["last_known_balance"]
         LAST_KNOWN.append(key)
     if balance is None:
@@ -104,6 +106,8 @@ def main(args: argparse.Namespace) -> bool:
                 victim = nodes[victims[step]]
                 if args.faults != "old" or victim.data.with_name(victim.data.name + ".old").exists():
                     victim.restart(None if args.faults == "restart" else args.faults)
+                    if args.faults != "restart":
+                        RESTORED.add(victim.name)
                     faults.append(f"{victim.name}@{where[victim.name]}:{step}")
             for a, b in pairs:
                 mesh.links[a, b].up = where[a] == where[b]

@@ -58,6 +58,20 @@ Also on virtual time, and one run each. The largest was built before renewals. P
 The roads now have room, and the misses are latency. With 6,667 phones a payment is final at the gateway in 4 s at the median, and on both phones in 13. We suspect the depth of the tree of circuits, and have not traced it.
 A payee in another village hears of a payment only when it is final. In the cold join, a gateway's challenge names at most 256 accounts a second, which is 26 s for all.
 
+### Real processes
+`bench/catchment.py --valley --seconds 30` on 32 quiet cores: 400,000 accounts, and 226 payments a second elsewhere at the peak. Each figure is one run, and 1,000 phones had seed 40417.
+
+| | Wanted | Before (3b6c64b8) | After (17b8262d) |
+|---|---|---|---|
+| Cold join of 989: median, and how many were still out | 60 s at p99 | 66 s; 475 after 70 s | 29 s; 55 after 80 s |
+| Peak, p99: saved, told, final | 1, 5, 15 s | 76 of 150 payments missed | 4.7, 24.9, 30.2 s |
+| Peak: busiest road link | 6 KB/s | 19.9 | 14.4 |
+| A cut heals | 30 s | not run | not done after about 55 s, when the run was stopped |
+| Cold join of 6,599, seed 51863 | 60 s at p99 | not run | 6,583 out after 167 s |
+
+Both peaks began with the join's backlog. The other phases and the audit did not run on the later build. With 6,667 phones the machine was full (11% idle, 45% of packets late) while the roads were nearly empty.
+So virtual time is far too kind: it has no headers, no loss, no limit on processor time, and few accounts.
+
 ## What failed
 - **Hedges on shortcuts.** A watch that a kiosk held looked overdue to every relay. 240 such watches crossed links 50,778 times.
 - **The nearest node of any kind.** An uncertified node's wallets must still hear a certified one every two minutes, which meant the gateway. Aid day then cost the trunks 44 KB/s in place of 38, and the peak's p99 was 23 s. Certified nodes now come first.

@@ -593,7 +593,7 @@ fn a_neighbour_that_gets_her_block_only_after_it_has_answered_tells_her() {
 
         // Queries are slow, so the gateway cannot tell her in time.
         mesh.meddle(|_, _, message| match message {
-            Message::Light(Light::Query { .. }) => Vec::new(),
+            Message::Light(Light::Query { .. }) | Message::Expedited(_) => Vec::new(),
             _ => vec![message],
         });
         mesh.join(WITNESS, RELAY);
