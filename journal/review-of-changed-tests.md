@@ -22,7 +22,7 @@ It read the changes to existing tests, rigs and checkers, with the unit tests in
 Of `bench/merge.py` and `bench/settle.py` it read only the deleted lines.
 
 ### Weaker
-The most serious come first. "Unlisted" means that the change's author did not report the loss. Items 2 and 4 have since been repaired as described. The repair of item 3 was tried, and the test then failed: once she has overruled the first wait, she may sign after the handover too. By reading, the overrule has put that block in her wallet log, so she would not fork. That was not confirmed, and the item is open. For item 1 the wide excuse was removed, so the judge again reports a full node that is behind and alone. Nobody else has read those repairs. Item 5 is a known issue.
+The most serious come first. "Unlisted" means that the change's author did not report the loss. Item 4, and the two tests of item 2, have since been repaired as described. The simulation's part of item 2 was committed and reverted: liars then overhear more, every seed takes another path, and seed 5751 fails with advice to accept before a certified node has had time to answer. The repair of item 3 was tried, and the test then failed: once she has overruled the first wait, she may sign after the handover too. By reading, the overrule has put that block in her wallet log, so she would not fork. That was not confirmed, and the item is open. For item 1 the wide excuse was removed, so the judge again reports a full node that is behind and alone. Nobody else has read those repairs. Item 5 is a known issue.
 
 #### 1. P53 hardly binds a full node
 `may_be_unchecked` in `bench/history.py` excuses a full node whenever its path to the ledger was disturbed in the last 30 s. So a cut-off kiosk may accept anything unchecked, at once.
