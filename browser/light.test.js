@@ -109,6 +109,7 @@ test("a payment whose check fails is left unclaimed, and the stall can take it a
   await sees(till, ".banner.risky");
   await tap(till, "Done");
   await sees(till, ".part.provisional", "5.00");
+  await sees(till, ".history .why", "not in your money yet");
   assert.equal(await till.locator(".history .why", { hasText: "not in your money yet" }).count(), 1);
 
   const arabic = await rig.open(stall.link, { ...PHONE, locale: "ar" });

@@ -87,6 +87,11 @@ export class Office {
    */
   async scan(code, page, button) {
     this.darkroom ??= await this.rig.open("about:blank");
+    // A list above the code can redraw and move it during the screenshot, which then crops it.
+    const photo = await until(async () => {
+      const [before, picture, after] = [await code.boundingBox(), await code.screenshot(), await code.boundingBox()];
+      return JSON.stringify(before) === JSON.stringify(after) && picture;
+    });
     const frames = await this.darkroom.evaluate(async ([address, side, sizes]) => {
       const [picture, context] = [await createImageBitmap(await (await fetch(address)).blob()), new OffscreenCanvas(side, side).getContext("2d")];
       context.fillStyle = "#ccc";
@@ -96,7 +101,7 @@ export class Office {
         const { data } = context.getImageData(0, 0, side, side);
         return btoa(Array.from({ length: side * side }, (_, at) => String.fromCharCode(data[4 * at + 1])).join(""));
       });
-    }, [`data:image/png;base64,${(await code.screenshot()).toString("base64")}`, FILM_SIDE, CODE_SIDES]);
+    }, [`data:image/png;base64,${photo.toString("base64")}`, FILM_SIDE, CODE_SIDES]);
     // Raw frames, since Chromium's camera garbles some JPEGs of a dense code.
     const raw = frames.flatMap((grey) => [Buffer.from("FRAME\n"), Buffer.from(grey, "base64"), Buffer.alloc(FILM_SIDE ** 2 / 2, 128)]);
     writeFileSync(this.film, Buffer.concat([Buffer.from(`YUV4MPEG2 W${FILM_SIDE} H${FILM_SIDE} F5:1 Ip A1:1 C420jpeg\n`), ...raw]));
