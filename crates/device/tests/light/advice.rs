@@ -96,7 +96,7 @@ fn no_payment_is_accepted_unchecked_while_a_route_changes() {
     mesh.within(20, |mesh| sends.iter().all(|send| mesh.is_claimed(STALL, send)));
 }
 
-/// Unlike `herald` in `third_audit`, this walker has met the payer before she goes to town.
+/// Unlike `herald` in `stopping_trade`, this walker has met the payer before she goes to town.
 #[test]
 fn a_walker_who_brings_a_newer_root_brings_the_leaves_of_those_whom_she_has_met() {
     const PAYER: usize = 1;

@@ -9,7 +9,7 @@ use kestrel_proof::{Base, Evidence};
 use kestrel_sync::Run;
 use kestrel_wallet::{Keep, Message as Owner};
 
-use super::{
+use super::nodes::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
     blocks, cluster, first_advice, invented, light, mainland, page, payment, ready, show_pages,
 };

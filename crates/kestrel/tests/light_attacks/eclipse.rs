@@ -6,18 +6,17 @@ use std::time::{Duration, Instant};
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
-use kestrel_light::{Message as Light, Query};
+use kestrel_light::Message as Light;
 use kestrel_node::Message;
 use serde_json::Value;
 
-use super::{
+use super::nodes::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
     cluster, first_advice, has_advice, invented, light, mainland, overruled, page, ready,
 };
+use super::rig::{VILLAGE, relay, relay_if};
 
 const NEIGHBOUR: usize = 3;
-/// A certified node that is cut off from the ledger.
-const VILLAGE: usize = 5;
 
 /// The cheat's grant is spent, and the village's full node knows that this is final. The village is then cut off. A mule
 /// brings its node more true checkpoints and keeps their roots back, the node restarts, and the cheat pays again.
@@ -105,7 +104,7 @@ fn shadow_a_false_ledger_that_is_silent_does_not_hide_a_gateway_two_links_away()
 }
 
 #[test]
-fn shadow_nor_does_one_that_answers_with_the_gateway_s_certificate() {
+fn shadow_a_false_ledger_with_the_gateway_s_certificate_does_not_hide_the_gateway() {
     let cluster = cluster();
     shadow(&cluster, |_| |wire: &mut Wire| _ = answer_falsely(&cluster, wire));
 }
@@ -127,25 +126,9 @@ fn cut_off_certified_node(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -
     (village, wire)
 }
 
-/// Passes a wallet's queries to a node, and the reports back.
-fn relay(wallet: &mut Wire, node: &mut Wire) {
-    relay_if(wallet, node, |_| true);
-}
-
-fn relay_if(wallet: &mut Wire, node: &mut Wire, passes: impl Fn(&Query) -> bool) {
-    while let Some((label, query)) = wallet.take_query() {
-        if passes(&query) {
-            node.send(Light::Query { label, hops_left: u8::MAX, query });
-        }
-    }
-    while let Some(report) = node.take(|it| matches!(it, Message::Light(Light::Report(..))).then(|| it.clone())) {
-        wallet.send(report);
-    }
-}
-
 /// Every answer that she gets from him is true, fresh and certified, but its signer has not heard of her last payments.
 #[test]
-fn shadow_nor_does_one_that_relays_to_a_certified_node_that_is_behind() {
+fn shadow_a_false_ledger_that_relays_to_a_stale_node_does_not_hide_the_gateway() {
     let cluster = cluster();
     shadow(&cluster, |mainland| {
         let mut village = cut_off_certified_node(&cluster, mainland);
@@ -203,7 +186,7 @@ fn shadow_a_false_route_does_not_keep_a_stall_from_checking_with_the_gateway_nex
 
 /// A query names only 64 blocks, and the cheat's cents sort before the payment that matters.
 #[test]
-fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
+fn shadow_a_false_route_with_dust_that_fills_queries_does_not_stop_a_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
     let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
@@ -212,7 +195,7 @@ fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
 }
 
 #[test]
-fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
+fn shadow_a_false_route_does_not_stop_a_check_with_a_gateway_two_links_away() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
     let neighbour = light(&cluster, NEIGHBOUR, &[GATEWAY]);
@@ -270,7 +253,7 @@ fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet
 }
 
 #[test]
-fn shadow_nor_does_one_that_keeps_being_withdrawn() {
+fn shadow_a_false_route_that_keeps_being_withdrawn_does_not_keep_finality_from_a_wallet() {
     keep_changing_the_route(|wire| {
         wire.send(Light::Route(None));
         sleep(Duration::from_millis(50));

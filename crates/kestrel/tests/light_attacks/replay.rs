@@ -3,15 +3,16 @@
 use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, minute, send};
-use kestrel_adversary::cluster::{GRANT, Process, eventually};
+use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually, settle};
 use kestrel_lattice::{BlockId, Body, Hash};
 use kestrel_light::{Item, Message as Light};
 use kestrel_proof::{Base, Evidence, StateRoot};
 
-use super::{
-    BYSTANDER, CHEAT, GATEWAY, STALL, account, after, await_applied_for_good, await_signing, blocks, cluster,
+use super::nodes::{
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, blocks, cluster,
     first_advice, light, mainland, payment, ready,
 };
+use super::rig::pay;
 
 /// The cheat pays the stall 40.00 and then some single cents, and signs nothing twice. She claims them all, and restores
 /// her wallet on a new phone. He then shows her the 40.00 again in every form that he has kept, first while she is cut off
@@ -77,7 +78,7 @@ fn encore_a_payment_from_before_what_she_gets_back_is_not_accepted_again() {
 }
 
 #[test]
-fn encore_nor_is_one_whose_claim_she_gets_back() {
+fn encore_a_payment_whose_claim_is_restored_is_not_accepted_again() {
     encore(3);
 }
 
@@ -219,4 +220,153 @@ fn staggered_forks_pass_nowhere_with_a_certified_node_in_reach() {
 #[test]
 fn staggered_forks_pass_nowhere_once_the_stalls_have_a_root_a_day_newer() {
     assert_eq!(staggered_forks(Village::NewerRoot, Order::OldestFirst), Outcome { accepted: 0, exposed_after: None });
+}
+
+/// More blocks than a full node once showed to link a fork to a leaf.
+const DEEP: usize = 300;
+
+/// The cheat spends his whole grant, and that becomes final. Then the ledger goes out of reach. Returns the gateway,
+/// and his anchored head.
+fn spend_in_a_long_chain(cluster: &Cluster, cheat: &Cheat) -> (Process, BlockId) {
+    let [ledger, gateway] = mainland(cluster);
+    let to = cluster.addresses[BYSTANDER];
+    let (head, run) =
+        cheat.sign(&cheat.head, [vec![send(to, 1, 0); DEEP], vec![send(to, GRANT - DEEP as u64, 0)]].concat());
+    cheat.give(&gateway, [run]);
+    settle(&[&ledger, &gateway]);
+    ready(cluster, [STALL], &[1]);
+    (gateway, head)
+}
+
+/// A payment of the whole grant that beats, by its hash, the first block of [`spend_in_a_long_chain`].
+fn replayed(cluster: &Cluster, cheat: &Cheat, to: usize) -> Body {
+    let mut rivals = (minute()..).map(|n| send(cluster.addresses[to], GRANT, n));
+    rivals.find(|body| cheat.id(&cheat.head, body).hash.0[..2] == [0; 2]).unwrap()
+}
+
+#[test]
+fn replay_an_old_state_passes_while_she_is_cut_off_and_is_refused_by_a_full_node() {
+    let cluster = cluster();
+    let mut cheat = Cheat::new(&cluster, CHEAT);
+    let (_gateway, _) = spend_in_a_long_chain(&cluster, &cheat);
+    let (stall, body) = (cluster.start_compared(STALL, "--light"), replayed(&cluster, &cheat, STALL));
+    let id = pay(&mut cheat, &stall, body);
+    let seen = payment(&stall, id);
+    assert!(seen["verdict"] == "applied" && seen["final"] == false, "{seen}");
+
+    drop(stall);
+    let stall = light(&cluster, STALL, &[1]);
+    eventually("it has lost", || payment(&stall, id)["verdict"] == "lost");
+    await_signing(&stall);
+    assert_eq!(stall.get(&format!("accounts/{}", cluster.addresses[STALL])).1["balance"], GRANT);
+}
+
+/// The stall once went on calling this applied, though her gateway had proved all that it could.
+#[test]
+fn mule_an_old_state_replayed_to_an_accomplice_is_refused_too() {
+    let cluster = cluster();
+    let (cheat, mut mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let (gateway, _) = spend_in_a_long_chain(&cluster, &cheat);
+    let (source, dead) = cheat.sign(&cheat.head, vec![replayed(&cluster, &cheat, MULE)]);
+    let (id, run) =
+        mule.sign(&mule.head, vec![Body::Receive { source }, send(cluster.addresses[STALL], 2 * GRANT, minute())]);
+    [&dead, &run].into_iter().for_each(|run| mule.hold(run));
+    let stall = light(&cluster, STALL, &[1]);
+    mule.wire(&stall).show(mule.prove(&id));
+    eventually("the gateway rejects it", || payment(&gateway, id)["verdict"] == "unfunded");
+    eventually("so does she", || payment(&stall, id)["verdict"] == "unfunded");
+}
+
+/// His leaf hides that he has claimed his grant before, and an old proof of the grant does the rest.
+#[test]
+fn again_a_second_claim_of_an_old_payment_is_refused_with_a_full_node_in_reach() {
+    let cluster = cluster();
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (gateway, head) = spend_in_a_long_chain(&cluster, &cheat);
+    let bodies = vec![Body::Receive { source: cheat.grant() }, send(cluster.addresses[STALL], GRANT, minute())];
+    let (id, run) = cheat.sign(&head, bodies);
+    let stall = light(&cluster, STALL, &[1]);
+    cheat.wire(&stall).show(cheat.prove(&cheat.grant()));
+    cheat.give(&gateway, [run]);
+    assert_eq!(payment(&gateway, id)["verdict"], "unfunded");
+    eventually("she has judged it", || payment(&stall, id)["verdict"].as_str().is_some_and(|it| it != "waiting"));
+    assert_eq!(payment(&stall, id)["verdict"], "unfunded");
+}
+
+/// One cheat walks down a row of stalls, and offers each the same 50.00, two seconds apart. Each stall looks at her page
+/// after a second. The ledger is out of reach. `docs/threat-model.md` has the figures.
+#[test]
+#[ignore = "a measurement"]
+fn what_one_cheat_takes_from_a_village() {
+    const STALLS: std::ops::Range<usize> = 2..10;
+    let village = |is_light: bool, links: &str, is_spent: bool| {
+        let cluster = cluster();
+        let (mut cheat, [ledger, gateway]) = (Cheat::new(&cluster, CHEAT), mainland(&cluster));
+        let began = Instant::now();
+        cheat.synchronise(&gateway, Some, || began.elapsed().as_secs() >= 6);
+        if is_spent {
+            cheat.give(&gateway, [cheat.sign(&cheat.head, vec![send(cluster.addresses[BYSTANDER], GRANT, 0)]).1]);
+            settle(&[&ledger, &gateway]);
+        }
+        drop(ledger);
+        let start = |node, dials: &[usize]| cluster.start_with(node, dials, if is_light { "--light" } else { "" });
+        for stall in Vec::from_iter(STALLS.map(|node| start(node, &[1]))) {
+            let checkpoint = gateway.status()["checkpoint"].take();
+            eventually("she is ready", || {
+                stall.status()["may_sign"] == true && (is_light || stall.status()["checkpoint"] == checkpoint)
+            });
+        }
+        let _gateway = (links == "a row with a full node").then_some(gateway);
+        let dials = |node: usize| Vec::from_iter((links != "pairs" || node % 2 == 1).then_some(node - 1));
+        let stalls: Vec<Process> = STALLS.map(|node| start(node, &dials(node))).collect();
+        std::thread::sleep(std::time::Duration::from_secs(8));
+        let (mut lowest, mut advice) = (Hash::MAX, Vec::new());
+        for (node, stall) in STALLS.zip(&stalls) {
+            // Each payment beats those before it by a little, so that the next can beat it too.
+            let rival = |n| Body::send(cluster.addresses[node], GRANT.try_into().unwrap(), minute() - 30 + n);
+            let beats = |body: &Body| cheat.id(&cheat.head, body).hash < lowest;
+            let body = (0..60).map(rival).filter(beats).max_by_key(|body| cheat.id(&cheat.head, body).hash).unwrap();
+            let (id, run) = cheat.sign(&cheat.head, vec![body.clone()]);
+            lowest = id.hash;
+            match is_light {
+                true => _ = pay(&mut cheat, stall, body),
+                false => cheat.give(stall, [run]),
+            }
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            advice.push(stall.get(&format!("history/{id}")).1["advice"].as_str().unwrap_or("unseen").to_owned());
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        println!("light: {is_light}, links: {links}, already spent: {is_spent}: {advice:?}");
+    };
+    std::thread::scope(|scope| {
+        for (is_light, is_spent) in [(false, false), (false, true), (true, false), (true, true)] {
+            for links in ["pairs", "a row", "a row with a full node"] {
+                scope.spawn(move || village(is_light, links, is_spent));
+            }
+        }
+    });
+}
+
+/// The cheat paid the stall 40.00 long ago, and she claimed it. She has since restored her wallet. He shows her the payment
+/// as he did then, together with her own claim of it, and signs nothing twice. Her till must find no new payment to accept.
+#[test]
+fn encore_an_old_payment_that_comes_with_her_claim_of_it_is_not_accepted_again() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], 4000, minute())]);
+    let mut archive = cheat.wire(&gateway);
+    let mut evidence = after(&archive.leaf(cheat.head), [run.clone()]);
+    cheat.give(&gateway, [run]);
+    let (claim, run) = old_phone.sign(&old_phone.head, vec![Body::Receive { source: id }]);
+    old_phone.give(&gateway, [run.clone()]);
+    evidence.append(after(&archive.leaf(claim), [run]));
+    let (head, run) = old_phone.sign(&claim, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 70]);
+    old_phone.give(&gateway, [run]);
+    archive.leaf(head);
+
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    cheat.wire(&stall).show(evidence);
+    let seen = first_advice(&stall, &id);
+    assert!(seen["advice"] == "risky" && seen["check"] == "maybe-claimed", "{seen}");
 }

@@ -1,45 +1,13 @@
-//! The third audit's attacks that need links with a delay, or a day to pass.
-
-use std::time::Duration;
+//! A bare state root must not stop a village from trading, and mules must not make a check time out.
 
 use kestrel_device::Message;
 use kestrel_lattice::{Body, Proof, Run};
-use kestrel_light::{Destination, Item, Message as Light, Query, Question, Want};
+use kestrel_light::{Destination, Item, Want};
 use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
 use kestrel_wallet::{Check, HeadReply};
 
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
-
-/// The attacker announces no route. He only replaces his query before its answer is back, so that the relay takes the
-/// gateway for silent and turns to an uncertified full node.
-#[test]
-fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
-    const GATEWAY: usize = 1;
-    const RELAY: usize = 2;
-    const STALL: usize = 3;
-    const UNCERTIFIED: usize = 4;
-    const ATTACKER: usize = 5;
-    let mut mesh = Mesh::new("LGllF");
-    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL]);
-    mesh.join(RELAY, UNCERTIFIED);
-    mesh.wait(20);
-    assert_eq!(mesh.route(STALL), Some((Destination::Ledger, 3)));
-
-    let (peer, key, network) = (Peer(1 << 20), mesh.town.keys[ATTACKER].clone(), mesh.town.fixture.network.clone());
-    mesh[RELAY].link_up(peer, key.public());
-    let (end, mut steps, mut misled) = (mesh.now + Duration::from_secs(60), 0u128, 0);
-    while mesh.now < end {
-        steps += 1;
-        let question = Question::watching(steps.to_le_bytes(), key.public().address(), Vec::new());
-        let query = Box::new(Query::sign(&network, &key, question, Evidence::default()));
-        let (bytes, now) = (Message::from(Light::Query { label: 0, hops_left: 9, query }).encode(), mesh.now);
-        mesh[RELAY].receive(peer, &bytes, now);
-        mesh.step();
-        misled += u128::from(mesh.route(STALL).is_none_or(|(destination, _)| destination != Destination::Ledger));
-    }
-    assert_eq!(misled, 0, "for {misled} of {steps} steps the stall knew of no certified node");
-}
 
 /// Anybody who has been to town can bring a state root and nothing else. No villager's proof is as new as that.
 #[test]

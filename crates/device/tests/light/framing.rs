@@ -1,4 +1,4 @@
-//! The fourth audit's attacks that need links with a delay.
+//! An asker must not make a relay blame an honest gateway.
 
 use std::time::Duration;
 
@@ -8,6 +8,36 @@ use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
 
 use crate::rig::{LEDGER, Mesh};
+
+/// The attacker announces no route. He only replaces his query before its answer is back, so that the relay takes the
+/// gateway for silent and turns to an uncertified full node.
+#[test]
+fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
+    const GATEWAY: usize = 1;
+    const RELAY: usize = 2;
+    const STALL: usize = 3;
+    const UNCERTIFIED: usize = 4;
+    const ATTACKER: usize = 5;
+    let mut mesh = Mesh::new("LGllF");
+    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL]);
+    mesh.join(RELAY, UNCERTIFIED);
+    mesh.wait(20);
+    assert_eq!(mesh.route(STALL), Some((Destination::Ledger, 3)));
+
+    let (peer, key, network) = (Peer(1 << 20), mesh.town.keys[ATTACKER].clone(), mesh.town.fixture.network.clone());
+    mesh[RELAY].link_up(peer, key.public());
+    let (end, mut steps, mut misled) = (mesh.now + Duration::from_secs(60), 0u128, 0);
+    while mesh.now < end {
+        steps += 1;
+        let question = Question::watching(steps.to_le_bytes(), key.public().address(), Vec::new());
+        let query = Box::new(Query::sign(&network, &key, question, Evidence::default()));
+        let (bytes, now) = (Message::from(Light::Query { label: 0, hops_left: 9, query }).encode(), mesh.now);
+        mesh[RELAY].receive(peer, &bytes, now);
+        mesh.step();
+        misled += u128::from(mesh.route(STALL).is_none_or(|(destination, _)| destination != Destination::Ledger));
+    }
+    assert_eq!(misled, 0, "for {misled} of {steps} steps the stall knew of no certified node");
+}
 
 /// The attacker announces no route. Once a second he links, asks, and hangs up before the answer is back. The relay
 /// forgets the query and goes on awaiting its answer, so it blames the gateway and turns to an uncertified full node.
