@@ -103,10 +103,9 @@ def resting_stall_accepts_spent_money(binary, trigger):
         return "accept" not in seen, f"the advice, by seconds after she opened her page: {seen}"
 
 
-@case
-def old_disk_forks_beside_a_resting_witness(binary, trigger):
-    """Only a wallet that has dialled the owner has her last payment, and it rests. She restarts on an old disk just
-    after its slow ping, and another neighbour answers at once. In the control the witness is kept awake."""
+def restart_beside_witness(binary, rests, loses_callers):
+    """Only a wallet that has dialled the owner has her last payment. She restarts on an old disk just after its ping,
+    and another neighbour answers at once."""
     with running(binary, "w-o o-i o-G w-G i-G") as mesh:
         owner, witness, other = mesh["o w i"]
         owner.back_up()
@@ -114,7 +113,7 @@ def old_disk_forks_beside_a_resting_witness(binary, trigger):
         mesh.cut("o-i o-G w-G i-G")
         first = owner.pay(witness, 500)
         for _ in range(UNTIL_REST_S):
-            trigger or witness.status()
+            rests or witness.status()
             time.sleep(1)
         link = mesh.links["w", "o"]
         packets = link.packets[link.far]
@@ -122,10 +121,25 @@ def old_disk_forks_beside_a_resting_witness(binary, trigger):
         time.sleep(1)
 
         mesh.heal("o-i")
+        if loses_callers:
+            owner.kill()
+            (mesh.folder / "keys/2.key.callers").unlink()
         owner.restart("old")
         second = owner.pay(other, 300)
         numbers = [int(send.split(".")[1]) for send in (first, second)]
         return numbers[0] < numbers[1], f"the two payments have the sequence numbers {numbers}"
+
+
+@case
+def old_disk_forks_beside_a_resting_witness(binary, trigger):
+    """In the control the witness is kept awake."""
+    return restart_beside_witness(binary, rests=trigger, loses_callers=False)
+
+
+@case
+def old_disk_with_no_list_of_callers_forks(binary, trigger):
+    """She has lost the list of those who had dialled her too. In the control the witness is kept awake."""
+    return restart_beside_witness(binary, rests=trigger, loses_callers=True)
 
 
 @case

@@ -15,13 +15,15 @@ pub(crate) struct Sleep {
     /// Something has happened since the last flush.
     pub has_news: bool,
     /// How many blocks a full node held after it.
+    /// See [`Device::await_callers`].
+    pub callers_due_at: Duration,
     blocks: u32,
     follow_up_at: Option<Duration>,
 }
 
 impl Sleep {
     pub fn new() -> Self {
-        Self { has_news: true, blocks: 0, follow_up_at: None }
+        Self { has_news: true, callers_due_at: Duration::ZERO, blocks: 0, follow_up_at: None }
     }
 }
 
@@ -34,6 +36,11 @@ impl<D: Disk> Device<D> {
     /// See [`kestrel_sync::Clock::note_waking`]. No check's time runs until then.
     pub fn note_waking(&mut self, until: Duration) {
         self.cx.clock.note_waking(until);
+    }
+
+    /// A resting peer may link up again as late as this, and be the only one with the owner's last block. She signs nothing sooner.
+    pub fn await_callers(&mut self, until: Duration) {
+        self.sleep.callers_due_at = until;
     }
 
     /// Grows with each payment from or to a light wallet's owner. A check may begin with one, so the links must wake.
@@ -67,7 +74,7 @@ impl<D: Disk> Device<D> {
         let was_active = self.sleep.has_news || !self.cx.actions.is_empty() || self.has_new_work();
         let follow_up_at = if was_active { Some(self.cx.clock.now() + Timer::FollowUp.period()) } else { None };
         let blocks = self.full().map_or(0, |full| full.lattice.len());
-        self.sleep = Sleep { has_news: false, blocks, follow_up_at };
+        self.sleep = Sleep { has_news: false, blocks, follow_up_at, ..self.sleep };
         if self.cx.storage_full {
             self.cx.clock.wake_after(Timer::Retry);
         }

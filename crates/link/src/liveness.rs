@@ -20,7 +20,7 @@ const IN_USE: Duration = Duration::from_secs(28);
 /// A resting listener leaves the pinging to the dialler for this long.
 const LONGEST_REST: Duration = Duration::from_secs(35);
 /// After this much silence, even a resting dialler has given its link up.
-pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(40);
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(40);
 
 /// One end's pace, for all its links.
 #[derive(Clone, Copy, Default)]

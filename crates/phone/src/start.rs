@@ -32,8 +32,8 @@ pub struct Config {
     pub limit_copy: Option<PathBuf>,
     /// The file for the owner's PIN, which should be kept with the key too. Without one, the PIN goes with a lost data folder.
     pub pin_file: Option<PathBuf>,
-    /// The file for the addresses that have dialled this device, which should be kept with the key too. Without one, a peer that
-    /// rests may take 30 s to find it after the loss of its data folder.
+    /// The file for the addresses that have dialled this device, which should be kept with the key too. Without one, the owner signs
+    /// nothing for 40 s after each restart, since a peer that rests may take so long to notice it.
     pub callers_file: Option<PathBuf>,
     /// Whether to run as a light wallet.
     pub light: bool,
@@ -143,7 +143,7 @@ impl Recovered {
         let reset_salt = std::fs::read(data.join(gate::RESET_SALT_FILE)).unwrap_or_default();
         let gate = gate::Enrolled { reset_salt, network, identity, returning, versions: gate::versions(&sizes) };
         let (links, events) = Links::start_on(transports, clock.clone(), gate)?;
-        let callers = Vec::from_iter(callers_file.into_iter().chain([data.join("callers")]));
+        let callers = driver::Callers::recall(callers_file, &data, &links);
         let (handle, thread) = driver::spawn(device, links.clone(), events, clock.clone(), callers)?;
         tokio::spawn(look_ups.run(handle.clone()));
         Ok(Running {

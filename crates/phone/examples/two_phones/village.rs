@@ -81,7 +81,8 @@ impl Village {
     fn config_of(&self, key: SecretKey) -> Config {
         let data = self.folder.path().join(key.public().address().to_string());
         let enrolment = Some(self.network.enrol(&self.agency_key, None, key.public()));
-        Config::new(self.network.clone(), Identity { key, enrolment }, data)
+        let callers_file = Some(data.with_extension("callers"));
+        Config { callers_file, ..Config::new(self.network.clone(), Identity { key, enrolment }, data) }
     }
 
     /// The first start of a key.

@@ -1,12 +1,12 @@
 //! The device's thread: sleep until something is due, take a batch of events, flush once, then act.
 
+mod callers;
 mod fair_queue;
 mod inbox;
 mod rest;
 mod watchers;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
@@ -20,9 +20,10 @@ use kestrel_sync::Peer;
 use kestrel_sync::session::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
+pub use self::callers::Callers;
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
-use self::rest::{Callers, Rest};
+use self::rest::Rest;
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
@@ -137,11 +138,11 @@ fn call<T: Send + 'static>(
 }
 
 pub fn spawn(
-    device: Device<Folder>,
+    mut device: Device<Folder>,
     links: Links,
     events: Events<PublicKey>,
     clock: Arc<dyn Clock>,
-    callers: Vec<PathBuf>,
+    callers: Callers,
 ) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle {
@@ -153,10 +154,11 @@ pub fn spawn(
     };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
     let inbox = Inbox::start(events);
+    device.await_callers(callers.known_at());
     let driver = Driver {
         device,
         rest: Rest::new(handle.is_in_use.clone()),
-        callers: Callers::recall(callers, &links),
+        callers,
         links,
         inbox,
         queue: FairQueue::new(),
@@ -236,6 +238,7 @@ impl Driver {
             if !replies.is_empty() {
                 self.device.keep_final();
             }
+            self.callers.poll(self.uptime(), &self.links);
             self.rest.poll(self.uptime(), &self.device, &self.links);
             if let Some(at) = self.links.waking_at() {
                 self.device.note_waking(at - self.started);
@@ -263,7 +266,7 @@ impl Driver {
         match event {
             Event::Up { link, peer, version, .. } => {
                 tracing::debug!(link = link.0, peer = %peer.address(), version, "a link is up");
-                self.callers.record(&self.links);
+                self.callers.record(self.uptime(), &self.links);
                 // A ledger that has restarted waits only seconds for its gateways.
                 if peer == *self.device.network().ledger() {
                     self.links.keep_awake(link);

@@ -1,14 +1,11 @@
-//! When the links rest, and what must be remembered so that they can.
+//! When the links rest.
 
-use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kestrel_device::Device;
-use kestrel_link::{Links, Route};
+use kestrel_link::Links;
 use kestrel_store::Folder;
 
 /// The links stay awake for this long after a start, a client's call or a payment.
@@ -46,41 +43,6 @@ impl Rest {
             tracing::debug!("the links rest");
             links.rest();
             self.awake_until = None;
-        }
-    }
-}
-
-/// The peers that have dialled this device. Any of them may rest, and would then miss its restart for half a minute. After an old
-/// disk it may be the only one that has the owner's last block, so the file belongs beside the key.
-pub struct Callers {
-    /// The first that can be written is used.
-    files: Vec<PathBuf>,
-    written: BTreeSet<Route>,
-}
-
-type Stored = Vec<(SocketAddr, Option<IpAddr>)>;
-
-impl Callers {
-    /// Knocks at those of the last run.
-    pub fn recall(files: Vec<PathBuf>, links: &Links) -> Self {
-        for bytes in files.iter().flat_map(std::fs::read) {
-            for (remote, local) in postcard::from_bytes::<Stored>(&bytes).unwrap_or_default() {
-                links.knock(Route { remote, local });
-            }
-        }
-        Self { files, written: BTreeSet::new() }
-    }
-
-    /// It needs no sync, since the callers give their links up in less time than a phone takes to boot.
-    pub fn record(&mut self, links: &Links) {
-        let callers = links.callers();
-        if callers.is_subset(&self.written) {
-            return;
-        }
-        let stored = Stored::from_iter(callers.iter().map(|caller| (caller.remote, caller.local)));
-        let bytes = postcard::to_stdvec(&stored).expect("plain data always serialises");
-        if self.files.iter().any(|file| std::fs::write(file, &bytes).is_ok()) {
-            self.written = callers;
         }
     }
 }
