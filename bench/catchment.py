@@ -449,6 +449,8 @@ def arguments() -> argparse.Namespace:
     cli.add_argument("--valley", action="store_true", help="400,000 accounts and 230 payments a second in all")
     cli.add_argument("--seed", type=int, default=random.randrange(10**6))
     cli.add_argument("--scratch", help="where the data folders go; use a tmpfs, or all phones wait for one disk")
+    cli.add_argument("--forged", help="a folder that keeps what is forged, for later runs with the same arguments")
+    cli.add_argument("--tally", action="store_true", help="count what the phones send, by kind of message")
     cli.add_argument("--verbose", action="store_true")
     args = cli.parse_args()
     if unknown := set(args.phases) - set(PHASES):
@@ -463,6 +465,8 @@ def arguments() -> argparse.Namespace:
 def main() -> None:
     args = arguments()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    if args.tally:
+        os.environ["KESTREL_LOG"] = "info,tally=debug"
     threads = int(Path("/proc/loadavg").read_text().split()[3].split("/")[1])
     if threads + 3 * args.phones > 0.9 * int(Path("/proc/sys/kernel/pid_max").read_text()):
         sys.exit("kernel.pid_max leaves too few threads for so many phones")

@@ -8,6 +8,7 @@ So is the rest of the valley, if it has accounts: one further gateway replays it
 import argparse
 import asyncio
 import csv
+import hashlib
 import ipaddress
 import itertools
 import json
@@ -15,13 +16,14 @@ import math
 import mmap
 import os
 import random
+import re
 import shutil
 import socket
 import struct
 import subprocess
 import sys
 import time
-from collections import defaultdict, namedtuple
+from collections import Counter, defaultdict, namedtuple
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -52,6 +54,10 @@ def spread(values: Iterable[float | None], digits: int | None = 1) -> list[float
     return [value and round(value, digits) for value in picks]
 
 
+def cpu_seconds(pid: int) -> float:
+    return time.clock_gettime(~pid << 3 | 2)  # what clock_getcpuclockid returns
+
+
 class Node:
     """One process, with a loopback address of its own."""
 
@@ -63,6 +69,7 @@ class Node:
         self.connections: list[tuple[asyncio.StreamReader, asyncio.StreamWriter, str]] = []
         self.process: subprocess.Popen | None = None
         self.is_certified = False
+        self.tallied = 0
         mesh.nodes.append(self)
 
     @property
@@ -89,6 +96,16 @@ class Node:
         stdin = subprocess.PIPE if self.kind == "elsewhere" else subprocess.DEVNULL
         with open(f"{self.data}.log", "a") as log:
             self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)
+
+    def read_tally(self) -> Iterator[tuple[str, int, int]]:
+        """The kinds, numbers and bytes of the messages that it has logged since the last call."""
+        if self.process:
+            with open(f"{self.data}.log", "rb") as log:
+                log.seek(self.tallied)
+                text = log.read().rpartition(b"\n")[0]
+            self.tallied += len(text)
+            for kind, messages, size in re.findall(r"([\w.]+)=(\d+)/(\d+)", text.decode()):
+                yield kind, int(messages), int(size)
 
     async def stop(self) -> None:
         assert self.process
@@ -137,7 +154,7 @@ class Node:
             return used
         try:
             pid = used["pid"] = self.process.pid
-            used["cpu_s"] = time.clock_gettime(~pid << 3 | 2)  # what clock_getcpuclockid returns
+            used["cpu_s"] = cpu_seconds(pid)
             for task in os.listdir(f"/proc/{pid}/task"):
                 with open(f"/proc/{pid}/task/{task}/status") as file:
                     status = file.read()
@@ -255,7 +272,7 @@ class Mesh:
                     queue.append(other)
         return {phone: hops[phone] for phone in self.phones}
 
-    def forge(self) -> None:
+    def forge_into(self, folder: Path, certified: str) -> None:
         trace, accounts = self.scratch / "trace.csv", range(1, self.args.phones + self.args.strangers + 1)
         trace.write_text(
             "time,side,payer,payee,amount,received\n" + "".join(f"0,all,0,{n},{FUNDS},1\n" for n in accounts)
@@ -264,23 +281,37 @@ class Mesh:
             file.write(f"0,all,0,1,{GRANT * len(accounts)},1\n0,all,1,0,{GRANT * len(accounts)},1\n")
             file.writelines(self.payments_elsewhere())
         keys = ",".join(map(str, range(self.args.phones + 1 + bool(self.elsewhere))))
-        certified = ",".join(str(node.key) for node in self.nodes if node.is_certified)
         subprocess.run(
-            [self.args.kestrel, "forge", trace, self.folder, "--keys", keys, "--settled-all", "--certify", certified],
+            [self.args.kestrel, "forge", trace, folder, "--keys", keys, "--settled-all", "--certify", certified],
             check=True,
         )
+
+    def forge(self) -> None:
+        args, certified = self.args, ",".join(str(node.key) for node in self.nodes if node.is_certified)
+        if args.forged:
+            inputs = (args.phones, args.strangers, args.elsewhere, args.seed, self.longest_run(), certified)
+            kept = Path(args.forged) / hashlib.sha256(repr(inputs).encode()).hexdigest()[:16]
+            if not kept.exists():
+                self.forge_into(self.scratch / "forged", certified)
+                kept.parent.mkdir(parents=True, exist_ok=True)
+                shutil.move(self.scratch / "forged", kept)
+            shutil.copytree(kept, self.folder)
+        else:
+            self.forge_into(self.folder, certified)
         with open(self.folder / "accounts.csv") as file:
             self.addresses = {int(row["account"]): row["address"] for row in csv.DictReader(file)}
         for node in self.nodes:
             if node.kind in ("agency", "gateway", "full", "elsewhere"):
                 shutil.copytree(self.folder / "all", node.data)
 
+    def longest_run(self) -> float:
+        return (len(self.args.phases) + 2) * (max(self.args.seconds, 60) + self.args.limit + self.args.rest)
+
     def payments_elsewhere(self) -> Iterator[str]:
         """Rows of a trace, enough for the longest possible run. Strangers trade in villages, as the phones do."""
         args, rng, minute = self.args, random.Random(self.args.seed), int(time.time()) // 60
-        seconds = (len(args.phases) + 2) * (max(args.seconds, 60) + args.limit + args.rest)
         villages = range(args.phones + 2, args.phones + args.strangers - VILLAGE, VILLAGE)
-        for n in range(int(seconds * args.elsewhere)):
+        for n in range(int(self.longest_run() * args.elsewhere)):
             home = rng.choice(villages)
             there = home if rng.random() < IN_VILLAGE else rng.choice(villages)
             payer = home + rng.randrange(VILLAGE)
@@ -345,8 +376,25 @@ class Meter:
     def __init__(self, mesh: Mesh) -> None:
         self.mesh, self.used = mesh, {node: node.usage() for node in mesh.nodes}
         self.samples: list[Sample] = []
+        self.harness = self.harness_seconds()
+        self.tally()
         self.sample()
         self.sampling = asyncio.create_task(self.keep_sampling())
+
+    def harness_seconds(self) -> Counter[str]:
+        shapers = sum(cpu_seconds(shaper.pid) for shaper in self.mesh.shapers)
+        return Counter({"shapers": round(shapers), "script": round(time.process_time())})
+
+    def tally(self) -> dict[str, list[float]]:
+        """With --tally, the commonest kinds since the last call, with the messages and bytes that a phone has sent."""
+        messages: Counter[str] = Counter()
+        sizes: Counter[str] = Counter()
+        for phone in self.mesh.phones if self.mesh.args.tally else []:
+            for kind, count, size in phone.read_tally():
+                messages[kind] += count
+                sizes[kind] += size
+        phones, most = len(self.mesh.phones), (sizes + Counter({kind: 50 * n for kind, n in messages.items()}))
+        return {kind: [round(messages[kind] / phones, 1), sizes[kind] // phones] for kind, _ in most.most_common(14)}
 
     def sample(self) -> None:
         cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
@@ -364,8 +412,9 @@ class Meter:
             await asyncio.sleep(10)
             self.sample()
             if self.mesh.args.verbose:
-                _, busiest, idle = self.between(*self.samples[-2:])
-                say(f"  busiest B/s {busiest}, machine idle {idle}")
+                rates, busiest, idle = self.between(*self.samples[-2:])
+                packets = round(sum(rate.packets_out + rate.packets_back for rate in rates))
+                say(f"  busiest B/s {busiest}, {packets} packets/s, machine idle {idle}")
 
     def between(self, early: Sample, late: Sample) -> tuple[list[Counts], dict[str, int], float]:
         """Each link's counts a second, the busiest way of each kind of link, and the machine's idle share."""
@@ -412,8 +461,12 @@ class Meter:
                 "least_idle_10s": min(span[2] for span in spans),
                 "packets_s": round(packets),
                 "late_packets": round(sum(rate.late for rate in rates) / max(1, packets), 3),
+                "cores_used_by": {kind: round(sum(row[0] for row in rows) / 1000, 1) for kind, rows in used.items()}
+                | {name: round(cpu / seconds, 1) for name, cpu in (self.harness_seconds() - self.harness).items()},
             },
         }
+        if mesh.args.tally:
+            figures["sent_by_each"] = self.tally()
         for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
             figures[name] = {kind: spread(row[column] for row in rows)[: len(rows)] for kind, rows in used.items()}
         return figures

@@ -31,7 +31,10 @@ impl Callers {
         match file.as_deref().and_then(read) {
             Some(stored) => stored.into_iter().for_each(|(remote, local)| links.knock(Route { remote, local })),
             None if marker.exists() => {
-                tracing::warn!(?file, "the list of callers cannot be read, so nothing is signed for {LONGEST_SILENCE:?}");
+                tracing::warn!(
+                    ?file,
+                    "the list of callers cannot be read, so nothing is signed for {LONGEST_SILENCE:?}"
+                );
                 known_at = LONGEST_SILENCE;
             }
             None => {}

@@ -4,6 +4,7 @@ mod callers;
 mod fair_queue;
 mod inbox;
 mod rest;
+mod tally;
 mod watchers;
 
 use std::io;
@@ -24,6 +25,7 @@ pub use self::callers::Callers;
 use self::fair_queue::FairQueue;
 use self::inbox::Inbox;
 use self::rest::Rest;
+use self::tally::Tally;
 use self::watchers::Watchers;
 use crate::awake::{self, Stopwatch};
 use crate::calls::pay::minute_of;
@@ -159,6 +161,7 @@ pub fn spawn(
         device,
         rest: Rest::new(handle.is_in_use.clone()),
         callers,
+        tally: Tally::default(),
         links,
         inbox,
         queue: FairQueue::new(),
@@ -180,6 +183,7 @@ struct Driver {
     links: Links,
     rest: Rest,
     callers: Callers,
+    tally: Tally,
     inbox: Inbox,
     queue: FairQueue,
     calls: mpsc::Receiver<Call>,
@@ -305,13 +309,16 @@ impl Driver {
         for action in actions {
             match action {
                 Action::Send(peer, message) => {
-                    messages.push((LinkId(peer.0), lane(message), self.device.encode(*peer, message)))
+                    let bytes = self.device.encode(*peer, message);
+                    self.tally.count(message, bytes.len());
+                    messages.push((LinkId(peer.0), lane(message), bytes));
                 }
                 Action::Close(peer) => self.links.close(LinkId(peer.0)),
                 Action::Saved(id) => _ = self.saved.send(*id),
             }
         }
         self.links.send_all(&messages);
+        self.tally.poll(self.uptime());
     }
 }
 
