@@ -23,7 +23,7 @@ The tests are in `crates/kestrel/tests/light_attacks/`, except the last two, whi
 ## What the adaptations found
 Only `shadow` could be made to work again, in five ways. A route is only a neighbour's word, and the claim to be the ledger beats every honest
 route. Signed reports keep the liar from forging an answer, but they let him choose who answers, and when. The tests are in `eclipse.rs`.
-All five were then closed ([the threat model](../docs/threat-model.md#a-false-route) says how).
+All five were then closed ([the table below](#what-stopped-each-false-route) says how).
 
 | The liar | What happened | Cause |
 |---|---|---|
@@ -33,7 +33,7 @@ All five were then closed ([the threat model](../docs/threat-model.md#a-false-ro
 | Draws her neighbour's route to himself too. | The same, with the gateway two links away. | A check ends after 5 s, before any relay has given up on the false route. |
 | Changes his route, or withdraws it and announces it again, each second. | A wallet next to the gateway did not see its payment become final. | Each change made her forget the unanswered query, so he was never penalised. |
 
-The staggered forks are measured in the [threat model](../docs/threat-model.md#staggered-forks).
+The staggered forks are measured [below](#staggered-forks).
 
 ## The third audit
 An independent audit of the rewritten wallets, with the source, made twelve more attacks work. Their tests are in the two `third_audit.rs`.
@@ -114,3 +114,60 @@ It made eight work (`seventh_audit.rs`). Again none was against the store, the r
   and flooded whatever the routes are, would end stale routes in one wave, need no path and no hold-down, and tell a restoring wallet that a better node exists. We rejected them for their radio cost,
   at one every few seconds. Babel itself sends a new number only when one is asked for.
 - *That some link will deliver.* Every window, budget and pause is shared by all who are behind one neighbour, so one key can use it up. Fair shares need the asker's enrolment in each query and each circuit.
+
+## What one cheat took
+He offers the same 50.00 to each of eight stalls, two seconds apart, with the ledger out of reach. Each looks
+at her page after a second. The table counts those who are told to hand the goods over, in one run on loopback
+(`cargo test -p kestrel --test main what_one_cheat -- --ignored --nocapture`).
+
+| The stalls are linked | He has the money: full | light | He spent it, and that is final: full | light |
+|---|---|---|---|---|
+| In four separate pairs | 4 | 4 | 0 | 4 |
+| In one row | 1 | 1 | 0 | 1 |
+| In one row, with a full node at its end | 1 | 1 | 0 | 0 |
+
+So he gets one sale from each group that is cut off from the others. Light wallets add one thing: where there is no full node, he can do
+that with money that he has already spent, while his old proof is recent.
+
+## Staggered forks
+A cheat keeps his account's leaf at eight heights, and then spends all of his 50.00, which becomes final. He offers each of eight light stalls 49.00,
+on a fork after a different one of those leaves. No two of these sends share a sequence number, so stalls that compare them find no proof of cheating.
+Each stall acts on the first advice that is not to wait. This was measured on real processes (`cargo test -p kestrel --test main staggered -- --nocapture`).
+
+| The stalls | Accept | Lose in all | The others are told | He is first shown to be a cheat |
+|---|---|---|---|---|
+| Are cut off, each alone | 8 | 392.00 | | Only when a stall reaches a full node |
+| Are cut off, and linked in a row. He shows the oldest leaf first | 8 | 392.00 | | The same |
+| The same, but he shows the newest leaf first | 1 | 49.00 | Risky: the proof is outdated | The same |
+| Are linked in a row with a certified node at its end, and no ledger | 0 | 0 | Rejected, or risky | By his first payment, to all eight |
+| Are cut off, each alone, and had a state root 25 hours newer than his leaves before they knew him | 0 | 0 | Risky: the proof is outdated | Not while they are cut off |
+
+So links between light wallets, which hold an ordinary double spend to one sale in each group, do not help against a cheat who chooses the order.
+He gets one sale for each leaf that he has kept, and nothing limits how many he keeps. Each stall's loss is bounded only by her own limit, and every
+page that accepted said that the payment was unchecked. When the stalls reached a gateway, all eight had flagged him within a second. The ledger then held
+every accepted send as lost, and each page showed its loss.
+
+For the last row the test signs the newer root with the ledger's key, in place of waiting for a day. Until somebody brings a newer root to a valley
+that is cut off, leaves from the last day before the cut stay usable there.
+
+## What stopped each false route
+This was the state of the defences after the seventh audit.
+
+| Tried | What happens |
+|---|---|
+| Relaying a wallet's queries to a certified node that is cut off | That node signs that it reaches the ledger only if its own link does. While a route that has lately worked claims a better node, such an answer does not end a check for a minute, and never ends the wait after a lost disk. |
+| Dropping all queries, or only one stall's | Each honest device on the way sends an overdue query through its other neighbours too, and takes the answer from them. It changes its route only if the liar answers nothing at all. |
+| Letting a few answers through, or announcing the route anew | Penalties belong to the neighbour's address, and only time ends a demotion. But a liar who keeps answering some queries is not demoted, and each query that he drops must be rescued by a hedge. |
+| Passing on a later report in place of the first, or one with no evidence | Reports count only in order. A node that has no budget for the evidence signs no report. |
+| Offering a route and withdrawing it, again and again | A route that has stood through one hold-down is not held down again. |
+| Listing a wallet on the route, so that the wallet takes it for a loop | A route that stays better than any that the wallet has announced cannot be its echo, and is taken after 8 s. A wallet whose other routes have all failed tries it sooner. |
+| A route that is too long to be extended | Any route can be extended, by leaving devices out of its middle. |
+| Wasting a neighbour's hedges on queries that cannot be hedged, or that he then cancels | Only a hedge that is sent counts, and two links are compared to the end even if the asker has gone. |
+| Giving a wallet's query to her other neighbour, so that it seems to be an echo | A neighbour that asks for the same query is still tried. |
+| Keeping hundreds of questions with long answers waiting through a relay | Only 16 of one neighbour's queries for proofs are under way at once. |
+| Using up a query's hops, or filling a relay's room with queries that have too few | A query that cannot be copied is moved to another link. The largest queries make room for new ones. |
+| Signing a query's later reports himself, so that a relay charges its neighbour for them | Later reports count only from the signer of the first. |
+| Listing a wallet's neighbour on the route, or changing the path without end, so that she is told of no route | A neighbour is told a route that avoids it, if there is one. A route is held down for 1.5 s at most. |
+| Dropping only the queries that want proofs, which are given more time | No query gets more than 30 s before it is hedged. |
+| Replacing a query or hanging up before it is answered, so that a relay blames its next hop | Only a query that somebody still waits for can be overdue. |
+| Questions that take long to answer and have short answers | A full node charges the neighbour for the blocks that it reads, and answers in slices. |
