@@ -24,6 +24,10 @@ Of `bench/merge.py` and `bench/settle.py` it read only the deleted lines.
 ### Weaker
 The most serious come first. "Unlisted" means that the change's author did not report the loss. Item 4, and the two tests of item 2, have since been repaired as described. The simulation's part of item 2 was committed and reverted: liars then overhear more, every seed takes another path, and seed 5751 fails with advice to accept before a certified node has had time to answer. The repair of item 3 was tried, and the test then failed: once she has overruled the first wait, she may sign after the handover too. By reading, the overrule has put that block in her wallet log, so she would not fork. That was not confirmed, and the item is open. For item 1 the wide excuse was removed, so the judge again reports a full node that is behind and alone. Nobody else has read those repairs. Item 5 is a known issue.
 
+Items 2 and 3 were repaired later.
+- The simulation bounds expedited blocks. Seed 5751 was the checker's mistake: it counted a cut-off gateway's route of no links, to itself, as a route to a certified node that its stand-in could ask.
+- `a_restored_full_phone_that_has_seen_her_last_signature_still_waits_for_the_repeats` ends the wait for the signature by showing it, and has a control with no new key. With the wait for the repeats switched off, it fails after 10 ms.
+
 #### 1. P53 hardly binds a full node
 `may_be_unchecked` in `bench/history.py` excuses a full node whenever its path to the ledger was disturbed in the last 30 s. So a cut-off kiosk may accept anything unchecked, at once.
 The old judge was wrong to count the node as its own certified neighbour, but the new one is not as strict. It never asks whether the node was behind, and

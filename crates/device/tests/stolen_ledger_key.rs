@@ -14,7 +14,7 @@ use kestrel_sync::bundle::{Admission, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::cap::MOST_UNHELD_CLAIMS;
 use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Config, MissingSet, Peer, session};
-use kestrel_wallet::Readiness;
+use kestrel_wallet::{HeadReply, Readiness};
 
 const GATEWAY: usize = 1;
 const PHONE: usize = 2;
@@ -1091,6 +1091,40 @@ fn the_owner_of_a_restored_full_phone_can_overrule_the_wait_for_the_repeats() {
     mesh.join(LEDGER, GATEWAY);
     mesh.within(120, |mesh| mesh.is_final(PHONE, &paid) && agree(mesh, PHONE));
     mesh.assert_nobody_cheated();
+}
+
+/// A void checkpoint has anchored her last block. She sees its signature, which ends that wait, but her lattice does not keep
+/// the signature, and so may yet drop the block that she would sign after.
+#[test]
+fn a_restored_full_phone_that_has_seen_her_last_signature_still_waits_for_the_repeats() {
+    for is_key_replaced in [false, true] {
+        let mut mesh = Mesh::new("LGF");
+        let paid = forge(&mesh, &mesh.town.fixture.ledger, 2, PHONE);
+        tell(&mut mesh, LEDGER, paid.as_forks());
+        mesh.lose_disk(PHONE);
+        mesh.chain(&[GATEWAY, LEDGER, PHONE]);
+        mesh.within(30, |mesh| {
+            mesh[PHONE].readiness() == Some(Readiness::MissingBlocks) && mesh.is_final(PHONE, &paid.id)
+        });
+        if is_key_replaced {
+            // She lacks this checkpoint, so the new key's first cannot count.
+            mesh.town.send(VICTIM, THIEF, 1);
+            mesh.town.anchor();
+            replace_ledger(&mut mesh, &[]);
+            let handover = handover(&mesh);
+            tell(&mut mesh, PHONE, vec![handover]);
+            mesh.join(GATEWAY, PHONE);
+        }
+        let evidence = Evidence::of_run(Run::of_block(paid.block, mesh.town.keys[PHONE].sign_block(&paid.id)));
+        let reply = HeadReply { is_caught_up: true, head: Some(paid.id), evidence, checkpoints: Vec::new() };
+        tell(&mut mesh, PHONE, vec![kestrel_wallet::Message::HeadReply(reply).into()]);
+        if is_key_replaced {
+            mesh.throughout(200, |mesh| !mesh[PHONE].may_sign());
+            assert_eq!(mesh[PHONE].readiness(), Some(Readiness::MissingBlocks));
+            assert!(mesh[PHONE].overrule_wait().unwrap());
+        }
+        mesh.within(130, |mesh| mesh[PHONE].may_sign());
+    }
 }
 
 /// A phone that has lost its disk is some slices into a bundle of settled payments, which only its checkpoints prove.
