@@ -23,6 +23,8 @@ A device with no route to the ledger now uses the neighbour with the least dista
 
 ## What remains
 - If the witness is lost after it has sent the head, the chain never comes, and the owner must overrule the wait. That is so even if the branch has already lost.
+- A wallet whose disk never signed the dead branch waits until that chain arrives. No rule can do better: a head says nothing of the blocks before it, so it may as well follow her winner, on a disk that is newer than hers.
+  A disk that did sign the branch does not wait (`the_head_of_a_dead_branch_that_her_wallet_log_has…`).
 - A block that came in a large bundle has no signature of its own, so only its witness can send its head.
 - A gateway that answers a crowd's head queries itself does not name such a head. It withholds its answer until it has the chain, which holds the owner for 120 s.
 - A relay that drops heads is not detected. The witness's query and gossip still find a way round it.

@@ -197,6 +197,31 @@ fn the_head_of_a_branch_that_has_lost_stops_its_owner_only_until_its_chain_arriv
     mesh.within(130, |mesh| mesh[PAYER].may_sign());
 }
 
+/// The same, but this disk has signed the branch that lost, so she knows what the head is.
+#[test]
+fn the_head_of_a_dead_branch_that_her_wallet_log_has_does_not_stop_its_owner() {
+    for winners in [1, 100] {
+        let (mut mesh, old) = village("llll");
+        mesh.cut(RELAY + 3, GATEWAY);
+        pay(&mut mesh, WITNESS, VERY_LONG_RUN);
+        mesh[PAYER].sync().unwrap();
+        let forked = mesh.backup(PAYER);
+        come_back(&mut mesh, old);
+        mesh.within(30, |mesh| mesh[PAYER].may_sign());
+        let rival = (0..winners).map(|_| mesh.pay(PAYER, GATEWAY, 7)).last().unwrap();
+        mesh.within(20, |mesh| mesh.is_final(PAYER, &rival));
+        jam_road(&mut mesh);
+        mesh.join(RELAY + 3, GATEWAY);
+        mesh.wait(10);
+        mesh.start_from(PAYER, forked);
+        mesh.join(PAYER, OTHER_GATEWAY);
+        mesh.within(130, |mesh| mesh[PAYER].may_sign());
+        // She repays the lost payments first.
+        let next = mesh.pay(PAYER, GATEWAY, 9);
+        mesh.within(60, |mesh| mesh.is_final(LEDGER, &next));
+    }
+}
+
 /// Another neighbour of the first relay sends heads and chains as fast as its link carries them.
 #[test]
 fn a_flood_of_expedited_blocks_is_bounded_and_does_not_hold_up_a_witness_s() {
