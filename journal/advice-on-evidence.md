@@ -146,3 +146,8 @@ The first three failed just after 916983ac, the second and third among 4,800 fre
 | 44800456 | After a flipped bit, a stand-in held its owner's block under an aggregate without the other signer's enrolment. Signing such a block of the wallet log again did not help, so it comes by another path. | **Open.** That copy cannot be delivered. |
 | 10627 | [A delayed check was called failed](closing.md#a-delayed-check-that-was-called-failed). | That fix has a test. |
 | 10543 | No record says at which commit it failed. | It passes, and was not traced. |
+
+## A leaf that passes a payment just after a pause
+A stall that wakes may get a payer's newer leaf, in the proof of another payment, before the proof that settles an earlier one. The earlier one was then `outdated` for a second.
+The ledger has decided such a send, so its check now begins again if a certified node may be in reach, and the advice is "Wait". With none in reach, or no answer, it is `outdated` as before.
+The test is `a_stall_that_wakes_in_reach_of_a_gateway…`.

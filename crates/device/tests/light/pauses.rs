@@ -7,7 +7,7 @@ use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Order, Refusal};
 
-use crate::rig::{BALANCE, LEDGER, Mesh};
+use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const RELAY: usize = 2;
@@ -191,5 +191,49 @@ fn a_pause_does_not_end_the_look_up_of_a_payee() {
         mesh.throughout(relink, |mesh| mesh[STALL].pay(&nobody).is_err());
         mesh.join(RELAY, STALL);
         assert_eq!(mesh.submit(STALL, &nobody), Err(Refusal::UnknownPayee), "pause {pause}, relink {relink}");
+    }
+}
+
+/// The friend pays the stall before and during her pause. The leaves and proofs that settle those come in any order.
+#[test]
+fn a_stall_that_wakes_in_reach_of_a_gateway_calls_no_honest_payment_outdated() {
+    for seed in 0..20 {
+        let mut dice = Dice::new(seed);
+        let mut mesh = road();
+        mesh.delay(RELAY, STALL, Duration::from_millis(dice.roll(0..600) as u64));
+        mesh.join(FRIEND, STALL);
+        mesh.wait(10);
+        if dice.roll(0..2) == 0 {
+            mesh.cut(RELAY, STALL);
+            mesh.wait(20);
+        }
+        let mut sends = Vec::new();
+        for _ in 0..dice.roll(1..4) {
+            sends.push(mesh.pay(FRIEND, STALL, 7));
+            mesh.wait(dice.roll(0..2) as u64);
+        }
+        mesh.cut_off(STALL);
+        mesh.join(FRIEND, GATEWAY);
+        for payee in [STALL, GATEWAY, STALL, GATEWAY] {
+            mesh.pause(STALL, 8);
+            let send = mesh.pay(FRIEND, payee, 7);
+            if payee == STALL {
+                sends.push(send);
+            }
+        }
+        mesh.pause(STALL, dice.roll(0..4) as u64);
+        mesh.cut(FRIEND, GATEWAY);
+        mesh.join(RELAY, STALL);
+        mesh.join(FRIEND, STALL);
+        for _ in 0..dice.roll(70..150) {
+            mesh.step();
+        }
+        // Its proof of funds starts from a leaf that has passed the others.
+        sends.push(mesh.pay(FRIEND, STALL, 7));
+        mesh.within(30, |mesh| {
+            let mut listed = sends.iter().filter(|send| mesh[STALL].payment(send).is_some());
+            assert!(listed.all(|send| mesh.check(STALL, send) != Check::Outdated), "seed {seed}");
+            sends.iter().all(|send| mesh.is_final(STALL, send))
+        });
     }
 }

@@ -1,5 +1,8 @@
 //! How a light wallet takes evidence in, and brings up to date all that this bears on.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use kestrel_lattice::{Address, BlockId, Body, Keyring, Run};
 use kestrel_proof::{Changes, Evidence, Forged, Judgement, StateRoot, Terms, Verified};
 use kestrel_sync::Clock;
@@ -117,6 +120,7 @@ impl LightWallet {
 
     /// Holds what is rooted of some authentic evidence, and brings up to date all that this bears on.
     pub(super) fn insert_verified(&mut self, clock: &Clock, verified: &Verified) -> Changes {
+        let beyond_leaves = self.incomes_beyond_leaves(verified);
         let changes = self.hold(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
         self.note_unrooted_own(clock, verified);
@@ -137,6 +141,15 @@ impl LightWallet {
         let first_new = self.payments.next_number();
         self.review(clock, false);
         self.note_replaced_proofs(verified, first_new);
+        // The ledger has decided a send that a leaf has passed. A node in reach gets time to say how, before that is a warning.
+        for send in beyond_leaves {
+            let is_provisional = self.payments.get(&send).is_some_and(|entry| !entry.judgement.is_final);
+            if is_provisional && self.held().covered_since(&send).is_some() && self.may_be_answered(clock) {
+                self.checks.reopen(&send);
+                self.begin_check(clock, send);
+                self.watches.add(send, Duration::ZERO, true);
+            }
+        }
         if changes.revised.contains(&self.me) {
             self.review_hidden_claims(clock);
             self.ask_about_covered_payments();
@@ -156,6 +169,25 @@ impl LightWallet {
         self.spreading.note_changes(&self.holdings.held, &changes);
         self.errand_lists.note_changes(&changes);
         changes
+    }
+
+    /// The provisional payments to the owner that no held leaf has passed, from the accounts whose leaves this evidence has.
+    fn incomes_beyond_leaves(&self, verified: &Verified) -> Vec<BlockId> {
+        let mut payers = BTreeSet::from_iter(verified.bases().iter().map(|base| base.key().address()));
+        payers.remove(&self.me);
+        if payers.is_empty() {
+            return Vec::new();
+        }
+        let open = self.payments.open_entries().filter(|(send, _)| payers.contains(&send.account));
+        let provisional = open.filter(|(_, entry)| entry.judgement.moved > 0 && !entry.judgement.is_final);
+        provisional.map(|(send, _)| *send).filter(|send| self.held().covered_since(send).is_none()).collect()
+    }
+
+    /// Whether a check that begins now may get a certified node's answer.
+    fn may_be_answered(&self, clock: &Clock) -> bool {
+        // A route that has gone with its link in this very moment was there when the payment came.
+        let was_routed = self.routed_at == Some(clock.now()) || self.checks.expects_route(clock);
+        self.reach.claimed.is_some() || self.reach.is_changing || was_routed || self.checks.hears_ledger()
     }
 
     /// Holds what is rooted of some evidence, whether it is new or is read back from the log.
@@ -207,11 +239,7 @@ impl LightWallet {
             if let Record::Entry(send, entry) = &record {
                 self.records.extend(self.debts.note_entry(&self.holdings.held, *send, entry));
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
-                // A route that has gone with its link in this very moment was there when the payment came.
-                let was_routed = self.routed_at == Some(clock.now()) || self.checks.expects_route(clock);
-                let may_be_answered =
-                    self.reach.claimed.is_some() || self.reach.is_changing || was_routed || self.checks.hears_ledger();
-                if is_provisional && send.account != self.me && may_be_answered {
+                if is_provisional && send.account != self.me && self.may_be_answered(clock) {
                     self.begin_check(clock, *send);
                 }
                 if entry.claim.is_none() {
