@@ -44,9 +44,13 @@ The cost is that a truly new payment which waits in those circumstances gets 503
 
 ## A history that has overflowed
 It forgets rejected payments first, so it listed none that it might have listed before. But it already kept, for each payer, the highest sequence number of a forgotten claim.
-Forgotten rejections now count there too, and any later send is known to be new. That needs no new record.
+The first fix counted forgotten rejections there too, so that any later send was known to be new. It left out a rejected payment that came before a forgotten one of the same payer's.
+So the wallet now remembers the last 256 rejections that it has forgotten, and lists any other. A statement names only 32.
+
+## 410 from a wiped phone
+A restored wallet gets her receives back first, and then asks once for each send. If that node was behind, the payment stayed unlisted until the next start. A later look-up found it, and "found but not listed" was taken to mean "left the history".
+A look-up now lists the send that it fetches, and only a history that has overflowed answers 410. The directed test shows the symptom of [the ninth check](promise-check-9.md)'s finding 4, whose record was not kept.
 
 ## What remains
-- Such a history does not list a rejected payment that comes before a forgotten one of the same payer's. It answers for the id.
 - Beyond the latest 32, a rejected payment is listed only when somebody asks for its id.
 - With no new key, a returned send whose source no node in reach holds may still be shown as `waiting`. The random stories did not show that, and no directed case was tried.

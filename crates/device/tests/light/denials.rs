@@ -145,3 +145,44 @@ fn a_rejected_payment_that_the_history_has_forgotten_is_not_listed_again() {
     mesh.within(5, |mesh| mesh[WALLET].look_up_payment(&loser) == Lookup::Found(Judgement::DEAD));
     mesh.throughout(120, |mesh| mesh[WALLET].payment(&loser).is_none());
 }
+
+#[test]
+fn a_history_that_has_overflowed_lists_a_rejected_payment_that_precedes_a_forgotten_one() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.configure(WALLET, Config { light_history: 8, ..Config::DEFAULT });
+    let loser = lost_send(&mut mesh, STRANGER, WALLET);
+    mesh.town.anchor();
+    let later = Vec::from_iter((0..20).map(|_| mesh.town.send(STRANGER, WALLET, 1)));
+    for send in later {
+        mesh.town.sign(WALLET, Body::Receive { source: send });
+    }
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(120, |mesh| mesh[WALLET].payment(&loser) == Some(Judgement::DEAD));
+}
+
+/// She gets her receives back, and then asks for their sends at a kiosk that is behind. A client would be told that a
+/// payment has left the history if a look-up found it, and the history did not list it.
+#[test]
+fn a_restored_wallet_whose_history_has_room_lists_a_payment_that_a_look_up_finds() {
+    const KIOSK: usize = 3;
+    let mut mesh = Mesh::new("LGlG");
+    let send = mesh.town.send(KIOSK + 1, WALLET, 7);
+    mesh.town.sign(WALLET, Body::Receive { source: send });
+    mesh.town.anchor();
+    [LEDGER, GATEWAY].into_iter().for_each(|node| mesh.publish_to(node));
+    mesh.lose_disk(WALLET);
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(30, |mesh| mesh[WALLET].light_wallet().unwrap().entries().count() > 0 && mesh[WALLET].is_caught_up());
+    mesh.cut_off(WALLET);
+    mesh.join(KIOSK, WALLET);
+    mesh.wait(60);
+    assert_eq!(mesh[WALLET].payment(&send), None);
+
+    mesh.cut_off(WALLET);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(30, |mesh| matches!(mesh[WALLET].look_up_payment(&send), Lookup::Found(_)));
+    assert!(mesh[WALLET].payment(&send).is_some(), "her history lacks it");
+    assert!(!mesh[WALLET].light_wallet().unwrap().has_history_overflowed());
+}

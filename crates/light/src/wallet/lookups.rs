@@ -19,9 +19,9 @@ use kestrel_proof::{Evidence, Judgement, Terms};
 use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::View;
 
-use super::LightWallet;
 use super::gap::take_run;
 use super::queries::Asked;
+use super::{Entry, LightWallet};
 use crate::relay::kilobytes;
 use crate::{Confirmation, Destination, Item, Want};
 
@@ -204,6 +204,11 @@ impl LightWallet {
         }
     }
 
+    /// Whether a payment that a look-up finds may never be listed. If not, the history has only yet to get it back.
+    pub fn has_history_overflowed(&self) -> bool {
+        self.payments.has_overflowed(&self.config)
+    }
+
     /// Whether a node has named this send, or has told of payments that the wallet has yet to see and that it may be among.
     fn may_have_heard_of(&self, send: &BlockId) -> bool {
         if self.lookups.sought.get(send).is_some_and(|sought| sought.is_held_by_node) {
@@ -275,7 +280,12 @@ impl LightWallet {
                 Some(Body::Send { to, .. }) if *to == self.me && !is_final => {}
                 Some(body @ &Body::Send { to, amount, minute, .. }) if to == self.me => {
                     self.records.extend(self.debts.note_block(*send, body));
-                    sought.terms = Some(Terms { to, amount, minute });
+                    let terms = Terms { to, amount, minute };
+                    if self.payments.get(send).is_some_and(Entry::awaits_terms) {
+                        self.records.extend(self.payments.list_unseen(&self.holdings.held, *send, terms));
+                        self.revision += 1;
+                    }
+                    sought.terms = Some(terms);
                     sought.enter(Stage::Leaves(amount));
                 }
                 Some(_) => sought.enter(Stage::Absent(clock.now())),

@@ -8,7 +8,7 @@
 //! The history has no room for every claim. But the wallet remembers how far along each payer's chain the claims outside the
 //! history reach, so any later send of that payer's is known to be new, however old its proof is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_proof::{PartialLattice, Prover};
@@ -17,6 +17,8 @@ use super::gap::Gap;
 
 /// Stands for a leaf that has not been seen yet.
 const NO_ROOT: u64 = u64::MAX;
+/// A statement names 32 rejected payments. An older one is listed again only if a client asks for it.
+const MOST_FORGOTTEN_REJECTIONS: usize = 256;
 
 pub(super) struct Memory {
     /// Her history reflects her chain up to this block.
@@ -30,6 +32,8 @@ pub(super) struct Memory {
     /// By payer, the highest sequence number of a send that she has claimed in a gap, or that her history has forgotten.
     /// None if her log had left out claims before it began to record this.
     pub claimed_up_to: Option<BTreeMap<Address, u32>>,
+    /// The latest unclaimed payments that her history has forgotten, so that they are not listed as news again.
+    pub forgotten_rejections: VecDeque<BlockId>,
 }
 
 /// What she has learned of her own chain.
@@ -45,7 +49,14 @@ pub(super) struct Reading {
 
 impl Memory {
     pub fn new(open: BlockId) -> Self {
-        Self { read_to: open, since: 0, missing: None, gap: None, claimed_up_to: None }
+        Self {
+            read_to: open,
+            since: 0,
+            missing: None,
+            gap: None,
+            claimed_up_to: None,
+            forgotten_rejections: VecDeque::new(),
+        }
     }
 
     /// A new ledger key has voided leaves that she has relied on.
@@ -79,6 +90,13 @@ impl Memory {
             let highest = claimed_up_to.entry(payer).or_default();
             *highest = seq.max(*highest);
         }
+    }
+
+    pub fn forget_rejection(&mut self, send: BlockId) {
+        if self.forgotten_rejections.len() == MOST_FORGOTTEN_REJECTIONS {
+            self.forgotten_rejections.pop_front();
+        }
+        self.forgotten_rejections.push_back(send);
     }
 
     /// She no longer remembers a payment that was over by the root with this number.

@@ -82,9 +82,14 @@ impl Entry {
         !self.judgement.is_final || self.claim.is_some() && self.judgement.verdict != Verdict::Applied
     }
 
+    /// Whether it is settled, and only her receive has named it.
+    pub(super) fn awaits_terms(&self) -> bool {
+        self.closed_at.is_some() && self.terms.is_none()
+    }
+
     /// Whether it was closed for her anchored receive alone, and has no verdict yet.
     fn is_closed_undecided(&self) -> bool {
-        self.closed_at.is_some() && self.terms.is_none() && !self.judgement.is_final
+        self.awaits_terms() && !self.judgement.is_final
     }
 
     /// The entry of a payment to the owner, with a claim that she has not just signed. If she did not know of that claim,
@@ -317,7 +322,6 @@ impl Payments {
     /// It always has for a rejected one, which counts against her limit. One for which a leaf of hers still waits may be
     /// rejected too, so it gets an open entry.
     fn note_unseen(&mut self, held: &PartialLattice, config: &Config, claim: BlockId, send: BlockId) -> Option<Record> {
-        let has_room = self.forgettable.len() < config.light_history - config.light_history / 8;
         let Some(settled) = held.judge_by_anchored_claim(&claim, &send, Amount::MIN) else {
             let key = Leaf::key_of_send(&send);
             if !held.leaves(&self.owner).any(|proof| matches!(proof.leaf.waiting.get(&key), Lookup::Present(_))) {
@@ -328,7 +332,7 @@ impl Payments {
             return Some(Record::Entry(send, entry));
         };
         let is_rejected = settled.verdict != Verdict::Applied;
-        if !has_room && !is_rejected || send.account == self.owner {
+        if !self.has_room_for_old_payments(config) && !is_rejected || send.account == self.owner {
             return None;
         }
         // Only the send says what an applied payment has moved.
@@ -356,14 +360,24 @@ impl Payments {
         self.has_forgotten() || !self.can_list(send) || !self.memory.would_remember(held, send)
     }
 
+    /// Whether the history has had to leave out any settled payment.
+    pub fn has_overflowed(&self, config: &Config) -> bool {
+        self.has_forgotten() || !self.has_room_for_old_payments(config)
+    }
+
+    fn has_room_for_old_payments(&self, config: &Config) -> bool {
+        self.forgettable.len() < config.light_history - config.light_history / 8
+    }
+
     fn has_forgotten(&self) -> bool {
         self.entries.len() < self.next_number as usize
     }
 
-    /// Whether this history has never had an entry of a send, and has room for one.
+    /// Whether this history has room for a rejected payment, and has not listed it before.
     pub fn can_list(&self, send: &BlockId) -> bool {
-        let may_have_listed = self.has_forgotten() && !self.memory.follows_old_claims(send);
-        !may_have_listed && !self.entries.contains_key(send) && self.has_room_to_list(send)
+        !self.memory.forgotten_rejections.contains(send)
+            && !self.entries.contains_key(send)
+            && self.has_room_to_list(send)
     }
 
     /// The amount of an open payment that she cannot tell from an old one, if its payer has signed too much since for the
@@ -845,6 +859,9 @@ impl Payments {
             if entry.claim.is_some() && entry.terms.is_none_or(|terms| terms.to == self.owner) {
                 // Her own leaf had taken the claim in, whatever newer roots others had shown her.
                 self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
+            }
+            if entry.claim.is_none() {
+                self.memory.forget_rejection(send);
             }
             self.memory.note_old_claims(&[(send.account, send.seq)]);
             self.unlisted.remove(&entry.number);

@@ -71,6 +71,8 @@ pub enum Record {
     Conflict(Conflict, Evidence),
     /// What the owner owes or is owed.
     Debts(DebtRecord),
+    /// A rejected payment that her history has forgotten. Only a compacted log needs to say so.
+    ForgottenRejection(BlockId),
 }
 
 impl Record {
@@ -165,6 +167,7 @@ impl LightWallet {
         if let Some(claims) = &memory.claimed_up_to {
             log.extend([Record::TracksOldClaims, Record::OldClaims(claims.clone().into_iter().collect())]);
         }
+        log.extend(memory.forgotten_rejections.iter().copied().map(Record::ForgottenRejection));
         log.extend([Record::Gap(memory.gap), Record::Memory(memory.read_to, memory.since)]);
         log.extend(statements.late);
         log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
@@ -205,6 +208,7 @@ impl LightWallet {
             Record::VoidedProof(send) => _ = self.payments.voided_proofs.insert(send),
             Record::TracksOldClaims => _ = self.payments.memory.claimed_up_to.get_or_insert_default(),
             Record::OldClaims(claims) => self.payments.memory.note_old_claims(&claims),
+            Record::ForgottenRejection(send) => self.payments.memory.forget_rejection(send),
             Record::Residents(residents) => self.proof_age.residents = residents,
             Record::Debts(record) => _ = self.debts.apply(record),
             Record::Restored => self.is_restored = true,

@@ -92,7 +92,11 @@ impl Phone {
 
     /// One of the owner's payments, with advice on it. None if this wallet has no such payment.
     pub async fn history_entry(&self, id: BlockId) -> Result<Option<HistoryEntry>, Error> {
-        let lookup = self.await_look_up(id).await?;
+        let mut lookup = self.await_look_up(id).await?;
+        let lists_all = self.handle.with(|device| device.light_wallet().is_some_and(|it| !it.has_history_overflowed()));
+        if matches!(lookup, Some(Lookup::Found(_))) && lists_all.await? {
+            lookup = Some(Lookup::Pending);
+        }
         let payment = self.look(move |view| match (view.page.number_of(&id), lookup.or(view.behind_stand_in(&id))) {
             (Some(number), _) => view.payment(number).map(Some),
             (None, _) if !view.has_compared() => Err(Error::NotCaughtUp),
