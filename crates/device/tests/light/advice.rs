@@ -10,7 +10,7 @@ use kestrel_wallet::history::Advice;
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{Check, Keep, Order, Refusal};
 
-use crate::rig::{LEDGER, MINUTE, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 const GATEWAY: usize = 1;
 const STALL: usize = 2;
@@ -804,4 +804,31 @@ fn a_compacted_log_does_not_put_a_node_s_earlier_word_after_its_warning() {
         restart_from_compacted_log(&mut mesh);
         assert_eq!(sends.map(|send| mesh.check(STALL, &send)), [Check::Failed, Check::Passed], "{relinks}");
     }
+}
+
+/// The payer's last receive reaches the gateway before its source does, and her send needs other provisional money.
+#[test]
+fn a_source_that_the_gateway_still_lacks_delays_a_check_and_does_not_fail_it() {
+    let (mut mesh, payer, early, late) = (Mesh::new("LGlFFF"), 3, 4, 5);
+    mesh.is_settling = false;
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+    mesh.chain(&[GATEWAY, early, payer]);
+    let income = mesh.pay(early, payer, 500);
+    mesh.within(5, |mesh| mesh.is_claimed(payer, &income) && mesh.is_applied(GATEWAY, &income));
+    mesh.cut_off(payer);
+    mesh.join(late, payer);
+    let source = mesh.pay(late, payer, 7);
+    mesh.within(5, |mesh| mesh.is_claimed(payer, &source));
+
+    mesh.meddle(move |from, to, message| match message {
+        Message::Light(Light::Circuit(..) | Light::Offer(_)) if from == STALL && to == GATEWAY => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(payer, STALL);
+    let send = mesh.pay(payer, STALL, BALANCE + 100);
+    mesh.within(5, |mesh| mesh.is_applied(GATEWAY, &send));
+    mesh.throughout(1, |mesh| mesh.check(STALL, &send) == Check::Pending && mesh.verdict(GATEWAY, &source).is_none());
+    mesh.join(late, GATEWAY);
+    mesh.within(5, |mesh| mesh.check(STALL, &send) != Check::Pending);
+    assert_eq!(mesh.check(STALL, &send), Check::Passed);
 }

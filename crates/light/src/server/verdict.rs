@@ -47,9 +47,9 @@ pub(super) fn standing<S: BlockStore>(
         return Standing { judgement: Some(Judgement { verdict: Verdict::Waiting, ..judgement }), ..plain };
     }
     let is_cut_off = node.destination != Destination::Ledger;
-    // The asker may hold the missing source, or a leaf that settles the doubtful one. She then asks about those that she needs.
-    let asker_may_know_better = is_cut_off && (origin == Origin::Untraced || node.lag.is_behind);
-    if origin != Origin::Clean && !asker_may_know_better {
+    // The asker may hold a leaf that settles the doubtful source. She then asks about those that she needs.
+    let asker_may_know_better = is_cut_off && node.lag.is_behind;
+    if matches!(origin, Origin::Flagged(_)) && !asker_may_know_better {
         return Standing { is_risky: true, ..plain };
     }
     if !matches!(judgement.verdict, Verdict::Applied | Verdict::Waiting) {
@@ -61,6 +61,9 @@ pub(super) fn standing<S: BlockStore>(
         waiting
     } else if is_cut_off && (judgement.verdict == Verdict::Waiting || origin != Origin::Clean) {
         Standing { head: head(lattice, &id.account), ..waiting }
+    } else if origin == Origin::Untraced {
+        // The source of one of the payer's receives is most likely on its way. If it was invented, the check runs out of time.
+        waiting
     } else {
         plain
     }
