@@ -204,3 +204,23 @@ fn a_relay_cannot_hide_a_report_behind_renewals() {
         mesh.within(120, |mesh| mesh.is_final(STALL, &paid));
     }
 }
+
+/// A shortcut that changes can lead a watch back to a relay that it has passed. Its first copy is then going nowhere.
+#[test]
+fn a_watch_that_comes_back_to_a_relay_does_not_wait_for_itself() {
+    let (mut mesh, copies) = (village('G'), Rc::new(RefCell::new(Vec::new())));
+    let (list, payer) = (copies.clone(), mesh.address(PAYER));
+    mesh.meddle(move |_, to, message| match &message {
+        Message::Light(Light::Query { query, .. }) if to == KIOSK && query.question.asker == payer => {
+            list.borrow_mut().push(message);
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    mesh.pay(PAYER, JUNCTION, 5);
+    mesh.wait(1);
+    let [watch] = copies.take().try_into().unwrap();
+    let (link, now) = (mesh.link_between(JUNCTION, STALL), mesh.uptime(JUNCTION));
+    mesh[JUNCTION].receive(link, &watch.encode(), now);
+    mesh.within(1, |_| !copies.borrow().is_empty());
+}
