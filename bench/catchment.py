@@ -10,6 +10,7 @@
 catchment_mesh.py describes the map. The phases are:
 
 join     (always first) every light wallet starts with only its key. Timed until it has its balance and may sign.
+         They start in random order, so at first a wallet has no path to the gateway. That wait is also given apart.
 idle     nobody pays, and nobody is polled.
 peak     people pay at --rate, whether or not earlier payments are done. The default is a whole catchment's peak.
 day      the same at a tenth of that rate, which is the average.
@@ -103,6 +104,7 @@ class Run:
         self.tasks: list[asyncio.Task] = []
         self.wrong: list[str] = []
         self.refusals: Counter[str] = Counter()
+        self.ready_at: dict[Node, float] = {}
         self.healed = 0.0
 
     def spawn(self, work: Coroutine) -> asyncio.Task:
@@ -211,6 +213,7 @@ class Run:
         overdraft = {"to": (link.target if link.dialler is phone else link.dialler).address, "amount": 10**15}
         while (await phone.call("payments", overdraft, "overdraft"))[0] != 422:
             await pause(began, 1)
+        self.ready_at[phone] = now()
         return now() - began
 
     async def boot_all(self, phones: list[Node], seconds: float) -> Json:
@@ -233,7 +236,13 @@ class Run:
         meter, lights = Meter(self.mesh), [phone for phone in self.mesh.phones if phone.kind == "light"]
         hops = self.mesh.hops()
         lights.sort(key=lambda phone: hops[phone] if self.args.warm else self.rng.random())
-        return await self.boot_all(lights, len(lights) / self.args.join_rate) | meter.read()
+        figures = await self.boot_all(lights, len(lights) / self.args.join_rate)
+        connected_at = self.mesh.connected_at()
+        figures["no_path_s"] = spread(connected_at[phone] - phone.started_at for phone in lights)
+        figures["can_pay_after_path_s"] = spread(
+            self.ready_at[phone] - connected_at[phone] if phone in self.ready_at else None for phone in lights
+        )
+        return figures | meter.read()
 
     async def idle(self) -> Json:
         await asyncio.sleep(AWAKE_S)

@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import csv
 import hashlib
+import heapq
 import ipaddress
 import itertools
 import json
@@ -24,7 +25,8 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict, namedtuple
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +39,9 @@ RADIO = {
 }
 VILLAGE, NEAREST, DEPTH, TRUNKS, MOVERS = 100, 5, 6, 3, 0.1
 NO_VILLAGE = -1
+# A port for each socket would use up the machine's. With one for all, Linux searches every socket for each datagram
+# to a phone that is off.
+PORTS = 256
 STALLS, TO_STALLS, IN_VILLAGE = 5, 0.7, 0.85
 FUNDS, GRANT = 1_000_000, 5_000
 Json = dict[str, Any]
@@ -63,13 +68,15 @@ class Node:
 
     def __init__(self, mesh: "Mesh", key: int | str, kind: str, village: int = NO_VILLAGE) -> None:
         self.mesh, self.key, self.kind, self.village = mesh, key, kind, village
-        self.ip, self.data = mesh.new_ip(), mesh.folder / ("ledger" if kind == "ledger" else f"node-{len(mesh.nodes)}")
+        self.ip, self.port = mesh.new_place()
+        self.data = mesh.folder / ("ledger" if kind == "ledger" else f"node-{len(mesh.nodes)}")
         self.flags: list[str] = []
         self.links: list[Link] = []
         self.connections: list[tuple[asyncio.StreamReader, asyncio.StreamWriter, str]] = []
         self.process: subprocess.Popen | None = None
         self.is_certified = False
         self.tallied = 0
+        self.started_at = math.inf
         mesh.nodes.append(self)
 
     @property
@@ -77,7 +84,7 @@ class Node:
         return self.mesh.addresses[self.key]
 
     def start(self) -> None:
-        folder, place = self.mesh.folder, f"{self.ip}:{self.mesh.port}"
+        folder, place = self.mesh.folder, f"{self.ip}:{self.port}"
         # On a full machine the links and the clients must still run on time.
         command: list[str | Path] = ["nice", "-n", "19"]
         verb = {"ledger": ["ledger"], "elsewhere": ["replay", str(folder / "elsewhere")]}.get(self.kind, ["node"])
@@ -96,6 +103,7 @@ class Node:
         stdin = subprocess.PIPE if self.kind == "elsewhere" else subprocess.DEVNULL
         with open(f"{self.data}.log", "a") as log:
             self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)
+        self.started_at = now()
 
     def read_tally(self) -> Iterator[tuple[str, int, int]]:
         """The kinds, numbers and bytes of the messages that it has logged since the last call."""
@@ -124,9 +132,9 @@ class Node:
                     reader, writer, token = self.connections.pop()
                 else:
                     token = (self.data / "api-token").read_text().strip()
-                    reader, writer = await asyncio.open_connection(str(self.ip), self.mesh.port)
+                    reader, writer = await asyncio.open_connection(str(self.ip), self.port)
                 text = json.dumps(body) if body else ""
-                head = f"{'POST' if body else 'GET'} /v1/{path} HTTP/1.1\r\nHost: {self.ip}:{self.mesh.port}\r\n"
+                head = f"{'POST' if body else 'GET'} /v1/{path} HTTP/1.1\r\nHost: {self.ip}:{self.port}\r\n"
                 head += (
                     f"Content-Type: application/json\r\nContent-Length: {len(text)}\r\nIdempotency-Key: {key}\r\n"
                     * bool(body)
@@ -166,10 +174,10 @@ class Node:
         return used
 
 
-Link = namedtuple("Link", "index ip kind dialler target")
+Link = namedtuple("Link", "index ip port kind dialler target")
 Counts = namedtuple("Counts", "out back packets_out packets_back overflowed late")
 Sample = namedtuple("Sample", "at counts idle_ticks all_ticks")
-SETTINGS, COUNTS, UP_AT = struct.Struct("8I"), struct.Struct("32x6Q"), 24  # `struct link` in shaper.c
+SETTINGS, COUNTS, UP_AT = struct.Struct("8I"), struct.Struct("32x6Q"), 28  # `struct link` in shaper.c
 
 
 class Mesh:
@@ -185,11 +193,9 @@ class Mesh:
         self.trunks: list[tuple[list[Link], list[int]]] = []
         # Each mover's links at home, and away.
         self.moves: list[tuple[list[Link], list[Link]]] = []
-        # All use one port, which this socket reserves, so that a large run does not use up the machine's ports.
-        self.reserved = socket.socket(type=socket.SOCK_DGRAM)
-        self.reserved.bind(("127.0.0.1", 0))
-        self.port, numbers = self.reserved.getsockname()[1], itertools.count(1)
-        self.new_ip = lambda: ipaddress.ip_address("127.77.0.0") + next(numbers)
+        self.reserved, self.places = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(PORTS)], 0
+        for reservation in self.reserved:
+            reservation.bind(("127.0.0.1", 0))
         self.ledger, self.agency = Node(self, "ledger", "ledger"), Node(self, 0, "agency")
         count = max(1, round(args.phones / VILLAGE))
         self.phones = [Node(self, n + 1, "light", n * count // args.phones) for n in range(args.phones)]
@@ -216,9 +222,13 @@ class Mesh:
             [p for p in village if p not in self.twins and p is not self.gateway] for village in self.villages
         ]
 
+    def new_place(self) -> tuple[ipaddress.IPv4Address, int]:
+        self.places += 1
+        return ipaddress.IPv4Address("127.77.0.0") + self.places, self.reserved[self.places % PORTS].getsockname()[1]
+
     def link(self, dialler: Node, target: Node, kind: str) -> Link:
-        link = Link(len(self.links), self.new_ip(), kind, dialler, target)
-        dialler.flags += ["--ledger" if target is self.ledger else "--peer", f"{link.ip}:{self.port}"]
+        link = Link(len(self.links), *self.new_place(), kind, dialler, target)
+        dialler.flags += ["--ledger" if target is self.ledger else "--peer", f"{link.ip}:{link.port}"]
         for links in (self.links, dialler.links, target.links):
             links.append(link)
         return link
@@ -262,15 +272,26 @@ class Mesh:
             depth[village] = depth[parent] + 1
             beyond.append(village)
 
-    def hops(self) -> dict[Node, int]:
+    def best_paths(self, extend: Callable[[float, Node], float]) -> dict[Node, float]:
+        """Each phone's least cost from the gateway. `extend` gives the cost of a path with one more node."""
         spare = {link.index for _, away in self.moves for link in away}
-        hops, queue = {self.gateway: 0}, [self.gateway]
-        for node in queue:
-            for other in (end for link in node.links if link.index not in spare for end in (link.dialler, link.target)):
-                if other not in hops:
-                    hops[other] = hops[node] + 1
-                    queue.append(other)
-        return {phone: hops[phone] for phone in self.phones}
+        costs: dict[Node, float] = {}
+        queue = [(0.0, 0, self.gateway)]
+        while queue:
+            cost, _, node = heapq.heappop(queue)
+            if node not in costs:
+                costs[node] = cost
+                for link in (link for link in node.links if link.index not in spare):
+                    other = link.target if link.dialler is node else link.dialler
+                    heapq.heappush(queue, (extend(cost, other), id(other), other))
+        return {phone: costs[phone] for phone in self.phones}
+
+    def hops(self) -> dict[Node, float]:
+        return self.best_paths(lambda hops, _: hops + 1)
+
+    def connected_at(self) -> dict[Node, float]:
+        """When the last phone on each phone's first path to the gateway started."""
+        return self.best_paths(lambda at, node: max(at, node.started_at))
 
     def forge_into(self, folder: Path, certified: str) -> None:
         trace, accounts = self.scratch / "trace.csv", range(1, self.args.phones + self.args.strangers + 1)
@@ -300,9 +321,9 @@ class Mesh:
             self.forge_into(self.folder, certified)
         with open(self.folder / "accounts.csv") as file:
             self.addresses = {int(row["account"]): row["address"] for row in csv.DictReader(file)}
-        for node in self.nodes:
-            if node.kind in ("agency", "gateway", "full", "elsewhere"):
-                shutil.copytree(self.folder / "all", node.data)
+        with ThreadPoolExecutor() as pool:
+            folders = [node.data for node in self.nodes if node.kind not in ("ledger", "light")]
+            list(pool.map(shutil.copytree, itertools.repeat(self.folder / "all"), folders))
 
     def longest_run(self) -> float:
         return (len(self.args.phases) + 2) * (max(self.args.seconds, 60) + self.args.limit + self.args.rest)
@@ -334,7 +355,8 @@ class Mesh:
         self.set_rates(50 if self.args.warm else 1)
         shards = math.ceil(len(self.links) / 1500)
         for shard in range(shards):
-            shaper = subprocess.Popen([program, table, str(shard), str(shards)], stdout=subprocess.PIPE)
+            command = [str(word) for word in (program, table, shard, shards)]
+            shaper = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
             self.shapers.append(shaper)
             if not shaper.stdout or not shaper.stdout.readline():
                 sys.exit("a shaper did not start")
@@ -345,13 +367,14 @@ class Mesh:
             settings = (
                 int(link.ip),
                 int(link.target.ip),
-                self.port,
+                link.port,
+                link.target.port,
                 min(10**9, rate * times),
                 int(round_trip * 5e5),
                 int(loss * 1e6),
             )
             self.table[link.index * COUNTS.size : link.index * COUNTS.size + SETTINGS.size] = SETTINGS.pack(
-                *settings, 1, 0
+                *settings, 1
             )
         self.switch([link for _, away in self.moves for link in away], False)
 
