@@ -14,6 +14,7 @@ use kestrel_lattice::{
 use rayon::prelude::*;
 
 use crate::cash_out::CashBook;
+use crate::earlier_losses::least_losses;
 use crate::evidence::{self, Piece};
 use crate::shortfalls::{Shortfalls, check_earlier_forfeits};
 use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
@@ -100,6 +101,9 @@ pub enum Finding {
     /// So does this line of an earlier version's `losses.csv`.
     #[error("the losses, line {0}: the blocks show no such loss")]
     UnfoundedLoss(usize),
+    /// An earlier version's `losses.csv` leaves out, or understates, the loss of this account.
+    #[error("the losses leave out {1} cents that {0} has lost for good")]
+    OmittedLoss(Address, u64),
     /// Or this line of its `forfeits.csv`, or the file ends there and leaves a forfeit out.
     #[error("the forfeits, line {0}: the blocks show another forfeit")]
     UnfoundedForfeit(usize),
@@ -224,14 +228,19 @@ impl Audit {
             && self.unfounded_earlier_loss(losses).is_none()
     }
 
-    /// The payees of rejected sends for whom such a file lists nothing, though they passed nothing on, with what each lacks.
-    /// The earlier version left out a send that its own branch never covered, so that need not be a fraud.
-    pub fn unlisted_earlier_losses(&self, losses: &str) -> BTreeMap<Address, u64> {
-        let mut unlisted = Shortfalls::of(&self.lattice).of_last_holders();
-        for payee in losses.lines().filter_map(|row| row.split(',').next()?.parse().ok()) {
-            unlisted.remove(&payee);
+    /// Requires such a file to list every loss that the earlier version was sure to list.
+    pub fn check_earlier_losses(&self, losses: &str) -> Result<(), Finding> {
+        let mut unlisted = least_losses(&self.lattice);
+        for row in losses.lines() {
+            if let [victim, .., lost] = Vec::from_iter(row.split(','))[..]
+                && let (Ok(victim), Ok(lost)) = (victim.parse(), lost.parse())
+                && let Some(cents) = unlisted.get_mut(&victim)
+            {
+                *cents = cents.saturating_sub(lost);
+            }
         }
-        unlisted
+        let omitted = unlisted.into_iter().find(|(_, cents)| *cents > 0);
+        omitted.map_or(Ok(()), |(victim, cents)| Err(Finding::OmittedLoss(victim, cents)))
     }
 
     /// Requires an earlier version's file of forfeits to have those that the blocks give, with bearers who lack that much.

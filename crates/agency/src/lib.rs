@@ -26,6 +26,7 @@ pub mod cash_out;
 pub mod catalogue;
 pub mod compensation;
 mod decisions;
+mod earlier_losses;
 pub mod ending;
 mod evidence;
 mod forfeits;

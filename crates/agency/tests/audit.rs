@@ -112,6 +112,7 @@ fn an_audit_takes_no_signature_of_a_closed_key() {
 fn an_audit_takes_a_write_off_only_from_the_agency() {
     let mut town = town();
     town.pay(CHEAT, 4, 100);
+    town.anchor();
     let (network, write_off) = (&town.fixture.network, WriteOff::of(&town.lattice));
     let debtors = |signer: &SecretKey| {
         let signed = (write_off.clone(), signer.sign(Domain::WriteOff, &write_off.digest(network)));
@@ -314,8 +315,9 @@ fn an_earlier_versions_losses_pass_only_within_what_the_blocks_show() {
     let row = format!("{victim},100,{cheat},100,100\n");
     let file = format!("address,cents,double_spender,cap,lost\n{row}");
     assert!(audit.is_from_before_debts(&file));
-    let unlisted = |file: &str| audit.unlisted_earlier_losses(file).get(&town.heads[4].account).copied();
-    assert_eq!([unlisted(&file), unlisted(&file.replace(&row, ""))], [None, Some(100)]);
+    let omitted = |cents| Err(Finding::OmittedLoss(town.heads[4].account, cents));
+    let files = [file.clone(), file.replace(&row, ""), file.replace(",100", ",70")];
+    assert_eq!(files.map(|file| audit.check_earlier_losses(&file)), [Ok(()), omitted(100), omitted(30)]);
     for (doctored, line) in [
         (file.replacen(",100,", ",101,", 1), 2),
         (file.replace(",100", ",101"), 2),
@@ -327,4 +329,20 @@ fn an_earlier_versions_losses_pass_only_within_what_the_blocks_show() {
         assert!(!audit.is_from_before_debts(&doctored), "{doctored}");
         assert_eq!(audit.check_losses(&doctored), Err(Finding::UnfoundedLoss(line)));
     }
+}
+
+#[test]
+fn an_earlier_versions_losses_must_list_whoever_held_the_bad_money_last() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.pay(CHEAT, 6, 9);
+    town.pay(4, 5, 60);
+    town.anchor();
+    let audit = audit_of_old_network(&town);
+    let [cheat, trader, stall] = [CHEAT, 4, 5].map(|account| town.heads[account].account);
+    let file = |rows: &[(_, u64)]| {
+        String::from_iter(rows.iter().map(|(victim, cents)| format!("{victim},{cents},{cheat},100,{cents}\n")))
+    };
+    assert_eq!(audit.check_earlier_losses(&file(&[(trader, 40), (stall, 60)])), Ok(()), "no branch covered the 9");
+    assert_eq!(audit.check_earlier_losses(&file(&[(trader, 100)])), Err(Finding::OmittedLoss(stall, 60)));
 }

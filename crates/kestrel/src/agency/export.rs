@@ -80,6 +80,7 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         (std::io::read_to_string(open(dir, LOSSES)?)?, std::io::read_to_string(open(dir, FORFEITS)?)?);
     let is_earlier = audit.is_from_before_debts(&losses);
     if is_earlier {
+        audit.check_earlier_losses(&losses).context("FAILED")?;
         audit.check_earlier_forfeits(&forfeits).context("FAILED")?;
     } else {
         audit.check_losses(&losses).context("FAILED")?;
@@ -119,15 +120,8 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     }
     if is_earlier {
         print(&format!(
-            "Warning: an earlier version made this export. Its {LOSSES} and {FORFEITS} claim no more than the blocks show. \
-             Who bore each loss last was not checked, and they cannot be paid."
+            "Warning: an earlier version made this export, so its {LOSSES} and {FORFEITS} cannot be paid."
         ))?;
-        for (payee, cents) in audit.unlisted_earlier_losses(&losses) {
-            print(&format!(
-                "Warning: rejected payments to {payee} lack {}, and {LOSSES} has no row for it.",
-                money(cents)
-            ))?;
-        }
     }
     if uncounted > 0 {
         print(&format!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need."))?;
