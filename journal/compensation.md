@@ -52,3 +52,13 @@ The earlier guess, a missing cache of flags, was wrong: flags were not in the pr
   The model changed in the same way. An heir who taps before that repayment has reached her device still pays it too: the two sends are in different accounts, and both win.
 - **A programme knew of an heir only from the `close`.** It now counts its node's own orders, and the ledger's standings, as carried out. An order that lapses only holds a row back, and a person can confirm that.
 - **An earlier version's export** must now list exactly the forfeits that the blocks give. A loss that is left out gets a warning and no failure, since that version rightly left out a send that its own branch never covered.
+
+## One payer for an inherited debt
+An heir who tapped a debt before the agency's approved repayment had reached her paid it a second time. Two chains cannot exclude each other offline.
+
+| Option | Why not |
+|---|---|
+| The heir disowns the send in a block, and the agency waits until that is final | A new kind of block, and an heir who never answers blocks the stall. |
+| The heir signs a note | A restored wallet forgets it. |
+| The agency never pays for an account with another heir | A stall that sold to a thief could not be made good. |
+| **The agency gives the heir the money, under a name that the send determines, and the debt is then due from her** | Chosen. If she had paid already, she is refunded. A light heir must tap. One who keeps the money is in arrears, and can be closed. |

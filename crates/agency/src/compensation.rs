@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::{Debt, Debts, forfeit_name};
+use kestrel_lattice::debts::{Debt, Debts, forfeit_name, reimbursement_name};
 use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Body, Lattice, Purpose};
 
 use crate::{Caps, Forfeit, sum};
@@ -22,7 +22,8 @@ pub struct Terms {
     pub budget: Option<u64>,
     /// Pay only for this account.
     pub account: Option<Address>,
-    /// Sends of closed accounts that are to be repaid in full, whatever the cap and whoever the heir.
+    /// Sends of closed accounts that are to be repaid in full, whatever the cap. If somebody else is the heir, she is
+    /// given the money and her wallet repays them, since two payers could not be kept from both paying.
     pub approved: BTreeSet<BlockId>,
 }
 
@@ -79,8 +80,7 @@ impl Plan {
             let repayments = estate.repayments(&due, |debt| terms.approved.contains(&lattice.id(debt.send)));
             let [due, payable] = [&due, &repayments].map(|debts| sum(debts.iter().map(|debt| debt.cents)));
             plan.cost = plan.cost.saturating_add(payable.saturating_sub(own_money));
-            let body = |debt: &Debt| Some(debt.repayment(lattice, Amount::try_from(debt.cents).ok()?, MINUTE));
-            plan.payments.extend(repayments.iter().filter_map(body));
+            plan.payments.extend(repayments.iter().filter_map(|debt| estate.payment(lattice, debt)));
             if due > 0 || estate.paid > 0 {
                 let Estate { inherited, cap, paid, .. } = estate;
                 plan.cases.push(Case { account: address, inherited, cap, paid, due, payable });
@@ -112,6 +112,8 @@ impl Plan {
 /// A closed account, as the agency's chain has it.
 struct Estate {
     account: Acct,
+    /// Its last heir, unless that is the agency. Only the last heir ever repays a closed account's sends.
+    other_heir: Option<Acct>,
     inherited: u64,
     cap: u64,
     paid: u64,
@@ -124,7 +126,8 @@ impl Estate {
         let is_heir =
             lattice.heir(account).is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address());
         let inherited = if is_heir { lattice.forwarded(account) } else { 0 };
-        Self { account, inherited, cap, paid: sum(paid_by_payee.values().copied()), paid_by_payee }
+        let other_heir = debts.heirs(account).pop().filter(|_| !debts.has_passed_to_agency(account));
+        Self { account, other_heir, inherited, cap, paid: sum(paid_by_payee.values().copied()), paid_by_payee }
     }
 
     /// The debts that the agency may pay. If somebody else is the heir, those are only the approved ones.
@@ -132,17 +135,30 @@ impl Estate {
         let mut due = Vec::new();
         if debts.has_passed_to_agency(self.account) {
             due = [debts.due(self.account), debts.stuck(self.account)].concat();
-        } else if approved.iter().any(|send| send.account == lattice.address(self.account)) {
+        } else if self.other_heir.is_some() && approved.iter().any(|send| send.account == lattice.address(self.account))
+        {
+            let reimbursed = BTreeSet::from_iter(debts.reimbursed(self.account, |_| true).iter().map(|it| it.send));
             due = debts.lost(self.account);
-            due.retain(|debt| approved.contains(&lattice.id(debt.send)));
+            due.retain(|debt| approved.contains(&lattice.id(debt.send)) && !reimbursed.contains(&debt.send));
         }
         due.retain(|debt| debt.to != self.account && can_be_paid(lattice, &lattice.address(debt.to)));
         due.retain(|debt| !lattice.has_void_voucher(debt.to) || approved.contains(&lattice.id(debt.send)));
         due
     }
 
-    /// Each payee's share, and then the rest of the approved debts.
+    /// The agency's send for one of [`Estate::repayments`].
+    fn payment(&self, lattice: &Lattice<impl BlockStore>, debt: &Debt) -> Option<Body> {
+        let amount = Amount::try_from(debt.cents).ok()?;
+        let Some(heir) = self.other_heir else { return Some(debt.repayment(lattice, amount, MINUTE)) };
+        let name = Purpose::Name(reimbursement_name(lattice.network(), &lattice.id(debt.send)));
+        Some(Body::Send { to: lattice.address(heir), amount, minute: MINUTE, purpose: Some(Box::new(name)) })
+    }
+
+    /// Each payee's share, and then the rest of the approved debts. An heir gets the whole of each in one payment.
     fn repayments(&self, due: &[Debt], is_approved: impl Fn(&Debt) -> bool) -> Vec<Debt> {
+        if self.other_heir.is_some() {
+            return due.to_vec();
+        }
         let (mut shares, mut repayments, mut above_cap) = (self.shares(due), Vec::new(), Vec::new());
         for debt in due {
             let share = shares.entry(debt.to).or_default();

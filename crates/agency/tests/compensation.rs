@@ -250,6 +250,21 @@ fn a_thiefs_purchase_is_paid_only_by_an_approval_and_only_once() {
 }
 
 #[test]
+fn an_heir_who_pays_while_the_agency_approves_does_not_pay_the_stall_twice() {
+    let mut town = Town::new(&[100, 0, 0]);
+    let purchase = town.pay(1, 3, 60);
+    town.close(1, 2);
+    run_wallets(&mut town, &[]);
+    let [debt] = Debts::new(&town.lattice).lost(town.account(1))[..] else { panic!("one send has lost") };
+    let tapped = debt.repayment(&town.lattice, debt.face, 0);
+    assert_eq!(pay_plan(&mut town, &approving([purchase])), 60);
+    town.sign(2, tapped);
+    run_wallets(&mut town, &[]);
+    assert_eq!((balances(&town, [2, 3]), debtors(&town)), ([100, 60], vec![]));
+    assert_eq!(plan(&town, &approving([purchase])).total(), 0);
+}
+
+#[test]
 fn a_retry_is_not_compensated() {
     let mut town = town();
     let retry = Body::send(town.heads[2].account, 100.try_into().unwrap(), 1);

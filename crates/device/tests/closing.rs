@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kestrel_device::{Message, StandingMessage};
+use kestrel_lattice::debts::reimbursement_name;
 use kestrel_lattice::{Body, Purpose, Verdict};
 use kestrel_proof::{AccountStanding, Finding, Flag};
 use kestrel_wallet::{Check, Refusal};
@@ -128,8 +129,8 @@ fn a_closed_keys_queries_go_no_further_than_the_first_device_that_has_heard() {
 }
 
 #[test]
-fn an_heir_cannot_pay_a_late_send_that_the_agency_has_approved() {
-    for kinds in ["LGlll", "LGFFF"] {
+fn a_late_send_that_the_agency_approves_is_paid_once_whenever_the_heir_answers() {
+    for (kinds, pays_first) in ["LGlll", "LGFFF"].into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
         let mut mesh = Mesh::new(kinds);
         mesh.join(STOLEN, STALL);
         mesh.wait(1);
@@ -137,18 +138,27 @@ fn an_heir_cannot_pay_a_late_send_that_the_agency_has_approved() {
         mesh.within(90, |mesh| mesh.is_claimed(STALL, &late));
         mesh.cut_off(STOLEN);
         close(&mut mesh);
-        let is_asked = |mesh: &Mesh| mesh[HEIR].owner().unwrap().debts().any(|debt| debt.send == late);
-        mesh.within(120, |mesh| is_asked(mesh));
+        mesh.within(120, |mesh| mesh[HEIR].owner().unwrap().debts().any(|debt| debt.send == late));
+        while !mesh[HEIR].review_history() {}
+        if pays_first {
+            mesh[HEIR].repay(&late).unwrap();
+        } else {
+            mesh[HEIR].decline_debt(&late).unwrap();
+        }
 
-        let (to, amount) = (mesh.address(STALL), 700.try_into().unwrap());
-        let purpose = Some(Box::new(Purpose::Repays { send: late, face: amount }));
+        let (to, amount) = (mesh.address(HEIR), 700.try_into().unwrap());
+        let purpose = Some(Box::new(Purpose::Name(reimbursement_name(&mesh.town.fixture.network, &late))));
         mesh.town.sign(0, Body::Mint { amount, purpose: None });
         mesh.town.sign(0, Body::Send { to, amount, minute: 0, purpose });
         mesh.publish_to(GATEWAY);
         mesh.publish_to(LEDGER);
-        mesh.within(60, |mesh| !is_asked(mesh) && mesh.balance(STALL) == BALANCE + 700);
+        mesh.wait(60);
         while !mesh[HEIR].review_history() {}
-        assert_eq!(mesh[HEIR].repay(&late), Err(Refusal::NothingOwed), "{kinds}");
+        let needs_tap = mesh[HEIR].owner().unwrap().debts().any(|debt| debt.send == late && debt.owed() == 700);
+        assert_eq!(needs_tap, kinds == "LGlll" && !pays_first, "{kinds}");
+        assert_eq!(mesh[HEIR].repay(&late).err(), (!needs_tap).then_some(Refusal::NothingOwed), "{kinds}");
+        mesh.wait(30);
+        assert_eq!([HEIR, STALL].map(|node| mesh.balance(node)), [2 * BALANCE, BALANCE + 700], "{kinds}");
     }
 }
 

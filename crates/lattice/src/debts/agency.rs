@@ -1,6 +1,8 @@
 //! What the agency has paid for other accounts, and what it has yet to pay out of their forfeits.
 
-use super::{Debt, Debts};
+use std::collections::BTreeSet;
+
+use super::{Debt, Debts, reimbursement_name};
 use crate::{Acct, BlockStore, Ref};
 
 impl<S: BlockStore> Debts<'_, S> {
@@ -10,13 +12,28 @@ impl<S: BlockStore> Debts<'_, S> {
         self.heirs(account).last().is_some_and(|heir| lattice.address(*heir) == lattice.network().agency_address())
     }
 
-    /// The agency's winning repayments of an account's sends, each as the debt that it has paid.
+    /// A closed account's lost debts for which the agency has given an heir the money, in a winning payment that `counts`.
+    pub fn reimbursed(&self, closed: Acct, counts: impl Fn(Ref) -> bool) -> Vec<Debt> {
+        let lattice = self.lattice;
+        let payments = lattice.agency_payments_for(closed).filter(|at| lattice.is_winner(*at) && counts(*at));
+        let names = BTreeSet::from_iter(payments.filter_map(|at| self.send(at)?.reimbursement()));
+        if names.is_empty() {
+            return Vec::new();
+        }
+        let mut debts = self.lost(closed);
+        debts.retain(|debt| names.contains(&reimbursement_name(lattice.network(), &lattice.id(debt.send))));
+        debts
+    }
+
+    /// The agency's winning repayments of an account's sends, each as the debt that it has paid, and its reimbursements of heirs.
     pub fn paid_by_agency(&self, account: Acct) -> Vec<Debt> {
         let winners = self.lattice.agency_payments_for(account).filter(|at| self.lattice.is_winner(*at));
         let mut paid = Vec::new();
         for repayment in winners.filter_map(|at| self.send(at)) {
             if let Some(named) = self.named_by(&repayment).filter(|named| named.account == account) {
                 paid.push(named.debt(repayment.amount.cents()));
+            } else if repayment.reimbursement().is_some() {
+                paid.push(repayment.debt(repayment.amount.cents()));
             } else if repayment.repays().is_some_and(|named| named.account == self.lattice.address(account)) {
                 // A node that has lost its disk may never get that loser back. The money is spent all the same.
                 paid.push(repayment.debt(repayment.amount.cents()));

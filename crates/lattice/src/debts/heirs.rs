@@ -13,7 +13,8 @@ pub const MOST_HEIRS: usize = 32;
 const MOST_FAILED_CLAIMS: usize = 256;
 
 impl<S: BlockStore> Debts<'_, S> {
-    /// The due short debts of the closed accounts whose last heir this is, up to the money that came with each.
+    /// The due short debts of the closed accounts whose last heir this is, up to the money that came with each,
+    /// and their lost sends that the agency has finally reimbursed.
     pub fn inherited(&self, account: Acct) -> Vec<Debt> {
         let mut inherited = Vec::new();
         for closed in self.predecessors(account) {
@@ -21,6 +22,7 @@ impl<S: BlockStore> Debts<'_, S> {
             if !debts.is_empty() {
                 inherited.extend(up_to(self.unspent_inheritance(closed), debts));
             }
+            inherited.extend(self.reimbursed(closed, |payment| self.lattice.status(payment).is_final));
         }
         inherited
     }
@@ -52,15 +54,14 @@ impl<S: BlockStore> Debts<'_, S> {
         self.predecessors(heir).into_iter().map(changes).fold(0, u32::wrapping_add)
     }
 
-    /// The winners that name a send of a closed account: its heirs', and the agency's, which may approve one whoever the heir is.
+    /// The winners that name a send of a closed account: its heirs', of whom the agency may be the last.
     pub(super) fn repayments_by_heirs(&self, account: Acct) -> Vec<Send> {
         let (lattice, mut winners) = (self.lattice, BTreeSet::new());
-        if lattice.heir(account).is_some() {
-            winners.extend(lattice.agency_payments_for(account).filter(|at| lattice.is_winner(*at)));
-        }
         for heir in self.heirs(account) {
             // The agency's chain has a send for every resident.
-            if lattice.address(heir) != lattice.network().agency_address() {
+            if lattice.address(heir) == lattice.network().agency_address() {
+                winners.extend(lattice.agency_payments_for(account).filter(|at| lattice.is_winner(*at)));
+            } else {
                 winners.extend(self.winners_from(heir, 0));
             }
         }

@@ -29,7 +29,7 @@ use std::rc::Rc;
 use book::Book;
 pub use heirs::MOST_HEIRS;
 pub(crate) use sends::debtor_prefix;
-pub use sends::{DEEPEST_REPAYMENT, forfeit_name, is_forfeit_payout};
+pub use sends::{DEEPEST_REPAYMENT, forfeit_name, is_forfeit_payout, reimbursement_name};
 use serde::{Deserialize, Serialize};
 pub use write_off::WriteOff;
 
@@ -90,7 +90,8 @@ pub enum LiabilityKind {
     Short,
     /// A lost send of a closed account that she is heir to. All is optional, since a thief may have signed it.
     InheritedLost,
-    /// A short send of such an account. It is optional beyond the money that came with the account.
+    /// A short send of such an account, which is optional beyond the money that came with the account. Or a lost one that the
+    /// agency has given her the money for, which is due.
     InheritedShort,
 }
 
@@ -266,7 +267,8 @@ impl<'a, S: BlockStore> Debts<'a, S> {
                 add(LiabilityKind::InheritedShort, debt, due_of(&debt));
             }
             for debt in self.lost(closed) {
-                add(LiabilityKind::InheritedLost, debt, 0);
+                let kind = if due_of(&debt) > 0 { LiabilityKind::InheritedShort } else { LiabilityKind::InheritedLost };
+                add(kind, debt, due_of(&debt));
             }
         }
         liabilities

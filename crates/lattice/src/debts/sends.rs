@@ -5,6 +5,8 @@ use crate::{Acct, Amount, BlockId, BlockStore, Hash, LocalBody, Network, Purpose
 
 /// The name of every payout of a forfeit starts with these bytes, and goes on with the payer's address prefix.
 const FORFEIT_TAG: [u8; 8] = *b"forfeit\0";
+/// The same for what the agency gives an heir, so that she repays a lost send of the old key.
+const REIMBURSEMENT_TAG: [u8; 8] = *b"reimburs";
 /// A repayment may repay a repayment that bounced. Such a chain is followed this far.
 pub const DEEPEST_REPAYMENT: usize = 64;
 
@@ -31,9 +33,18 @@ pub(super) struct RepaymentChain(Vec<Send>);
 
 /// The name under which the agency pays out what a forced send has forfeited. It may do so in several parts.
 pub fn forfeit_name(network: &Network, forced: &BlockId) -> Hash {
-    let mut name: [u8; 32] = network.hasher(b'F').update(&forced.hash.0).finalize().into();
-    name[..8].copy_from_slice(&FORFEIT_TAG);
-    name[8..16].copy_from_slice(&forced.account.0[..8]);
+    name_for(network, FORFEIT_TAG, forced)
+}
+
+/// The name under which the agency gives an heir the money for a lost send of the closed account.
+pub fn reimbursement_name(network: &Network, lost: &BlockId) -> Hash {
+    name_for(network, REIMBURSEMENT_TAG, lost)
+}
+
+fn name_for(network: &Network, tag: [u8; 8], send: &BlockId) -> Hash {
+    let mut name: [u8; 32] = network.hasher(b'F').update(&send.hash.0).finalize().into();
+    name[..8].copy_from_slice(&tag);
+    name[8..16].copy_from_slice(&send.account.0[..8]);
     Hash(name)
 }
 
@@ -46,7 +57,10 @@ pub fn is_forfeit_payout(purpose: &Purpose) -> bool {
 pub(crate) fn debtor_prefix(purpose: &Purpose) -> Option<u64> {
     match purpose {
         Purpose::Repays { send, .. } => Some(send.account.prefix()),
-        Purpose::Name(name) => Some(u64::from_be_bytes(*name.0.strip_prefix(&FORFEIT_TAG)?.first_chunk()?)),
+        Purpose::Name(name) => {
+            let rest = name.0.strip_prefix(&FORFEIT_TAG).or(name.0.strip_prefix(&REIMBURSEMENT_TAG))?;
+            Some(u64::from_be_bytes(*rest.first_chunk()?))
+        }
     }
 }
 
@@ -68,6 +82,14 @@ impl Send {
 
     pub fn is_forfeit_payout(&self) -> bool {
         self.purpose.as_ref().is_some_and(is_forfeit_payout)
+    }
+
+    /// Its name, if that is a [`reimbursement_name`].
+    pub fn reimbursement(&self) -> Option<Hash> {
+        match self.purpose {
+            Some(Purpose::Name(name)) if name.0.starts_with(&REIMBURSEMENT_TAG) => Some(name),
+            _ => None,
+        }
     }
 
     pub fn debt(&self, cents: u64) -> Debt {

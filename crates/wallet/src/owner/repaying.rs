@@ -48,7 +48,7 @@ impl Owner {
 
     /// What she owes or is to be asked about, as of the last review, in the order in which it is paid.
     pub fn debts(&self) -> impl Iterator<Item = &Liability> {
-        self.debts.liabilities.list.iter().filter(|debt| debt.due > 0 || !self.debts.declined.contains(&debt.send))
+        self.debts.liabilities.list.iter().filter(|debt| debt.owed() > 0 || !self.debts.declined.contains(&debt.send))
     }
 
     /// The cents of her balance that no order may spend, as of the last review.

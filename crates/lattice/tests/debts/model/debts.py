@@ -255,9 +255,7 @@ class View:
             yield account
 
     def heirs_blocks(self, account):
-        """The winners of the heirs, and of the agency, which may approve a debt whoever the heir is."""
-        payers = dict.fromkeys([*self.heirs(account), AGENCY]) if account in self.heir else ()
-        return [block for payer in payers for block in self.chain[payer]]
+        return [block for heir in self.heirs(account) for block in self.chain[heir]]
 
     def inherited(self, account):
         """The due short debts of the accounts that she is heir to, up to the money that came with them."""
