@@ -84,7 +84,7 @@ def forge(kestrel: str, folder: Path, households: int) -> list[str]:
     flags = ["--keys", "0", "--certify", "0", "--settled-all"]
     subprocess.run([kestrel, "forge", trace.name, folder, *flags], check=True, stdout=subprocess.DEVNULL)
     with open(folder / "accounts.csv") as accounts:
-        return [row["address"] for row in csv.DictReader(accounts) if row["account"] != "0"]
+        return [row["address"] for row in csv.DictReader(accounts)]
 
 
 def measure(office: Office, addresses: list[str]) -> list[str]:
@@ -131,8 +131,8 @@ def main() -> None:
     kestrel, fill_books = (str(Path(program).resolve()) for program in sys.argv[1:3])
     with tempfile.TemporaryDirectory(prefix="kestrel-office-") as scratch:
         office = Office(kestrel, Path(scratch) / "net")
-        addresses = forge(kestrel, office.folder, int(sys.argv[3]))
-        subprocess.run([fill_books, office.folder / "all"], input="\n".join(addresses), text=True, check=True)
+        agency, *addresses = forge(kestrel, office.folder, int(sys.argv[3]))
+        subprocess.run([fill_books, office.folder / "all", agency], input="\n".join(addresses), text=True, check=True)
         try:
             wrong = measure(office, addresses)
         finally:

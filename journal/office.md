@@ -49,3 +49,7 @@ The slowest list of 6,667 households took 9.6 s to enter, without its decryption
 
 ## A wrong name
 The books were first called `books.sqlite`. A ledger takes that file for a database of its first format, and refused to start after one enrolment had been tried at its console.
+
+## Whose word names a bank account
+The first kiosk to report an account named its bank account, and the agency noticed only if another disagreed. The books now keep each kiosk's word, and the account's `open` says whose counts.
+That is looked up when the stall is paid, since a list can arrive before its blocks. The order of the lists no longer matters, and the doubt about two kiosks is deleted.

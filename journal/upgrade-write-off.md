@@ -44,3 +44,19 @@ A network that began with debts now refuses any write-off, so a stolen ledger ke
 
 All five cases of `regressions/upgrade.py` pass. **The cost** is that nobody repays in an upgraded network until the ledger and the agency's node have met once.
 One message holds about 520,000 sends. A loss is still paid twice if its claim was not anchored at the upgrade *and* the agency's old folder is gone: nobody then knows that it was paid.
+
+## The agency's own list was a mistake
+That last sentence was wrong, and so was the third row of what the patches left. Both assumed that 4dd88e3a paid any loss whose claim it held. Its source pays only a claim that is final.
+On the fixture, with that binary: the stall `q` came in reach of the agency while the ledger was off, and the agency's export had no row for her. Twenty seconds after the ledger started, it had.
+
+So the agency's list added only losses that nobody could have paid, and wrote them off unpaid. It is deleted, with the merging of two lists. The ledger's list is the write-off, and the agency only signs it.
+No folder matters any more. What remains is a loss that somebody paid by an ordinary grant before it was final. No rule can find that: its blocks are those of a grant that had nothing to do with the loss.
+
+## Cash-outs from before the upgrade
+Payments to the agency were held for a decision until its first named block, which is the first sign of the upgrade on its chain. A stall that cashed out before that had old and new payments in one row,
+and paying the row paid the settled ones again. An automatic mint of a cent would mark the chain, but changes the money issued, and a cut-off agency would still claim new payments before it.
+The write-off already marks the upgrade for every device, so it now also has the agency's anchored height, and the few anchored payments that were not claimed by then. A row has only payments that are held for one reason.
+
+## An earlier export that leaves a loss out
+The audit only warned, because the old tracing left out some rejected sends on purpose. Keeping that tracing (27 KB) to audit old files was rejected. The audit now works out a lower bound for each victim
+(`agency/src/earlier_losses.rs`), and fails below it. The bound is zero where the old answer depended on a forfeit, a missing send or a block that is not final.

@@ -122,5 +122,21 @@ def creating_a_programme_that_exists_ends_the_hold_on_old_rows(binary, trigger):
         return "line 2: held back" in report, report
 
 
+@case
+def cash_out_after_the_upgrade_is_held_with_the_earlier_ones(binary, trigger):
+    """A stall cashes out before the upgraded agency's first mint. The control mints first."""
+    with stopped_old_mesh(binary) as mesh:
+        start(mesh, "L A G s")
+        agency, stall = mesh["A s"]
+        for node in mesh["L A s"]:
+            node.ready()
+        if not trigger:
+            mesh.run("mint", 1, "--name", "a cent", "--data", agency.data).check_returncode()
+        stall.pay(agency, 100)
+        owed = poll(lambda: agency.ask("cash-outs")[1].get("owed"), seconds=45) or []
+        rows = [(row["cents"], row["held"]) for row in owed]
+        return rows == [(100, "no-bank")], f"the page lists {rows}"
+
+
 if __name__ == "__main__":
     main()

@@ -1,6 +1,8 @@
 //! Fills a data folder's books with an invented household for each address on standard input, for `bench/console.py`.
 //!
-//!     fill_books DATA < addresses
+//!     fill_books DATA AGENCY < addresses
+//!
+//! The agency, which has enrolled every forged account, reports the first lists, so that the stalls' bank accounts count.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -15,6 +17,7 @@ const SYLLABLES: [&str; 12] = ["a", "mal", "ha", "dad", "ba", "dr", "chi", "di",
 
 fn main() -> Result<(), Box<dyn Error>> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or("give the data folder")?);
+    let agency: Address = std::env::args().nth(2).ok_or("give the agency's address")?.parse()?;
     let addresses =
         std::io::stdin().lines().map(|line| Ok(line?.parse()?)).collect::<Result<Vec<Address>, Box<dyn Error>>>()?;
     let (mut books, mut slowest) = (Books::open(&folder.join(FILE))?, 0.0_f64);
@@ -22,7 +25,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let registration = |address: &Address| Registration { address: *address, time: 0, details: invent(number) };
         let registrations = addresses.iter().map(registration).collect();
         let began = Instant::now();
-        books.import(&KioskList { kiosk: Address([number; 32]), time: 0, ends: None, registrations }, false)?;
+        let kiosk = if number <= 2 { agency } else { Address([number; 32]) };
+        books.import(&KioskList { kiosk, time: 0, ends: None, registrations }, false)?;
         slowest = slowest.max(began.elapsed().as_secs_f64());
     }
     println!("{:?}; the slowest list took {slowest:.2} s", books.tally()?);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Purpose, Ref};
+use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 
@@ -30,8 +30,6 @@ pub struct Redemption {
     pub amount: Amount,
     /// The sequence number of the agency's receive.
     pub received: u32,
-    /// Whether an earlier version may have claimed it. That had no cashing out, so the agency may have paid it by hand.
-    pub may_be_settled: bool,
 }
 
 /// Retirements that were signed together.
@@ -60,8 +58,6 @@ pub struct CashBook {
     owed: BTreeSet<Key>,
     retired: BTreeSet<Key>,
     batches: Vec<Batch>,
-    /// In a network that an earlier version founded, the sequence number of the first block that only a later one can sign.
-    first_named: Option<u32>,
 }
 
 /// The address with no key at which one stall's money is retired. One for each payment would cost every full node a leaf.
@@ -70,6 +66,11 @@ pub fn retirement_address(network: &Network, stall: &Address) -> Address {
 }
 
 impl Redemption {
+    /// Whether it was final before the upgrade. Earlier versions had no cashing out, so the agency may have paid it by hand.
+    pub fn may_be_settled(&self, lattice: &Lattice<impl BlockStore>) -> bool {
+        lattice.write_off().predates(&self.send, self.received)
+    }
+
     /// The order that retires it, in the batch with this tag.
     pub fn retirement(&self, network: &Network, tag: u32, minute: u32) -> NamedOrder {
         let request =
@@ -102,12 +103,6 @@ impl CashBook {
         let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return true };
         let (winners, mut last) = (lattice.winners(agency), None);
         for at in winners.iter_from(self.head.map_or(0, |head| head.seq + 1)).take(most) {
-            if self.first_named.is_none()
-                && lattice.network().predates_debts()
-                && matches!(lattice.purpose(at), Some(Purpose::Name(_)))
-            {
-                self.first_named = Some(lattice.fields(at).seq);
-            }
             match lattice.fields(at).body {
                 LocalBody::Receive { .. } => self.unsettled.push(at),
                 LocalBody::Send { to, .. } if lattice.height(to) == 0 => self.read_retirement(lattice, at),
@@ -168,9 +163,7 @@ impl CashBook {
     fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, send: Ref) {
         let Ok(amount) = Amount::try_from(lattice.moved(receive)) else { return };
         let received = lattice.fields(receive).seq;
-        let may_be_settled =
-            lattice.network().predates_debts() && self.first_named.is_none_or(|first| received < first);
-        let redemption = Redemption { send: lattice.id(send), amount, received, may_be_settled };
+        let redemption = Redemption { send: lattice.id(send), amount, received };
         if lattice.is_past_close(send) || redemption.send.account == lattice.network().agency_address() {
             return;
         }

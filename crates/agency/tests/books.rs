@@ -125,18 +125,22 @@ fn a_household_that_loses_two_phones_is_paid_on_the_third() {
 }
 
 #[test]
-fn two_kiosks_that_disagree_about_a_bank_account_hold_it_back_until_a_decision() {
-    let mut office = Office::new();
-    let report = |books: &mut Books, kiosk, bank: &str| {
-        let details = Details { bank: bank.into(), ..household("Badr|||") };
-        let registrations = vec![Registration { address: address(1), time: 0, details }];
-        books.import(&KioskList { kiosk: address(kiosk), time: 0, ends: None, registrations }, false).unwrap();
-        books.household(&address(1)).unwrap().unwrap().can_cash_out()
+fn a_bank_account_counts_only_from_the_stalls_own_kiosk_or_from_the_agency() {
+    let (mut office, [stall, crooked, own, agency]) = (Office::new(), [1, 8, 9, 0].map(address));
+    let details = |bank: &str| Details { bank: bank.into(), ..household("Badr|||") };
+    let counted = |books: &Books| {
+        books.stalls(&[(stall, Some(own))].into(), agency).unwrap().remove(&stall).unwrap().details.bank
     };
-    assert!(report(&mut office.books, 8, "111") && report(&mut office.books, 9, "111"));
-    assert!(!report(&mut office.books, 9, "222"));
-    office.books.decide(&address(1), true).unwrap();
-    assert!(report(&mut office.books, 9, "222"));
+    let report = |books: &mut Books, kiosk, bank: &str| {
+        let registrations = vec![Registration { address: stall, time: 0, details: details(bank) }];
+        books.import(&KioskList { kiosk, time: 0, ends: None, registrations }, false).unwrap();
+        counted(books)
+    };
+    assert_eq!(report(&mut office.books, crooked, "666"), "");
+    assert_eq!(report(&mut office.books, own, "111"), "111");
+    assert_eq!(report(&mut office.books, own, "666"), "111");
+    office.books.correct(&stall, details("222"), (agency, 0)).unwrap();
+    assert_eq!([counted(&office.books), report(&mut office.books, own, "111")], ["222"; 2]);
 }
 
 #[test]

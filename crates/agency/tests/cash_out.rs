@@ -1,10 +1,13 @@
 //! What the agency owes stalls, its batches, and the grants that it can take back.
 
+use std::collections::BTreeMap;
+
 use kestrel_agency::Money;
 use kestrel_agency::cash_out::{CashBook, Redemption};
 use kestrel_agency::ending::recallable;
+use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{BlockId, Body, Lattice, MemoryStore, Purpose};
+use kestrel_lattice::{BlockId, Body, Purpose};
 use kestrel_wallet::names::{NameIndex, NamedOrder};
 
 fn sign(town: &mut Town, NamedOrder { name, order }: NamedOrder) -> BlockId {
@@ -98,27 +101,23 @@ fn an_audit_finds_money_that_is_retired_twice_or_was_never_handed_in() {
 }
 
 #[test]
-fn what_an_upgraded_agency_claimed_before_its_first_named_block_may_have_been_paid_by_hand() {
-    let mut town = Town::new(&[100]);
+fn only_what_was_final_at_the_upgrade_may_have_been_paid_by_hand() {
+    let mut town = Town::new(&[100, 100]);
     town.pay(1, 0, 10);
+    let unclaimed = town.send(1, 0, 20);
     town.anchor();
-    let first = *CashBook::whole(&town.lattice).owed().next().unwrap();
-    assert!(!first.may_be_settled);
-    town.pay(1, 0, 20);
-    retire(&mut town, &first, 1);
-    town.pay(1, 0, 30);
+    town.pay(2, 0, 30);
+    town.lattice.update();
+    let owed = |town: &Town| {
+        let book = CashBook::whole(&town.lattice);
+        BTreeMap::from_iter(book.owed().map(|it| (it.amount.cents(), it.may_be_settled(&town.lattice))))
+    };
+    assert_eq!(owed(&town), [(10, false)].into());
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
+    town.pay(1, 0, 40);
+    town.sign(0, Body::Receive { source: unclaimed });
     town.anchor();
-
-    let mut upgraded = Lattice::new(town.fixture.network.clone().founded_before_debts(), MemoryStore::default());
-    for at in town.lattice.refs(0..town.lattice.len()) {
-        upgraded.insert(&town.lattice.id(at), &town.lattice.block(at), None);
-    }
-    for number in 1..=town.lattice.last_checkpoint().0 {
-        upgraded.insert_checkpoint(&town.lattice.checkpoints_numbered(number).next().unwrap());
-    }
-    upgraded.update();
-    let owed = Vec::from_iter(CashBook::whole(&upgraded).owed().map(|it| (it.amount.cents(), it.may_be_settled)));
-    assert_eq!(owed, [(20, true), (30, false)]);
+    assert_eq!(owed(&town), [(10, true), (20, true), (30, false), (40, false)].into());
 }
 
 #[test]

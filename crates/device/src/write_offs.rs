@@ -2,9 +2,8 @@
 //!
 //! There is one [`WriteOff`], and until a device has it, its owner repays nothing.
 //!
-//! 1. The agency's node lists the rejections in its old folder, when it first opens that.
-//! 2. The ledger lists those that are anchored, just before it signs its first checkpoint, and gives that list to the agency's node.
-//! 3. The agency's node signs the two lists as one. Devices offer it on each new link, and keep it for good.
+//! 1. The ledger lists the final rejections, just before it signs its first checkpoint, and gives that list to the agency's node.
+//! 2. The agency's node signs it, so that a stolen ledger key can forgive nothing. Devices offer it on each new link, and keep it for good.
 //!
 //! Lost disks can make that happen twice. The earlier write-off then wins, since the later one lists true debts too.
 
@@ -14,7 +13,7 @@ use std::sync::Arc;
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Domain, Signature};
-use kestrel_store::{Disk, Error, FORMAT, RecordLog, ReplaceError, UPGRADE_MARKER};
+use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
 use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +21,6 @@ use crate::role::AnyRole;
 use crate::{Context, Device, Message, SettlementState};
 
 const FILE: &str = "write-offs.log";
-const _: () =
-    assert!(FORMAT == 9, "under a later format, the upgrade marker does not show that a folder is from before debts");
 
 /// What devices tell each other of the write-off.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +38,7 @@ pub enum WriteOffMessage {
 /// What is on the disk.
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
-    /// The list that the agency's node, or the ledger, has made.
+    /// On the ledger, the list that it has made.
     own_list: Option<WriteOff>,
     signed: Option<(WriteOff, Signature)>,
 }
@@ -63,14 +60,6 @@ impl WriteOffs {
         let stored = RecordLog::read(&mut cx.disk, FILE)?.sound.pop().unwrap_or_default();
         let mut write_offs = Self { stored, ..Self::default() };
         write_offs.enforce(role);
-        if let AnyRole::Full(full) = role
-            && *full.lattice.network().agency() == cx.identity.key.public()
-            && write_offs.stored.own_list.is_none()
-            && cx.disk.names()?.iter().any(|name| name == UPGRADE_MARKER)
-        {
-            write_offs.stored.own_list = Some(WriteOff::of(&full.lattice));
-            write_offs.save(&mut cx.disk)?;
-        }
         Ok(write_offs)
     }
 
@@ -102,7 +91,7 @@ impl WriteOffs {
         }
         let Some(report) = full.settlement() else { return };
         if self.stored.own_list.is_none() && report.state == SettlementState::Signing {
-            self.stored.own_list = Some(WriteOff::of_anchored(&full.lattice));
+            self.stored.own_list = Some(WriteOff::of(&full.lattice));
             let saved = self.save(&mut cx.disk);
             cx.note_sync(saved);
         }
@@ -142,24 +131,14 @@ impl WriteOffs {
                 if held.as_ref().is_none_or(|(ours, _)| write_off.replaces(ours))
                     && network.agency().signed(Domain::WriteOff, &write_off.digest(network), &signature) =>
             {
-                if is_agency {
-                    self.sign(cx, role, write_off);
-                } else {
-                    self.hold(cx, role, write_off, signature);
-                }
+                self.hold(cx, role, write_off, signature);
             }
-            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => self.sign(cx, role, list),
+            (WriteOffMessage::Anchored(list), None) if is_agency && is_from_ledger => {
+                let signature = cx.identity.key.sign(Domain::WriteOff, &list.digest(network));
+                self.hold(cx, role, list, signature);
+            }
             _ => {}
         }
-    }
-
-    /// Adds the agency's own list. That is news even to a signed write-off, if its node was first started on another folder.
-    fn sign<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, mut write_off: WriteOff) {
-        if let Some(own_list) = &self.stored.own_list {
-            write_off.extend(own_list);
-        }
-        let signature = cx.identity.key.sign(Domain::WriteOff, &write_off.digest(role.network()));
-        self.hold(cx, role, write_off, signature);
     }
 
     fn hold<D: Disk>(&mut self, cx: &mut Context<D>, role: &mut AnyRole<D>, write_off: WriteOff, signature: Signature) {
@@ -193,6 +172,11 @@ impl WriteOffs {
 }
 
 impl<D: Disk> Device<D> {
+    /// Whether the network is older than debts, and this device has yet to get its write-off.
+    pub fn awaits_write_off(&self) -> bool {
+        self.write_offs.is_awaited(&self.role)
+    }
+
     /// The write-off that it holds, with the agency's signature.
     pub fn signed_write_off(&self) -> Option<(WriteOff, Signature)> {
         self.write_offs.stored.signed.clone()

@@ -429,9 +429,10 @@ fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_l
     }
 }
 
-/// The stall's claim has reached the agency's node, and not the ledger. That node may first start on an empty folder.
+/// The stall's claim has reached the agency's node, and not the ledger. No earlier version made such a loss good, so it
+/// stays a debt, whether or not that node first starts on an empty folder.
 #[test]
-fn a_loss_that_only_the_agency_has_seen_is_written_off() {
+fn a_loss_that_only_the_agency_has_seen_is_repaid_once() {
     for (kinds, starts_empty) in ["LGlFlA", "LGFFFA"].into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
         let mut mesh = Mesh::new(kinds);
         let (_, lost) = fork(&mut mesh, BALANCE - PRICE);
@@ -451,7 +452,7 @@ fn a_loss_that_only_the_agency_has_seen_is_written_off() {
         }
         mesh.chain(&[AGENCY, LEDGER, GATEWAY, PAYER]);
         hamlet_comes_to_town(&mut mesh);
-        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([PRICE, BALANCE, BALANCE], 0), "{kinds}");
+        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([0, BALANCE + PRICE, BALANCE], 0), "{kinds}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::Address;
-use rusqlite::params;
+use rusqlite::{OptionalExtension, params};
 
 use super::{Books, Error, Household, Result, Status};
 use crate::cash_out::Batch;
@@ -17,19 +17,37 @@ impl Household {
 }
 
 impl Books {
-    /// Those of these accounts that the register has.
-    pub fn households(&self, addresses: impl IntoIterator<Item = Address>) -> Result<BTreeMap<Address, Household>> {
+    /// The records that the register has of these stalls. Each comes with the kiosk that the chain shows to have enrolled it.
+    ///
+    /// Any kiosk can report any account, and a crooked one would get a stall's cash. So each has the bank account that
+    /// the agency has entered, or else the one that its own kiosk has reported.
+    pub fn stalls(
+        &self,
+        enrolled_by: &BTreeMap<Address, Option<Address>>,
+        agency: Address,
+    ) -> Result<BTreeMap<Address, Household>> {
         let (_reading, mut households) = (self.one_moment()?, BTreeMap::new());
-        for address in addresses {
-            households.extend(self.household(&address)?.map(|household| (address, household)));
+        for (stall, kiosk) in enrolled_by {
+            let Some(mut household) = self.household(stall)? else { continue };
+            let mut query = self.db.prepare_cached(
+                "SELECT bank FROM bank_accounts WHERE address = ?1 AND reported_by IN (?2, ?3) ORDER BY reported_by != ?2",
+            )?;
+            let values = [*stall, agency, kiosk.unwrap_or(agency)].map(|address| address.to_string());
+            household.details.bank = query.query_row(values, |row| row.get(0)).optional()?.unwrap_or_default();
+            households.insert(*stall, household);
         }
         Ok(households)
     }
 
     /// The file for the bank. A row's reference depends on the chain alone, so a bank that gets it twice can tell.
-    pub fn bank_file(&self, batch: &Batch, payouts: &BTreeMap<Address, u64>) -> Result<Vec<u8>> {
+    pub fn bank_file(
+        &self,
+        batch: &Batch,
+        payouts: &BTreeMap<Address, u64>,
+        households: &BTreeMap<Address, Household>,
+    ) -> Result<Vec<u8>> {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
-        let (households, currency) = (self.households(payouts.keys().copied())?, self.currency()?);
+        let currency = self.currency()?;
         for (stall, cents) in payouts {
             let advice =
                 "a stall in that batch has no bank account in the register, or is not in order: mend that first";

@@ -16,8 +16,7 @@ use crate::grants::{Fault, bare_words};
 use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_FOUND: usize = 50;
-const COLUMNS: &str =
-    "address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, bank, lost_phone";
+const COLUMNS: &str = "address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, lost_phone";
 const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
 
 /// One account in the register.
@@ -31,11 +30,11 @@ pub struct Household {
     pub time: u64,
     /// Whether it is paid.
     pub status: Status,
-    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`; or `two-kiosks` that disagree about its bank account.
+    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; or a `closed-kiosk`.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
-    /// What it said.
+    /// What it said. Only [`Books::stalls`] fills in the bank account.
     pub details: Details,
 }
 
@@ -103,21 +102,13 @@ impl Books {
         let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
         for registration in &list.registrations {
             let (address, details) = (registration.address.to_string(), &registration.details);
-            if let Some(first) = household(&db, &address)? {
+            let is_known = household(&db, &address)?.is_some();
+            if !(is_known && is_kiosk_closed) {
+                let report = "INSERT OR IGNORE INTO bank_accounts VALUES (?, ?, ?)";
+                db.prepare_cached(report)?.execute([&address, &kiosk, &details.bank])?;
+            }
+            if is_known {
                 imported.known += 1;
-                // Any kiosk can report any account, and a crooked one that is first would get a stall's cash.
-                let is_disputed =
-                    first.kiosk != kiosk && !first.details.bank.is_empty() && first.details.bank != details.bank;
-                if is_disputed
-                    && first.status == Status::Ok
-                    && first.doubt.as_deref() != Some("two-kiosks")
-                    && !is_kiosk_closed
-                {
-                    write(
-                        &db,
-                        &Household { status: Status::Doubtful, doubt: Some("two-kiosks".into()), twin: None, ..first },
-                    )?;
-                }
                 continue;
             }
             let (doubt, twin) = match find_twin(&db, &address, details)? {
@@ -164,6 +155,8 @@ impl Books {
         {
             (household.status, household.doubt, household.twin) = (Status::Doubtful, Some(doubt.into()), Some(twin));
         }
+        let values = [&household.address, &kiosk.to_string(), &details.bank];
+        db.execute("INSERT OR REPLACE INTO bank_accounts VALUES (?, ?, ?)", values)?;
         write(&db, &Household { details, ..household })?;
         Ok(db.commit()?)
     }
@@ -331,12 +324,12 @@ fn write(db: &Connection, household: &Household) -> Result<()> {
     let mut upsert = db.prepare_cached(&format!(
         "INSERT OR REPLACE INTO households (id, {COLUMNS}, id_key, phone_key, name_key, place_key)
          VALUES ((SELECT id FROM households WHERE address = :address), :address, :kiosk, :time, :status, :doubt, :twin,
-             :name, :id_number, :phone, :place, :members, :bank, :lost_phone, :id_key, :phone_key, :name_key, :place_key)"
+             :name, :id_number, :phone, :place, :members, :lost_phone, :id_key, :phone_key, :name_key, :place_key)"
     ))?;
     let id = upsert.insert(named_params! {
         ":address": address, ":kiosk": kiosk, ":time": time, ":status": status.name(), ":doubt": doubt, ":twin": twin,
         ":name": details.name, ":id_number": details.id_number, ":phone": details.phone, ":place": details.place,
-        ":members": details.members, ":bank": details.bank, ":lost_phone": details.lost_phone,
+        ":members": details.members, ":lost_phone": details.lost_phone,
         ":id_key": id_key(&details.id_number), ":phone_key": phone_key(&details.phone),
         ":name_key": details.name_key(), ":place_key": place_key(&details.place),
     })?;
@@ -347,22 +340,9 @@ fn write(db: &Connection, household: &Household) -> Result<()> {
 }
 
 fn read(row: &Row) -> rusqlite::Result<Household> {
-    let (address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, bank, lost_phone): (
-        _,
-        _,
-        _,
-        String,
-        _,
-        _,
-        _,
-        _,
-        _,
-        _,
-        _,
-        _,
-        _,
-    ) = row.try_into()?;
+    let (address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, lost_phone) =
+        <(_, _, _, String, _, _, _, _, _, _, _, _)>::try_from(row)?;
     let status = Status::ALL.into_iter().find(|it| it.name() == status).unwrap_or(Status::Doubtful);
-    let details = Details { name, id_number, phone, place, members, bank, lost_phone };
+    let details = Details { name, id_number, phone, place, members, bank: String::new(), lost_phone };
     Ok(Household { address, kiosk, time, status, doubt, twin, details })
 }

@@ -43,8 +43,12 @@ pub use self::staff::{Member, Role, StaffChange, hash_password};
 pub const FILE: &str = "office.sqlite";
 
 /// Each brings the books to the next version. Never edit one that has been released: add another.
-const MIGRATIONS: &[&str] =
-    &[include_str!("schema/1-books.sql"), include_str!("schema/2-cash-out.sql"), include_str!("schema/3-staff.sql")];
+const MIGRATIONS: &[&str] = &[
+    include_str!("schema/1-books.sql"),
+    include_str!("schema/2-cash-out.sql"),
+    include_str!("schema/3-staff.sql"),
+    include_str!("schema/4-bank-accounts.sql"),
+];
 /// A write waits this long for another to end. Reads never wait.
 const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 

@@ -98,9 +98,9 @@ fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     town.anchor();
     town.sign(VICTIM, Body::Receive { source: loser });
     town.lattice.update();
-    assert_eq!([WriteOff::of, WriteOff::of_anchored].map(|list| list(&town.lattice).covers(&loser)), [true, false]);
+    assert!(!WriteOff::of(&town.lattice).covers(&loser));
     town.anchor();
-    town.lattice.set_write_off(WriteOff::of_anchored(&town.lattice));
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
 
     town.heads[CHEAT] = fork;
     assert_eq!(town.sign(CHEAT, payment), loser);

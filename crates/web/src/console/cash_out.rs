@@ -55,7 +55,7 @@ pub(super) struct NextBatch {
     /// It takes the payments that the agency had claimed by this block of its own.
     through: u32,
     cents: u64,
-    /// Take this stall's payments that are held back, and no others.
+    /// Take only this stall's payments that are held back, for the same reason as the one that `through` names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stall: Option<String>,
     /// With `stall`: those have been settled in some other way, so retire them with no file for the bank.
@@ -102,6 +102,8 @@ struct Owed {
     redemptions: Vec<Redemption>,
     households: BTreeMap<Address, Household>,
     flagged: BTreeSet<Address>,
+    /// The agency's receives of the payments that it may have settled by hand.
+    earlier: BTreeSet<u32>,
 }
 
 /// What the agency owes stalls, and its batches
@@ -115,7 +117,7 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
     for redemption in &owed.redemptions {
         let (address, held) = (redemption.send.account, owed.held(redemption));
         let details = owed.households.get(&address).map(|household| &household.details);
-        let stall = stalls.entry((address, held.is_none())).or_insert_with(|| OwedStall {
+        let stall = stalls.entry((address, held)).or_insert_with(|| OwedStall {
             address: address.to_string(),
             name: details.map(|details| details.name.clone()),
             bank: details.map(|details| details.bank.clone()),
@@ -207,8 +209,8 @@ pub(super) async fn file(
     Json(request): Json<BankFileRequest>,
 ) -> Result<impl IntoResponse, Problem> {
     let (batch, payouts) = console.final_batch(number).await?;
-    let tag = batch.tag;
-    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts)).await?;
+    let (tag, stalls) = (batch.tag, console.checked_households(payouts.keys().copied().collect()).await?);
+    let file = console.office.books(move |books, _| books.bank_file(&batch, &payouts, &stalls)).await?;
     if !lock(&console.cash.originals).remove(&tag) && !request.copy {
         let why = "that file may have gone to the bank already: ask the bank, and take a copy only if it has not";
         return Err(Problem::new(StatusCode::CONFLICT, why).code("maybe-sent"));
@@ -242,7 +244,7 @@ impl Owed {
     /// Why a person must decide about it, if so.
     fn held(&self, redemption: &Redemption) -> Option<&'static str> {
         let stall = &redemption.send.account;
-        if redemption.may_be_settled {
+        if self.earlier.contains(&redemption.received) {
             return Some("earlier");
         }
         if self.flagged.contains(stall) {
@@ -257,8 +259,9 @@ impl Owed {
 
     /// What a request would retire now. It is as the request says unless something has changed.
     fn batch(&self, wanted: &NextBatch) -> (NextBatch, Vec<Redemption>) {
+        let reason = self.redemptions.iter().find(|it| it.received == wanted.through).and_then(|last| self.held(last));
         let is_chosen = |it: &&Redemption| match &wanted.stall {
-            Some(stall) => self.held(it).is_some() && it.send.account.to_string() == *stall,
+            Some(stall) => reason.is_some() && self.held(it) == reason && it.send.account.to_string() == *stall,
             None => self.held(it).is_none() && !wanted.settled,
         };
         let claimed = self.redemptions.iter().filter(|it| it.received <= wanted.through);
@@ -291,6 +294,10 @@ impl Console {
 
     /// The cents that must stay in the reserve, for the next batches to retire.
     pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
+        // Until then, all that is final may be from before the upgrade.
+        if self.handle.with(|device| device.awaits_write_off()).await? {
+            return Ok(0);
+        }
         Ok(self.owed().await?.payable().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
     }
 
@@ -298,17 +305,33 @@ impl Console {
         self.require_agency()?;
         let owed = self.with_cash(|device, book| {
             super::has_history(device)?;
+            if device.awaits_write_off() && book.owed().next().is_some() {
+                let why = "this node has yet to meet the upgraded ledger, which knows what was handed in before";
+                return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).code("not-ready"));
+            }
             let mut flagged = BTreeSet::from_iter(device.standings().flagged());
             flagged.extend(book.owed().map(|it| it.send.account).filter(|stall| device.is_closed(stall)));
-            Ok::<_, Problem>((Vec::from_iter(book.owed().copied()), flagged))
+            let earlier = book.owed().filter(|it| it.may_be_settled(device.lattice())).map(|it| it.received);
+            Ok((Vec::from_iter(book.owed().copied()), flagged, earlier.collect()))
         });
-        let (mut redemptions, flagged) = owed.await??;
-        let owed = self.office.books(move |books, _| {
-            redemptions.sort_unstable_by_key(|redemption| redemption.received);
-            let stalls = BTreeSet::from_iter(redemptions.iter().map(|redemption| redemption.send.account));
-            Ok(Owed { households: books.households(stalls)?, redemptions, flagged })
+        let (mut redemptions, flagged, earlier) = owed.await??;
+        redemptions.sort_unstable_by_key(|redemption| redemption.received);
+        let stalls = redemptions.iter().map(|redemption| redemption.send.account).collect();
+        Ok(Owed { households: self.checked_households(stalls).await?, redemptions, flagged, earlier })
+    }
+
+    /// The records of these accounts, each with the bank account that counts.
+    pub(super) async fn checked_households(
+        &self,
+        stalls: BTreeSet<Address>,
+    ) -> Result<BTreeMap<Address, Household>, Problem> {
+        let enrolments = self.handle.with(move |device| {
+            let lattice = device.lattice();
+            let registrar = |stall: &Address| lattice.enrolment(lattice.account(stall)?)?.registrar;
+            BTreeMap::from_iter(stalls.into_iter().map(|it| (it, registrar(&it).map(|kiosk| kiosk.key.address()))))
         });
-        owed.await
+        let (enrolments, agency) = (enrolments.await?, self.agency);
+        self.office.books(move |books, _| books.stalls(&enrolments, agency)).await
     }
 
     async fn final_batch(&self, number: u32) -> Result<(Batch, BTreeMap<Address, u64>), Problem> {

@@ -145,10 +145,9 @@ pub(super) async fn one(
 ) -> Result<Json<HouseholdReport>, Problem> {
     let address: Address = address.parse()?;
     console.record_closings().await?;
-    let in_books = console
-        .office
-        .books(move |books, _| Ok((books.household(&address)?, books.left_out(&address)?, books.catalogue()?)));
-    let (household, mut left_out, catalogue) = in_books.await?;
+    let household = console.checked_households([address].into()).await?.remove(&address);
+    let in_books = console.office.books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?)));
+    let (mut left_out, catalogue) = in_books.await?;
     let report = console.handle.with(move |device| {
         let record = record(device)?;
         let (lattice, paid) = (record.lattice, PaidGrant::all_to(&record, &address));

@@ -324,7 +324,6 @@ doubt-phone = The same phone number as an earlier record.
 doubt-name = The same name and place as an earlier record.
 doubt-lost-phone = They have lost their phone, and no earlier record matches. Look up the old account, and close it to this one.
 doubt-closed-kiosk = Its kiosk is closed, or its certificate has ended. A thief may have made this record.
-doubt-two-kiosks = Another kiosk has reported a different bank account for it. Ask its owner which is right.
 doubt-says-lost = They say that they have lost their phone. Call the earlier number, or visit, before you move the money.
 choice-replace = A new phone: stop the old one
 choice-different = Two households: pay both

@@ -324,7 +324,6 @@ doubt-phone = Même numéro de téléphone qu’une fiche antérieure.
 doubt-name = Même nom et même lieu qu’une fiche antérieure.
 doubt-lost-phone = Leur téléphone est perdu, et aucune fiche ne correspond. Cherchez l’ancien compte, et fermez-le au profit de celui-ci.
 doubt-closed-kiosk = Son kiosque est fermé, ou son certificat a expiré. Un voleur a pu créer cette fiche.
-doubt-two-kiosks = Un autre kiosque a déclaré un compte bancaire différent. Demandez à son titulaire lequel est le bon.
 doubt-says-lost = Ils disent avoir perdu leur téléphone. Appelez l’ancien numéro, ou rendez-leur visite, avant de transférer l’argent.
 choice-replace = Nouveau téléphone : bloquer l’ancien
 choice-different = Deux ménages : payer les deux
