@@ -204,7 +204,7 @@ impl LightWallet {
             self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
             self.dead_tips.clear();
             self.debts.start_again();
-            (self.lookups, self.dead_branches) = Default::default();
+            (self.lookups, self.pages) = Default::default();
         }
         changes
     }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_sync::{Clock, Meter};
 
+use super::pages::Purpose;
+use super::queries::Asked;
 use super::{LightWallet, Record};
 use crate::{Destination, Exchange, Item, Want};
 
@@ -97,10 +99,10 @@ impl LightWallet {
         }
     }
 
-    /// What the next query asks for. Errands can wait, so they go less often on a congested route.
-    pub(super) fn errand_wants(&self) -> Vec<Want> {
+    /// What the next query asks for.
+    pub(super) fn ask_for_errands(&self, clock: &Clock) -> Asked {
         if !self.reaches_ledger() {
-            return Vec::new();
+            return Asked::default();
         }
         let want = |id: BlockId| Want { item: Item::Leaf(id), known: if id.seq == 0 { None } else { Some(id) } };
         // The blocks up to a leaf can fill a report, and the node then leaves out the wants after them.
@@ -115,7 +117,10 @@ impl LightWallet {
                 wants.push(want);
             }
         }
-        if wants.is_empty() { Vec::from_iter(self.page_want()) } else { wants }
+        if wants.is_empty() && self.lost_pages.may_fetch() {
+            return self.ask_for_pages(clock, Purpose::Errand);
+        }
+        Asked { wants, ..Asked::default() }
     }
 
     /// A query with these wants has been answered. If that was in vain, the next meeting brings the errand again.

@@ -19,7 +19,7 @@ use kestrel_proof::{Evidence, Judgement, Terms};
 use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::View;
 
-use super::gap::take_run;
+use super::pages::{Purpose, Reading, Retry, take_run};
 use super::queries::Asked;
 use super::{Entry, LightWallet};
 use crate::relay::kilobytes;
@@ -45,8 +45,6 @@ pub enum Lookup {
 #[derive(Default)]
 pub(super) struct Lookups {
     sought: BTreeMap<BlockId, Sought>,
-    /// The last block of the next page of the owner's chain, while that is being searched.
-    next_page: Option<(BlockId, Retry)>,
     /// When a report last answered a query for any of them.
     answered_at: Duration,
     /// No denial is older than the owner's leaf with this number.
@@ -80,20 +78,6 @@ enum Stage {
     Final(Judgement),
     /// It was no payment to her at this time.
     Absent(Duration),
-}
-
-/// When to ask again, after answers that were of no use.
-#[derive(Clone, Copy, Default)]
-struct Retry {
-    due_at: Duration,
-    repeats: u32,
-}
-
-impl Retry {
-    fn put_off(&mut self, clock: &Clock) {
-        self.due_at = clock.now() + Timer::ProofRetry.backoff(Timer::IdleQuery, self.repeats);
-        self.repeats += 1;
-    }
 }
 
 impl Sought {
@@ -147,11 +131,13 @@ impl Lookups {
     pub fn is_passed_over(&self, clock: &Clock) -> bool {
         clock.now() >= self.answered_at + Timer::LookupTurn.period()
     }
+}
 
+impl LightWallet {
     /// What the next query asks for, if it has room for so many wants. A page of her chain takes a whole report.
-    pub fn wants(&self, clock: &Clock, page_blocks: u16, room: usize) -> Asked {
+    pub(super) fn ask_for_lookups(&self, clock: &Clock, room: usize) -> Asked {
         let mut asked = Asked::default();
-        for (&send, sought) in &self.sought {
+        for (&send, sought) in &self.lookups.sought {
             let item = match sought.stage {
                 Stage::Send => Item::Tail(send, 1),
                 Stage::Leaves(_) | Stage::Searched(..) => Item::Payment(send),
@@ -162,18 +148,9 @@ impl Lookups {
                 asked.wants.push(Want { item, known: None });
             }
         }
-        if let Some((last, retry)) = self.next_page
-            && asked.wants.is_empty()
-            && room > 0
-            && clock.reached(retry.due_at)
-        {
-            asked.wants.push(Want { item: Item::Tail(last, page_blocks), known: None });
-        }
-        asked
+        if asked.wants.is_empty() && room > 0 { self.ask_for_pages(clock, Purpose::Search) } else { asked }
     }
-}
 
-impl LightWallet {
     /// How a payment from or to the owner stands. If the history may have lost it, this begins to ask a full node.
     pub fn look_up_payment(&mut self, clock: &Clock, send: BlockId) -> Lookup {
         if let Some(payment) = self.view().payment(&send) {
@@ -215,7 +192,7 @@ impl LightWallet {
             return true;
         }
         if send.account == self.me {
-            return self.debts.has_unread_branch();
+            return self.pages.current(Purpose::OwnBranch).is_some();
         }
         self.leaf_hides_payments() || self.watches.incoming.contains(send)
     }
@@ -246,7 +223,7 @@ impl LightWallet {
         self.lookups.sought.retain(|_, sought| !matches!(sought.stage, Stage::Absent(_)));
     }
 
-    /// Takes the sends and the page that look-ups have asked for out of a report's evidence.
+    /// Takes the sends that look-ups have asked for out of a report's evidence.
     pub(super) fn read_lookups(
         &mut self,
         clock: &Clock,
@@ -295,19 +272,15 @@ impl LightWallet {
                 None => {}
             }
         }
-        if let Some((last, mut retry)) = self.lookups.next_page
-            && asked.wants.iter().any(|want| matches!(want.item, Item::Tail(id, _) if id == last))
-        {
-            retry.put_off(clock);
-            (self.lookups.next_page, self.lookups.answered_at) = (Some((last, retry)), clock.now());
-            let bytes = evidence.bytes();
-            if let Some(page) = take_run(self.held().network(), evidence, &last) {
-                self.search_page(clock, &page, bytes);
-            }
-        }
     }
 
-    fn search_page(&mut self, clock: &Clock, page: &Run, bytes: usize) {
+    /// Looks for their receives in a page of the owner's chain, which came in a report of so many bytes.
+    pub(super) fn search_page(&mut self, clock: &Clock, mut reading: Reading, page: Option<Run>, bytes: usize) {
+        self.lookups.answered_at = clock.now();
+        let Some(page) = page else {
+            reading.retry.put_off(clock);
+            return self.pages.resume(Purpose::Search, reading);
+        };
         for (id, block) in page.blocks(self.holdings.held.network()) {
             if let Some(sought) = block.source_id().and_then(|send| self.lookups.sought.get_mut(&send))
                 && let Stage::Searching(amount) = sought.stage
@@ -315,13 +288,14 @@ impl LightWallet {
                 sought.enter(Stage::Searched(amount, Some(id)));
             }
         }
-        let earlier = page.prev_id().filter(|prev| prev.seq > 0);
-        self.lookups.next_page = None;
+        let left = reading.left.below(&page);
+        if let Some(left) = left {
+            self.pages.resume(Purpose::Search, Reading { left, retry: Retry::default(), ..reading });
+        }
         for (send, sought) in &mut self.lookups.sought {
             let Stage::Searching(amount) = sought.stage else { continue };
-            match earlier {
-                Some(last) => self.lookups.next_page = Some((last, Retry::default())),
-                None => sought.enter(Stage::Searched(amount, None)),
+            if left.is_none() {
+                sought.enter(Stage::Searched(amount, None));
             }
             // A payer can show her any number of payments that need a search.
             if self.payments.get(send).is_some_and(|entry| entry.closed_at.is_none()) {
@@ -383,14 +357,14 @@ impl LightWallet {
         if self.lookups.sought.values().any(Sought::is_searching) {
             return;
         }
-        self.lookups.next_page = None;
+        self.pages.cancel(Purpose::Search);
         for sought in self.lookups.sought.values_mut() {
             let Stage::Queued(amount) = sought.stage else { continue };
             if head.seq == 0 {
                 sought.enter(Stage::Searched(amount, None));
             } else {
                 sought.enter(Stage::Searching(amount));
-                self.lookups.next_page = Some((head, Retry::default()));
+                self.pages.plan(Purpose::Search, head, 0);
             }
         }
     }

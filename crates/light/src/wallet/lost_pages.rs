@@ -9,12 +9,12 @@ use kestrel_lattice::{BlockId, Body, Keyring, Network, Run};
 use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
 
-use super::gap::take_run;
+use super::pages::{Purpose, take_run};
 use super::{LightWallet, Record};
-use crate::{Item, Want};
+use crate::Item;
 
 /// A page has so many blocks at most.
-const PAGE_BLOCKS: u16 = 512;
+pub(super) const PAGE_BLOCKS: u16 = 512;
 /// So many pages are fetched on one visit to the ledger, and kept. As many again are kept of those that neighbours have
 /// supplied, which may be made up. The oldest gives way.
 const MOST_PAGES: usize = 32;
@@ -24,8 +24,6 @@ pub(super) struct LostPages {
     /// Each after the id of its last block.
     pages: VecDeque<(BlockId, Run)>,
     relayed: VecDeque<(BlockId, Run)>,
-    /// The last block of the next page of each chain. The chains take turns.
-    to_fetch: VecDeque<BlockId>,
     /// How many pages have been asked for since the ledger came in reach.
     fetched: usize,
 }
@@ -62,6 +60,10 @@ impl LostPages {
         std::iter::successors(Some(from), |id| self.up_to(network, id)?.prev_id()).collect()
     }
 
+    pub fn may_fetch(&self) -> bool {
+        self.fetched < MOST_PAGES
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty() && self.relayed.is_empty()
     }
@@ -79,39 +81,30 @@ impl LightWallet {
         let head = self.held().leaves(&lacking.account).next().map(|proof| proof.leaf.head);
         let Some(first) = (if lacking.seq == 0 { head } else { Some(lacking) }) else { return };
         let next = *self.lost_pages.descent(self.held().network(), first).last().expect("it has the first");
-        if next.seq > 0 && !self.lost_pages.to_fetch.contains(&next) && self.lost_pages.to_fetch.len() < MOST_PAGES {
-            self.lost_pages.to_fetch.push_back(next);
+        if self.pages.readings(Purpose::Errand).count() < MOST_PAGES {
+            self.pages.plan(Purpose::Errand, next, 0);
         }
     }
 
-    pub(super) fn page_want(&self) -> Option<Want> {
-        let last = self.lost_pages.to_fetch.front().filter(|_| self.lost_pages.fetched < MOST_PAGES)?;
-        Some(Want { item: Item::Tail(*last, PAGE_BLOCKS), known: None })
-    }
-
-    /// Takes the page that was asked for out of a report's evidence.
-    pub(super) fn take_fetched_page(&mut self, wants: &[Want], evidence: &mut Evidence) {
-        let Some(Want { item: Item::Tail(last, _), .. }) = self.page_want().filter(|want| wants.contains(want)) else {
-            return;
-        };
-        self.lost_pages.to_fetch.pop_front();
+    /// The rest of that chain goes to the back of the queue, so that the chains take turns.
+    pub(super) fn keep_fetched_page(&mut self, last: BlockId, page: Option<Run>) {
         self.lost_pages.fetched += 1;
-        if let Some(before) = self.keep_page(last, evidence, false).filter(|before| before.seq > 0) {
+        if let Some(before) = page.and_then(|page| self.keep_page(last, page, false)).filter(|before| before.seq > 0) {
             self.plan_pages(before);
         }
     }
 
     /// The ledger is out of reach, so a visit is over.
     pub(super) fn end_page_fetching(&mut self) {
-        if self.lost_pages.fetched >= MOST_PAGES {
-            self.lost_pages.to_fetch.clear();
+        if !self.lost_pages.may_fetch() {
+            self.pages.cancel(Purpose::Errand);
         }
         self.lost_pages.fetched = 0;
     }
 
     /// Returns the block before the page.
-    fn keep_page(&mut self, last: BlockId, evidence: &mut Evidence, is_relayed: bool) -> Option<BlockId> {
-        let page = Run { proof: None, ..take_run(self.held().network(), evidence, &last)? };
+    fn keep_page(&mut self, last: BlockId, page: Run, is_relayed: bool) -> Option<BlockId> {
+        let page = Run { proof: None, ..page };
         // An `open` is far larger than any other block, and belongs in no page.
         if page.bodies.len() > PAGE_BLOCKS.into() || page.bodies.iter().any(|body| matches!(body, Body::Open(_))) {
             return None;
@@ -154,8 +147,10 @@ impl LightWallet {
             return self.read_gap(clock, evidence);
         }
         let is_next = |lacking| self.lost_pages.descent(self.held().network(), lacking).last() == Some(&last);
-        if self.errand_lists.lacking(last.account).any(is_next) {
-            self.keep_page(last, evidence, true);
+        if self.errand_lists.lacking(last.account).any(is_next)
+            && let Some(page) = take_run(self.held().network(), evidence, &last)
+        {
+            self.keep_page(last, page, true);
         }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kestrel_lattice::{Address, BlockId, Keyring};
 use kestrel_proof::{PartialLattice, Prover};
 
-use super::gap::Gap;
+use super::Gap;
 
 /// Stands for a leaf that has not been seen yet.
 const NO_ROOT: u64 = u64::MAX;

@@ -59,7 +59,7 @@ pub(super) struct Payments {
     worthless: BTreeSet<BlockId>,
     /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
     unproved_claims: BTreeSet<BlockId>,
-    /// The closed ones of which she has only her anchored receive, and whose sends are still to be asked for in this run.
+    /// The closed ones of which she has only her anchored receive.
     pub unseen: BTreeSet<BlockId>,
     /// Those that were final until a new ledger key reopened them, and are not final again yet.
     pub reopened: BTreeSet<BlockId>,
@@ -163,6 +163,12 @@ impl Payments {
 
     pub fn open_entries(&self) -> impl DoubleEndedIterator<Item = (&BlockId, &Entry)> {
         self.open.iter().map(|send| (send, &self.entries[send]))
+    }
+
+    /// Whether this is an open payment from another account that has no final verdict. One that her own evidence shows as
+    /// applied may be dead too: a node that holds its branch with no signature does not take hers, and so never judges it.
+    pub fn is_undecided_income(&self, send: &BlockId) -> bool {
+        send.account != self.owner && self.open.contains(send) && !self.entries[send].judgement.is_final
     }
 
     /// The owner's sends and claims in her open payments.

@@ -195,8 +195,7 @@ impl LightWallet {
             return vec![Want { item: Item::Tail(*id, self.config.light_tail_blocks), known }];
         }
         if let Some(gap) = self.payments.memory.gap.filter(|gap| gap.last == *id) {
-            let blocks = u16::try_from(id.seq - gap.after).unwrap_or(u16::MAX).min(self.config.light_page_blocks);
-            return vec![Want { item: Item::Tail(*id, blocks), known }];
+            return vec![Want { item: gap.page(self.config.light_page_blocks), known }];
         }
         if self.lacks_own(id) {
             // The second shows at once that the block exists, however many pages lead up to it.

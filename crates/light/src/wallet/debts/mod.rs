@@ -2,19 +2,12 @@
 //!
 //! It works out her lost debts itself, from her history, which has every send of hers. For the rest it has a certified
 //! node's [`Statement`]. A false one can make it pay no more than a final send of her own lacks, to that send's payee.
-//!
-//! | Module | Is |
-//! |---|---|
-//! | `branches` | how it reads the losing branches that a statement names |
-//! | `sums` | what it concludes |
 
-mod branches;
 mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use branches::BranchReader;
 use kestrel_lattice::debts::{Owing, WriteOff};
 use kestrel_lattice::{Address, BlockId, Body, Hash, Keyring, Network, Run, Verdict};
 use kestrel_proof::{PartialLattice, Prover, Verified};
@@ -53,7 +46,6 @@ pub(super) struct KnownDebts {
     /// The last blocks that were read from her wallet log, each with what a send after it would get there.
     logged_ends: BTreeMap<BlockId, BlockId>,
     read_branches: BTreeSet<BlockId>,
-    reader: BranchReader,
     /// The statement of the node with the newest state root, and the number of that.
     statement: (u64, Statement),
     /// What statements have said last of each rejected send.
@@ -71,8 +63,7 @@ impl From<DebtRecord> for Record {
 
 impl KnownDebts {
     pub fn new(owner: Address) -> Self {
-        let (repayments, losers, logged_sends, logged_ends, read_branches, reader, statement, stated) =
-            Default::default();
+        let (repayments, losers, logged_sends, logged_ends, read_branches, statement, stated) = Default::default();
         Self {
             owner,
             repayments,
@@ -80,7 +71,6 @@ impl KnownDebts {
             logged_sends,
             logged_ends,
             read_branches,
-            reader,
             statement,
             stated,
             heard: None,
@@ -149,14 +139,22 @@ impl KnownDebts {
         if send.account != self.owner || entry.judgement.verdict != Verdict::Lost || self.losers.contains_key(&send) {
             return None;
         }
-        let after = logged.or_else(|| last_send_before(held, send))?;
-        Some(self.apply(DebtRecord::Loser(send, after)))
+        self.note_loser(send, logged.or_else(|| last_send_before(held, send))?)
+    }
+
+    /// Returns a [`DebtRecord::Loser`], if that is news.
+    pub fn note_loser(&mut self, send: BlockId, after: BlockId) -> Option<Record> {
+        if self.losers.contains_key(&send) { None } else { Some(self.apply(DebtRecord::Loser(send, after))) }
+    }
+
+    /// See [`DebtRecord::BranchRead`].
+    pub fn has_read(&self, tip: &BlockId) -> bool {
+        self.read_branches.contains(tip)
     }
 
     /// Takes a certified node's statement. `root` is the number of that node's state root.
     pub fn hear(&mut self, root: u64, statement: Box<Statement>) -> Option<Record> {
         self.heard = statement.digest();
-        self.reader.plan(statement.lost_branches.iter().filter(|branch| !self.read_branches.contains(&branch.tip)));
         if root < self.statement.0 || *statement == self.statement.1 {
             return None;
         }
@@ -165,7 +163,7 @@ impl KnownDebts {
 
     /// A new ledger key has voided leaves, so that what had lost for good may not have.
     pub fn start_again(&mut self) {
-        (self.read_branches, self.reader, self.statement, self.stated, self.heard) = Default::default();
+        (self.read_branches, self.statement, self.stated, self.heard) = Default::default();
     }
 
     /// Takes in a record, and gives it back for the log.

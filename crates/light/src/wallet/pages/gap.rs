@@ -1,47 +1,26 @@
 //! The part of the owner's anchored chain that a lost or old disk has hidden from her history.
 //!
 //! An order with an unknown key may be a retry of any send that she has ever made. So she signs nothing until she has read
-//! the gap, a page at a time from the top down. A page needs no signature, since the block after it names its hash. Its
-//! sends go into her history, and its blocks are not kept.
+//! the gap. Its sends go into her history, and its blocks are not kept.
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{BlockId, Body, Keyring, Network, Run};
+use kestrel_lattice::{Body, Keyring, Run};
 use kestrel_proof::Evidence;
 use kestrel_sync::Clock;
-use serde::{Deserialize, Serialize};
 
-use super::hidden_claims::Rereading;
-use super::{LightWallet, Record};
-
-/// Anchored blocks of the owner's that her history does not reflect.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gap {
-    /// The sequence number before the first of them.
-    pub after: u32,
-    /// The last of them.
-    pub last: BlockId,
-}
-
-impl Gap {
-    pub(super) fn between(after: u32, last: BlockId) -> Option<Self> {
-        if after < last.seq { Some(Self { after, last }) } else { None }
-    }
-
-    pub(super) fn spans(&self, seq: u32) -> bool {
-        self.after < seq && seq <= self.last.seq
-    }
-}
+use super::{Backfill, Gap, take_run};
+use crate::wallet::{LightWallet, Record};
 
 impl LightWallet {
     /// Takes the next pages of the gap out of some evidence, and reads them.
-    pub(super) fn read_gap(&mut self, clock: &Clock, evidence: &mut Evidence) {
+    pub(in crate::wallet) fn read_gap(&mut self, clock: &Clock, evidence: &mut Evidence) {
         let pages = self.take_gap_pages(evidence);
         self.read_gap_pages(clock, &pages);
     }
 
-    /// Takes them out, from the top down. Each comes with its last block.
-    pub(super) fn take_gap_pages(&self, evidence: &mut Evidence) -> Vec<(BlockId, Run)> {
+    /// Takes them out, from the top down.
+    pub(super) fn take_gap_pages(&self, evidence: &mut Evidence) -> Vec<Run> {
         let (mut pages, mut left) = (Vec::new(), self.payments.memory.gap);
         if left.is_none() || !evidence.fits_message() {
             return pages;
@@ -49,17 +28,19 @@ impl LightWallet {
         while let Some(gap) = left
             && let Some(page) = take_run(self.held().network(), evidence, &gap.last)
         {
-            left = page.prev_id().and_then(|prev| Gap::between(gap.after, prev));
-            pages.push((gap.last, page));
+            left = gap.below(&page);
+            pages.push(page);
         }
         pages
     }
 
     /// Reads such pages. The leaf that came with them must be held first, since it shows which of their receives have failed.
-    pub(super) fn read_gap_pages(&mut self, clock: &Clock, pages: &[(BlockId, Run)]) {
+    pub(super) fn read_gap_pages(&mut self, clock: &Clock, pages: &[Run]) {
         let before = self.payments.memory.gap;
-        for (last, page) in pages {
-            if let Some(gap) = self.payments.memory.gap.filter(|gap| gap.last == *last) {
+        for page in pages {
+            if let Some(gap) = self.payments.memory.gap
+                && page.last_id(self.held().network()).is_ok_and(|last| last == gap.last)
+            {
                 self.read_page(clock, gap, page);
             }
         }
@@ -71,12 +52,12 @@ impl LightWallet {
 
     fn read_page(&mut self, clock: &Clock, gap: Gap, page: &Run) {
         let undecided: BTreeSet<u32> = self.payments.open_own_blocks().map(|id| id.seq).collect();
-        let blocks = Vec::from_iter(page.blocks(self.held().network()).filter(|(id, _)| id.seq > gap.after));
+        let blocks = gap.blocks_in(self.held().network(), page);
         let sources = blocks.iter().filter_map(|(_, block)| block.source_id());
         let claims = Vec::from_iter(sources.map(|send| (send.account, send.seq)));
         self.payments.memory.note_old_claims(&claims);
         self.records.push(Record::OldClaims(claims));
-        for (id, block) in blocks.into_iter().rev() {
+        for (id, block) in blocks {
             self.losers.note_anchored(id);
             self.records.extend(self.debts.note_block(id, &block.body));
             let send = match block.body {
@@ -87,7 +68,6 @@ impl LightWallet {
             if self.payments.is_hidden_claim(&self.holdings.held, &id, &block.body) {
                 self.records.push(Record::Anchored(id, block.body.clone()));
                 self.payments.note_hidden_claim(id, block.body);
-                self.rereading = Rereading::default();
             } else if undecided.contains(&id.seq) || self.open_entry(&send).is_some() {
                 self.records.push(Record::Anchored(id, block.body.clone()));
                 self.payments.note_anchored(id, block.body);
@@ -95,12 +75,12 @@ impl LightWallet {
         }
         self.keep_losers(clock);
         self.payments.invalidate_all(&self.holdings.held);
-        self.payments.memory.gap = page.prev_id().and_then(|prev| Gap::between(gap.after, prev));
+        (self.payments.memory.gap, self.backfill) = (gap.below(page), Backfill::default());
         self.records.push(Record::Gap(self.payments.memory.gap));
     }
 
     /// For a log from before gaps were recorded. If that wallet may have skipped or forgotten a send, all is read again.
-    pub(super) fn find_unrecorded_gap(&mut self) {
+    pub(in crate::wallet) fn find_unrecorded_gap(&mut self) {
         let most = self.config.light_history;
         let is_whole = self.payments.memory.since == 0 && self.payments.entries().count() < most - most / 8;
         let anchored_head = self.held().leaves(&self.me).next().map(|proof| proof.leaf.head);
@@ -109,14 +89,4 @@ impl LightWallet {
         }
         self.records.push(Record::Gap(self.payments.memory.gap));
     }
-}
-
-/// Takes the run that ends at this block out of some evidence. The id vouches for all of it, signed or not.
-pub(super) fn take_run(network: &Network, evidence: &mut Evidence, id: &BlockId) -> Option<Run> {
-    let ends_at_id = |run: &Run| {
-        let is_as_long = run.seq > 0 && u64::from(run.seq) + run.bodies.len() as u64 == u64::from(id.seq) + 1;
-        run.account == id.account && is_as_long && run.last_id(network).is_ok_and(|last| last == *id)
-    };
-    let index = evidence.runs.iter().position(ends_at_id)?;
-    Some(evidence.runs.remove(index))
 }
