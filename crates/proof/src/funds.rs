@@ -126,6 +126,10 @@ impl<P: Prover> Builder<'_, P> {
         if self.prover.listed_at(payee, send).is_some() {
             return;
         }
+        // The payer's leaf names an unfunded send, and a reader who holds it needs no more.
+        if (self.is_known)(send) && self.prover.judge(payee, send).verdict == Verdict::Unfunded {
+            return;
+        }
         for anchored in self.prover.links_about(payee, send) {
             _ = self.add_links(&anchored);
         }

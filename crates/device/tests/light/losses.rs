@@ -368,9 +368,8 @@ fn hundreds_of_applied_payments_are_final_within_300_s_of_a_merge() {
     assert_eq!(payments_left_open_after_a_merge(Verdict::Applied), 0);
 }
 
-/// Her leaf shows only some. Each of the others takes a report of its own, with its payer's blocks up to his leaf.
+/// Her leaf shows only some, and she asks for each of the others.
 #[test]
-#[should_panic(expected = "rejected payments are not final")]
-fn so_are_hundreds_of_rejected_payments() {
+fn hundreds_of_rejected_payments_are_final_within_300_s_of_a_merge() {
     assert_eq!(payments_left_open_after_a_merge(Verdict::Unfunded), 0, "rejected payments are not final");
 }
