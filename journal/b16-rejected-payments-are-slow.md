@@ -8,6 +8,6 @@ The reports are then up to 45 KB or more, and each settles about one payment. By
 and a report takes no further proof once it has 32 KB (`ENOUGH_BYTES` in `light/src/server/subscription.rs`). The next report brings nearly the same blocks again, so the bytes grow with the square of the count.
 That was traced in the test, and not in the tester's runs, whose rate and report size it matches.
 
-**Test.** `so_are_hundreds_of_rejected_payments` in `device/tests/light/losses.rs` is expected to fail: over 300 of 1,400 are not final after 300 s, on a link of 100 KB/s. Its control has as many applied payments.
+**Fix.** The payer's leaf already names an unfunded send. So a proof for a wallet that holds the send leaves out the blocks up to that leaf. This does not help a send that has lost to a rival.
 
-**Fix.** None was tried. It was found late.
+**Test.** `hundreds_of_rejected_payments_are_final_within_300_s_of_a_merge` in `device/tests/light/losses.rs`. Before the fix, over 300 of its 1,400 were not final after 300 s, on a link of 100 KB/s. Now all are.
