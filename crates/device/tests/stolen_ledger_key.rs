@@ -680,6 +680,24 @@ fn a_victim_signs_nothing_after_a_forged_block_that_only_other_nodes_have_passed
     }
 }
 
+#[test]
+fn a_victim_of_a_forgery_who_restarts_as_the_new_key_arrives_claims_again() {
+    for kinds in ["LGF", "LGl"] {
+        println!("{kinds}");
+        let (mut mesh, forged) = forge_in_a_cut_off_village(kinds, false);
+        let gift = mesh.pay(GATEWAY, PHONE, 1);
+        mesh.wait(10);
+        replace_ledger(&mut mesh, &[]);
+        mesh.join(LEDGER, GATEWAY);
+        mesh.within(30, |mesh| mesh[PHONE].network().handover().is_some());
+        mesh[PHONE].sync().unwrap();
+        mesh.cut_power(PHONE);
+        mesh.join(GATEWAY, PHONE);
+        mesh.within(120, |mesh| mesh.is_claimed(PHONE, &gift));
+        assert_eq!((mesh.verdict(LEDGER, &forged), mesh.balance(PHONE)), (None, BALANCE + 1));
+    }
+}
+
 /// It may be a payment that an old disk has forgotten, and only she knows.
 #[test]
 fn the_owner_can_overrule_the_wait_for_the_ledger_s_word_on_such_a_block() {
