@@ -74,11 +74,6 @@ impl<D: Disk> Device<D> {
         tracing::warn!(ledger = %self.role.network().ledger().address(), "the agency has named a new ledger key");
         // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
         let links = self.end_epochs();
-        if self.role.has_owner() && self.keep_all() {
-            self.start_again().map_err(io::Error::other)?;
-            links.into_iter().for_each(|(link, key)| self.restart_link(link, key));
-            return Ok(());
-        }
         if let Some(account) = &mut self.account {
             account.earlier_finality.follow_key_rotation();
         }
@@ -93,26 +88,5 @@ impl<D: Disk> Device<D> {
         }
         links.into_iter().for_each(|(link, key)| self.restart_link(link, key));
         Ok(())
-    }
-
-    /// Reads the role and the owner back from the disk, as any start does.
-    fn start_again(&mut self) -> Result<(), kestrel_store::Error> {
-        self.sync()?;
-        let (network, mut seed) = (self.role.network().with_handover(None), [0; 32]);
-        self.challenges.fill(&mut seed);
-        let (disk, identity) = (&mut self.cx.disk, &self.cx.identity);
-        self.role = match &mut self.role {
-            AnyRole::Light(_) => AnyRole::Light(Box::new(crate::light::Light::open(disk, &network, identity, seed)?)),
-            AnyRole::Full(old) => {
-                let mut full = crate::full::Full::open(disk, &network, identity, seed)?;
-                full.take_certificate_of(old);
-                AnyRole::Full(Box::new(full))
-            }
-        };
-        self.standings = crate::standings::StandingService::open(disk, &mut self.role);
-        self.write_offs = crate::write_offs::WriteOffs::open(&mut self.cx, &mut self.role)?;
-        self.alarm.ledger_keys = self.role.ledger_keys();
-        self.set_config(self.cx.config);
-        Ok(self.open_account()?)
     }
 }

@@ -250,10 +250,6 @@ impl<D: Disk> Full<D> {
 
 /// What the lattice tells the stand-in.
 impl<D: Disk> Full<D> {
-    pub fn take_certificate_of(&mut self, old: &mut Self) {
-        std::mem::swap(&mut self.serving, &mut old.serving);
-    }
-
     pub(super) fn share_ledger_key(&mut self, clock: &Clock) {
         self.standings.follow(self.next_network.as_ref().unwrap_or(self.lattice.network()));
         let Some(stand_in) = &mut self.stand_in else { return };
