@@ -35,6 +35,17 @@ Each was reproduced on virtual time, with a ledger that signs at every chance. T
 I had expected the list of disputes to cure these. But the ledger would then hold back accounts on a gateway's word, and any enrolled key could
 stop finality by listing them all. Leaving losers out needs no trust.
 
+## A rival that comes while the bundle is on its way
+A bundle has the winners that its gateway knew when it was packed. If the gateway then learned of a lower rival, the ledger still finished that bundle first.
+
+A bundle's file now records the length of the log that it was packed from, so this survives a restart. While the ledger fetches it, the gateway looks for forks
+whose loser came before that mark and whose winner after. It sends up to 16 such winners ahead. If there are more, or one's chain is over 32 KB, it withdraws the
+bundle, and the next session packs another.
+
+My first version only stopped serving pieces, and 1,506 losers still became final: the rest of the bundle had been asked for, and was already queued on the link.
+So the ledger now drops a bundle that its packer withdraws, unless another gateway still offers it. Having the ledger leave out the named accounts would waste
+no upload, but that would have to be durable across the ledger's restarts, and work in the middle of an admission.
+
 ## What remains
-A bundle has the winners that its gateway knew when it was packed. If the gateway learns of a lower rival while the bundle is on its way, or while the
-uplink is down in the middle of it, the ledger still finishes that bundle first.
+A gateway withdraws one bundle of a backlog on each link, and after that only sends rivals ahead. Otherwise a cheat with long chains could keep a valley's backlog
+from ever arriving. So a second late rival with over 32 KB of chain can still lose, and so can one that comes once the ledger is admitting the bundle.

@@ -2,25 +2,37 @@
 //!
 //! The ledger anchors whatever wins among the blocks that it holds. A relayed query or a gossip answer can overtake the
 //! gateway's backlog, and a loser in it would then become final, though the whole valley had agreed on the other block.
-//! So the gateway sends the rival first, in the urgent lane. If it cannot, it keeps the loser back. See `journal/agreed-losers.md`.
+//! So the gateway sends the rival first, in the urgent lane. If it cannot, it keeps the loser back. The same goes for a block
+//! that loses while a bundle is taking it to the ledger. See `journal/agreed-losers.md`.
 
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, Ref, Run, Verdict};
 use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
+use kestrel_sync::Timer;
 use kestrel_sync::gossip::{self, Answer};
+use kestrel_sync::transfer::Upload;
 
+use crate::full::Full;
 use crate::{Action, Context, GatewayMessage, Message};
 
 /// A rival is left to the backlog, and its loser with it, if its unanchored chain is larger than this, so that a cheat cannot fill the urgent lane.
 const MOST_BYTES: usize = 32 << 10;
 /// So many rivals are remembered for each link. After that some may be sent twice.
 const MOST_REMEMBERED: usize = 4096;
+/// If more forks than this have overturned a bundle's blocks, a new bundle is cheaper than their rivals' chains.
+const MOST_AHEAD_OF_BUNDLE: usize = 16;
 
 /// The rivals that have been sent on one link to the ledger.
 #[derive(Default)]
-pub(crate) struct SentRivals(BTreeSet<BlockId>);
+pub(crate) struct SentRivals {
+    rivals: BTreeSet<BlockId>,
+    /// The lattice's length and the ledger's downloads, when those were last searched for losers.
+    searched: (u32, Vec<Upload>),
+    /// Whether a bundle of this backlog has been withdrawn. With no such limit, a cheat could keep it from ever arriving.
+    has_withdrawn: bool,
+}
 
 /// A loser whose rival cannot go ahead of it.
 struct MustWait;
@@ -34,16 +46,60 @@ impl SentRivals {
         }
         let fork = lattice.lineage(at).take(Run::PAGE as usize).find(|at| lattice.is_winner(*at)).ok_or(MustWait)?;
         let rival = lattice.id(lattice.winner(account, lattice.fields(fork).seq + 1).ok_or(MustWait)?);
-        if self.0.contains(&rival) {
+        if self.rivals.contains(&rival) {
             return Ok(None);
         }
         let chain = signed_chain(lattice, account, rival.seq).ok_or(MustWait)?;
-        if self.0.len() == MOST_REMEMBERED {
-            self.0.clear();
+        if self.rivals.len() == MOST_REMEMBERED {
+            self.rivals.clear();
         }
-        self.0.insert(rival);
+        self.rivals.insert(rival);
         Ok(Some(chain))
     }
+
+    /// The chains that must overtake a bundle. It fails if the bundle is to be withdrawn instead.
+    fn chains_ahead_of(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        upload: Upload,
+    ) -> Result<Vec<Evidence>, MustWait> {
+        let (mut chains, mut forks) = (Vec::new(), overturned(lattice, upload.mark));
+        forks.retain(|(_, rival)| !self.rivals.contains(&lattice.id(*rival)));
+        if forks.len() > MOST_AHEAD_OF_BUNDLE && !self.has_withdrawn {
+            return Err(MustWait);
+        }
+        let sent_before = self.rivals.clone();
+        for (loser, _) in forks {
+            match self.chain_to_send(lattice, loser) {
+                Ok(chain) => chains.extend(chain),
+                Err(MustWait) if self.has_withdrawn => {}
+                Err(MustWait) => {
+                    self.rivals = sent_before;
+                    return Err(MustWait);
+                }
+            }
+        }
+        Ok(chains)
+    }
+}
+
+/// The first block of each losing branch that came before `mark`, with its rival, which came since and is not anchored.
+/// With no mark, whenever they came.
+fn overturned(lattice: &Lattice<impl BlockStore>, mark: Option<u32>) -> Vec<(Ref, Ref)> {
+    let mut forks = Vec::new();
+    for account in lattice.accounts_with_others() {
+        for loser in lattice.others(account) {
+            let fields = lattice.fields(loser);
+            if let Some(rival) = lattice.winner(account, fields.seq)
+                && mark.is_none_or(|mark| loser.0 < mark && mark <= rival.0)
+                && fields.prev.is_some_and(|prev| lattice.is_winner(prev))
+                && !lattice.is_anchored(rival)
+            {
+                forks.push((loser, rival));
+            }
+        }
+    }
+    forks
 }
 
 /// An account's unanchored winners, up to the first proof that covers this sequence number.
@@ -55,6 +111,34 @@ fn signed_chain(lattice: &Lattice<impl BlockStore>, account: Acct, seq: u32) -> 
     let mut builder = Builder::new(&prover, MOST_BYTES);
     builder.add_tail(&signed, signed.seq + 1 - lattice.anchored(account)).ok()?;
     Some(builder.finish_message().for_full_node())
+}
+
+/// Sends the ledger the rivals that have beaten blocks in the bundles that it is fetching, or else withdraws those bundles.
+pub(crate) fn overtake_bundles<D: Disk>(full: &mut Full<D>, cx: &mut Context<D>) {
+    let Full { lattice, sessions, .. } = full;
+    if lattice.losers() == 0 {
+        return;
+    }
+    for (&peer, neighbour) in cx.neighbours.iter_mut().filter(|(_, it)| it.key == *lattice.network().ledger()) {
+        let (sent, search) = (&mut neighbour.gateway.rivals, (lattice.len(), sessions.uploads_to(peer)));
+        if search.1.is_empty() && !sessions.is_paused_by(peer) {
+            sent.has_withdrawn = false;
+        }
+        if sent.searched == search {
+            continue;
+        }
+        for &upload in &search.1 {
+            if let Ok(chains) = sent.chains_ahead_of(lattice, upload) {
+                let messages = chains.into_iter().map(|chain| GatewayMessage::Rival(chain).into());
+                cx.actions.splice(..0, messages.map(|message| Action::Send(peer, message)));
+            } else {
+                sent.has_withdrawn = true;
+                sessions.withdraw(upload.id);
+                cx.clock.wake_after(Timer::NextSlice);
+            }
+        }
+        sent.searched = search;
+    }
 }
 
 /// Puts the rivals of any losers in the messages for the ledger ahead of those messages.

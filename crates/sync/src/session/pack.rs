@@ -216,6 +216,7 @@ impl Packer {
                     // It is kept even if the peer has gone: contacts are short, and it will be back.
                     Coded::Signed(bundle) => bundle.and_then(|bundle| {
                         transfers.add(cx.clock, &bundle, cut.blocks);
+                        transfers.note_mark(bundle.id(), offer.missing.mark);
                         self.cache.truncate(MOST_CACHED - 1);
                         self.cache.push_front(Cached {
                             key: offer.key.unwrap_or(0),

@@ -13,7 +13,7 @@ use super::{BundleId, Manifest, SignedBundle};
 
 /// The room for the manifest and the memo at the start of the file, and where the memo is.
 const HEAD: usize = 2048;
-const MEMO: usize = HEAD - 8;
+const MEMO: usize = HEAD - 16;
 /// The byte after the longest memo. It is 1 while a bundle that an earlier run left whole is being unpacked.
 const RETRYING: usize = HEAD - 1;
 /// A bundle has at most eight blocks for each byte, so one with fewer bytes than this cannot exhaust a phone's memory.
@@ -65,13 +65,15 @@ pub(super) enum Unkept {
     NoRoom,
 }
 
-/// What this device would like to remember of a bundle. A wrong one costs only time.
+/// What this device would like to remember of a bundle. If it is lost, that costs only time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Memo {
     /// It was fetched for its blocks, and they are not known to be all in the log.
     pub is_due: bool,
     /// The mark of the reconciliation that it answered, if that was ours.
     pub requested_at: Option<u32>,
+    /// The mark of the reconciliation that it answered, if it was packed here.
+    pub packed_at: Option<u32>,
 }
 
 pub(super) struct PieceFile {

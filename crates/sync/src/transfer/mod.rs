@@ -38,7 +38,7 @@ pub use manifest::{BundleId, LARGEST, Manifest, PIECE, SignedBundle};
 use message::Interest;
 pub use message::{Message, PeerState};
 pub use pieces::Pieces;
-pub use queries::{Fate, Progress};
+pub use queries::{Fate, Progress, Upload};
 pub(crate) use sketch::ShortId;
 pub use sketch::Sketch;
 pub use sketch::Sketcher;
@@ -114,7 +114,10 @@ impl<D: PieceStore> Transfers<D> {
         };
         for id in BTreeSet::from_iter(transfers.store.ids().into_iter().filter(|id| *id != ADVERTS)) {
             match PieceFile::recover(&transfers.store, lattice.network(), id) {
-                Some(file) => {
+                Some(mut file) => {
+                    // A power cut may have shortened the log.
+                    let packed_at = file.memo.packed_at.map(|mark| mark.min(lattice.len()));
+                    file.remember(&mut transfers.store, Memo { packed_at, ..file.memo });
                     let packer = file.manifest.packer(lattice.network());
                     transfers.insert(clock, file, packer).steady_until = clock.now();
                 }
@@ -155,6 +158,7 @@ impl<D: PieceStore> Transfers<D> {
             link.manifests.answered(clock, &id);
             self.learn(clock, lattice, peer, manifest, false);
         }
+        let sender = self.links[&peer].address;
         let Some(swarm) = self.swarms.get_mut(&id) else { return self.hear_of_unknown(clock, peer, id, &message) };
         let pieces = swarm.file.manifest.pieces();
         match message {
@@ -162,7 +166,15 @@ impl<D: PieceStore> Transfers<D> {
                 swarm.hear_state(peer, state, &held);
                 return self.choose(clock, lattice);
             }
-            Message::State(_, None, _) => swarm.hear_dropped(peer),
+            Message::State(_, None, _) => {
+                swarm.hear_dropped(peer);
+                // A gateway withdraws a bundle whose blocks have since lost, and the last pieces may be on their way.
+                let is_withdrawn = swarm.packer == sender && !swarm.states().any(|(_, state)| state.is_whole());
+                if self.role.anchors() && swarm.interest.needs() && is_withdrawn {
+                    self.remove(id);
+                    return self.choose(clock, lattice);
+                }
+            }
             Message::WantManifest(_) => swarm.send_manifest(peer, &mut self.out),
             Message::Coming(_, piece) | Message::Have(_, piece) | Message::Want(_, piece) if piece >= pieces => {}
             Message::Coming(_, piece) => swarm.hear_coming(clock, peer, piece, &mut self.out),
@@ -218,6 +230,13 @@ impl<D: PieceStore> Transfers<D> {
         }
         (swarm.interest, swarm.admitted, swarm.moved_at) = (Interest::Serve, Some(blocks), clock.now());
         self.advance(clock);
+    }
+
+    /// Notes that a bundle was packed here from the blocks below `mark`.
+    pub fn note_mark(&mut self, id: BundleId, mark: u32) {
+        if let Some(swarm) = self.swarms.get_mut(&id) {
+            swarm.file.remember(&mut self.store, Memo { packed_at: Some(mark), ..swarm.file.memo });
+        }
     }
 
     /// Gives the manifest with which to answer this peer, if the bundle is all here, and tells the peer our state.
@@ -303,7 +322,7 @@ impl<D: PieceStore> Transfers<D> {
     /// The bundles that have been admitted need not be unpacked again after a crash.
     pub fn synced(&mut self) {
         for swarm in self.swarms.values_mut().filter(|swarm| swarm.interest == Interest::Serve) {
-            swarm.file.remember(&mut self.store, Memo::default());
+            swarm.file.remember(&mut self.store, Memo { packed_at: swarm.file.memo.packed_at, ..Memo::default() });
         }
     }
 

@@ -18,6 +18,15 @@ pub struct Progress {
     pub left: Option<Duration>,
 }
 
+/// A bundle of blocks that are held here, which a peer is fetching.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Upload {
+    /// Which.
+    pub id: BundleId,
+    /// If it was packed here, it was packed from the blocks below this, and knows of no later one.
+    pub mark: Option<u32>,
+}
+
 /// What has become of a bundle that a peer answered with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
@@ -81,6 +90,17 @@ impl<D: PieceStore> Transfers<D> {
                 && swarm.interest_of(peer) == Some(Interest::Fetch)
                 && !clock.expired(Timer::SlowPeer, swarm.moved_at)
         })
+    }
+
+    /// What this peer is fetching, or has fetched and has yet to admit.
+    pub fn uploads_to(&self, peer: Peer) -> Vec<Upload> {
+        let is_fetched = |swarm: &&Swarm| match swarm.interest_of(peer) {
+            Some(interest) => interest == Interest::Fetch,
+            // Its requests can overtake its state.
+            None => swarm.members.get(&peer).is_some_and(|member| member.served > 0),
+        };
+        let ours = self.swarms.values().filter(|swarm| swarm.interest == Interest::Serve);
+        ours.filter(is_fetched).map(|swarm| Upload { id: swarm.file.id, mark: swarm.file.memo.packed_at }).collect()
     }
 
     /// Whether this peer has whole bundles, and the blocks of them all and of their continuations seem to be held.
