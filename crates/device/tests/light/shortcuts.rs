@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kestrel_device::Message;
 use kestrel_light::{Message as Light, Request, Route, Way};
@@ -223,4 +224,16 @@ fn a_watch_that_comes_back_to_a_relay_does_not_wait_for_itself() {
     let (link, now) = (mesh.link_between(JUNCTION, STALL), mesh.uptime(JUNCTION));
     mesh[JUNCTION].receive(link, &watch.encode(), now);
     mesh.within(1, |_| !copies.borrow().is_empty());
+}
+
+/// The ledger answers her head query under a newer root than the gateway had when it answered her watch.
+#[test]
+fn a_new_wallet_does_not_ask_an_uncertified_node_for_the_root_that_it_awaits() {
+    let mut mesh = village('F');
+    mesh.delay(GATEWAY, LEDGER, Duration::from_secs(3));
+    mesh.pay(GATEWAY, ROAD, 5);
+    mesh.wait(2);
+    mesh.lose_disk(PAYER);
+    mesh.join(PAYER, JUNCTION);
+    mesh.within(20, |mesh| mesh[PAYER].has_compared());
 }
