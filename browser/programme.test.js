@@ -1,6 +1,7 @@
 // An agency runs a programme from its pages, from the first kiosk to the closing balances.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -117,6 +118,14 @@ describe("a programme", { concurrency: 3 }, () => {
     await sees(desk, ".rounds tr", "May food");
     rig.run("export out --network net/network.json --data net/ledger");
     assert.match(rig.run("audit out --network net/network.json"), /issued +1,?000\.00\nreserve +950\.00\nsettled +40\.00\n[^]*unclaimed +0\.00\n[^]*redeemed +10\.00\n/);
+
+    // An auditor checks a period that was exported from the page.
+    await click(desk, "Export a new period");
+    await sees(desk, ".job", "The period is exported");
+    assert.match(String((await saved(desk, "Payments, CSV")).buffer), /\n#meta\+checkpoint,#date,[^]*\n\d+,20\S+Z,grant,May food,kes1\w+,kes1\w+,50\.00,50\.00,KES,/);
+    await shots(desk, "console-periods");
+    execFileSync("tar", ["x", "--one-top-level=period", "--strip-components=1"], { cwd: rig.dir, input: (await saved(desk, "Files for an auditor")).buffer });
+    assert.match(rig.run("audit period --network net/network.json"), /^Passed: checkpoints 1 to [^]*reserve +950\.00\n[^]*redeemed +10\.00\n/);
   });
 
   test("a kiosk stops at its quota, is renewed and then stopped, and an uncollected grant comes back", async (t) => {

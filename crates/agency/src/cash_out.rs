@@ -13,7 +13,7 @@ use kestrel_wallet::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 use crate::{Money, sum};
 
 /// Its first byte is that of no [`crate::grants::Kind`].
-const SERIES: Series = Series(*b"\x03kestrel retires money..");
+pub(crate) const SERIES: Series = Series(*b"\x03kestrel retires money..");
 
 /// The tag of a batch that was settled in some other way, and has no file.
 pub const SETTLED: u32 = 0;

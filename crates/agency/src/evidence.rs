@@ -6,9 +6,10 @@ use std::io::Read;
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref, Signature};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8] = b"kestrel evidence 1\n";
+pub(crate) const MAGIC: &[u8] = b"kestrel evidence 1\n";
 /// The largest checkpoint is a quarter of this.
 const LARGEST_PIECE: usize = 16 << 20;
 
@@ -60,8 +61,7 @@ impl Evidence {
         let mut bytes = self.unwritten.take()?;
         while bytes.len() < most {
             let piece = self.next_piece(lattice);
-            let encoded = postcard::to_stdvec(&piece).expect("plain data always serialises");
-            bytes.extend((encoded.len() as u32).to_le_bytes().into_iter().chain(encoded));
+            write_piece(&mut bytes, &piece);
             if matches!(piece, Piece::End) {
                 return Some(bytes);
             }
@@ -93,12 +93,17 @@ impl Evidence {
 }
 
 /// Whether the file starts as it should.
-pub(crate) fn read_magic(file: &mut impl Read) -> bool {
-    let mut start = [0; MAGIC.len()];
-    file.read_exact(&mut start).is_ok() && start == MAGIC
+pub(crate) fn read_magic(file: &mut impl Read, magic: &[u8]) -> bool {
+    let mut start = vec![0; magic.len()];
+    file.read_exact(&mut start).is_ok() && start == magic
 }
 
-pub(crate) fn read_piece(file: &mut impl Read) -> Option<Piece> {
+pub(crate) fn write_piece(bytes: &mut Vec<u8>, piece: &impl Serialize) {
+    let encoded = postcard::to_stdvec(piece).expect("plain data always serialises");
+    bytes.extend((encoded.len() as u32).to_le_bytes().into_iter().chain(encoded));
+}
+
+pub(crate) fn read_piece<P: DeserializeOwned>(file: &mut impl Read) -> Option<P> {
     let mut length = [0; 4];
     file.read_exact(&mut length).ok()?;
     let mut bytes = vec![0; Some(u32::from_le_bytes(length) as usize).filter(|length| *length <= LARGEST_PIECE)?];

@@ -1,4 +1,4 @@
-//! What the agency needs to know and to prove. No sockets or clocks, and only the books are a file.
+//! What the agency needs to know and to prove. No sockets or clocks, and only the books and the exports are files.
 //!
 //! | Module | Idea |
 //! |---|---|
@@ -13,8 +13,9 @@
 //! | [`LossSearch`] | the rejected payments, and who owes what for them |
 //! | [`Forfeit`] | what the lien took |
 //! | [`compensation`], [`CapSearch`] | what the agency pays for closed accounts and forfeits |
-//! | [`Postings`], [`Evidence`] | the parts of an export |
+//! | [`Postings`], [`PaymentTable`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
+//! | [`range`] | exporting and auditing only some checkpoints |
 //!
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
@@ -34,7 +35,9 @@ mod grant_states;
 pub mod grants;
 mod losses;
 mod money;
+mod payments;
 mod postings;
+pub mod range;
 mod shortfalls;
 pub mod spreadsheet;
 mod statement;
@@ -47,6 +50,7 @@ pub use forfeits::{Forfeit, forfeits_csv};
 pub use grant_states::{PaidGrant, RowState, round_report};
 pub use losses::{Debtor, DoubleSpend, Loss, LossSearch, Losses, losses_csv};
 pub use money::{Money, sure_reserve};
+pub use payments::{Labels, PaymentTable};
 pub use postings::Postings;
 pub use statement::{Statement, StatementRow};
 

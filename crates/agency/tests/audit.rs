@@ -1,6 +1,6 @@
 //! The totals, and the audit of an export, on lattices that are built by hand.
 
-use kestrel_agency::audit::{Audit, Finding};
+use kestrel_agency::audit::{Audit, Finding, PostingCheck};
 use kestrel_agency::{Evidence, Forfeit, LossSearch, Money, Postings, forfeits_csv, losses_csv};
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::fixture::{Fixture, send};
@@ -181,7 +181,9 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
     assert!(rows.last().unwrap().ends_with(",-9,9,0") && losses.ends_with(",100,100\n"));
 
     let audit = Audit::of(network, &evidence[..]).unwrap();
-    let check = |rows: &[String]| audit.check_postings(rows.join("\n").as_bytes());
+    let check = |rows: &[String]| {
+        audit.fill(&mut PostingCheck::start(rows.join("\n").as_bytes()).unwrap(), &|_, _| {}).map_err(drop)
+    };
     assert_eq!((check(&rows), audit.check_losses(&losses)), (Ok(17), Ok(())));
     for at in 1..rows.len() {
         let (mut changed, mut dropped, mut repeated) = (rows.clone(), rows.clone(), rows.clone());

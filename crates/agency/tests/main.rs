@@ -6,4 +6,5 @@ mod books;
 mod cash_out;
 mod compensation;
 mod grant_files;
+mod ranges;
 mod rounds;

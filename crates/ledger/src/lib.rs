@@ -27,8 +27,8 @@ mod signatures;
 mod witnesses;
 
 pub use database::{
-    Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up, create,
-    gateways, open, restore, restore_folder, restore_postgres,
+    Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
+    back_up_range, create, gateways, open, restore, restore_folder, restore_postgres,
 };
 pub use driver::run;
 pub use entry::Entry;

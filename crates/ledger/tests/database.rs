@@ -360,6 +360,24 @@ fn a_repeated_backup_mends_an_old_entry_that_has_rotted() {
 }
 
 #[test]
+fn a_backup_of_a_range_reads_only_that_and_leaves_no_gap() {
+    let mut economy = Economy::new(1);
+    let (mut source, saved) = (in_memory(&economy.fixture.network), tempfile::tempdir().unwrap());
+    let process = settle(&mut economy, &mut source);
+    let last = source.tip().unwrap().number;
+    let mut tip_and_reads = |range| {
+        let reads = std::cell::Cell::new(0);
+        let tip = back_up_range(&mut source, saved.path(), range, &|_, _| reads.set(reads.get() + 1));
+        (tip.unwrap().number, reads.get())
+    };
+    assert_eq!(tip_and_reads(1..=1), (1, 1));
+    assert_eq!(tip_and_reads(2..=2), (2, 1));
+    assert_eq!(tip_and_reads(1..=1), (2, 2));
+    assert_eq!(tip_and_reads(last + 5..=u64::MAX), (last, last - 2));
+    audit(&mut Sqlite::in_folder(saved.path()).unwrap(), &process.lattice);
+}
+
+#[test]
 fn a_backup_whose_last_entry_has_rotted_is_not_replaced_by_less() {
     let mut economy = Economy::new(1);
     let (network, gateway) = (economy.fixture.network.clone(), economy.fixture.address(1));

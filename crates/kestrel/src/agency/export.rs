@@ -1,23 +1,21 @@
-//! `kestrel export` and `kestrel audit`.
+//! `kestrel export` and `kestrel audit` of all history.
 
-use std::fs::{self, File};
-use std::io::{BufReader, BufWriter, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use kestrel_agency::audit::{self, Summary};
+use kestrel_agency::audit::files::{self, EVIDENCE, PAYMENTS, POSTINGS};
+use kestrel_agency::audit::{self, Failure, Summary, TableCheck, TableWriter};
 use kestrel_agency::compensation::{Case, Plan, Terms};
-use kestrel_agency::{CapSearch, Decision, Forfeit, Postings, forfeits_csv, losses_csv};
-use kestrel_lattice::Posting;
-use kestrel_node::files;
+use kestrel_agency::{CapSearch, Decision, Forfeit, Labels, Money, forfeits_csv, losses_csv, range};
+use kestrel_lattice::{Hash, Network};
 use reqwest::Method;
+use reqwest::blocking::Response;
 
 use crate::client::{print, words::money};
 use crate::folder;
-use crate::spinner::busy;
+use crate::spinner::measured;
 
-const EVIDENCE: &str = "evidence.bin";
-const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";
 const MISSING_SENDS: &str = "missing-sends.csv";
@@ -25,8 +23,14 @@ const DECISIONS: &str = "decisions.csv";
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// An empty or missing folder for the five files
+    /// An empty or missing folder for the files
     dir: PathBuf,
+    /// Export only the checkpoints after the range in this folder
+    #[arg(long, value_name = "DIR")]
+    after: Option<PathBuf>,
+    /// Export a range that ends at this checkpoint, or at the `latest`
+    #[arg(long, value_name = "NUMBER")]
+    through: Option<super::ranges::End>,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
@@ -36,48 +40,59 @@ pub struct Export {
 
 #[derive(clap::Args)]
 pub struct Audit {
-    /// The folder that `kestrel export` wrote
-    dir: PathBuf,
+    /// The folder that `kestrel export` wrote, or the folders of consecutive ranges in order
+    #[arg(required = true, value_name = "DIR")]
+    dirs: Vec<PathBuf>,
+    /// For a range that is not the first: the hash that your audit of the one before it printed
+    #[arg(long, value_name = "HASH", value_parser = |text: &str| blake3::Hash::from_hex(text).map(|hash| Hash(hash.into())))]
+    after: Option<Hash>,
     /// The network's public keys. Get them from the agency or any phone, and not with the export
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
 }
 
 /// The tables are worked out from the copy, so that all the files are of one moment while the node goes on.
-pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
+pub fn export(Export { dir, after, through, network, node }: &Export) -> Result<()> {
     folder::require_empty(dir)?;
-    let api = node.api()?;
-    let mut answer = super::patiently(|| api.open(api.request(Method::GET, "export/evidence.bin")))?;
-    fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
-    busy("copying the evidence", || Ok(answer.copy_to(&mut File::create(dir.join(EVIDENCE))?)?))?;
+    let (api, network) = (node.api()?, kestrel_node::files::read_network(network)?);
+    let labels: Labels = serde_json::from_value(api.get("export/labels")?)?;
+    if after.is_some() || through.is_some() {
+        return super::ranges::export(&api, dir, after.as_deref(), through.unwrap_or_default(), &network, &labels);
+    }
+    save_evidence(super::patiently(|| api.open(api.request(Method::GET, "export/evidence.bin")))?, dir)?;
 
-    let audit = examine(dir, network)?;
+    let audit = examine(dir, &network)?;
     fs::write(dir.join(LOSSES), losses_csv(&audit.losses.rejected))?;
     fs::write(dir.join(FORFEITS), forfeits_csv(&Forfeit::all(&audit.lattice)))?;
     fs::write(dir.join(MISSING_SENDS), audit.missing_sends_csv())?;
-    busy("writing the postings", || {
-        let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
-        writeln!(file, "{}", Posting::HEADER)?;
-        let mut postings = Postings::start(&audit.lattice);
-        for posting in std::iter::from_fn(|| postings.step(&audit.lattice)).flatten() {
-            writeln!(file, "{posting}")?;
-        }
-        Ok(file.flush()?)
-    })?;
+    let mut tables = TableWriter::create(dir, &network, &labels)?;
+    measured("writing the tables", |progress| audit.fill(&mut tables, progress))?;
     let through = audit.lattice.last_checkpoint().0;
     println!(
-        "Wrote {POSTINGS}, {LOSSES}, {FORFEITS}, {MISSING_SENDS} and {EVIDENCE} in {}, through checkpoint {through}.",
+        "Wrote {PAYMENTS}, {POSTINGS}, {LOSSES}, {FORFEITS}, {MISSING_SENDS} and {EVIDENCE} in {}, through checkpoint {through}.",
         dir.display()
     );
     print_debts(&audit)
 }
 
-pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
-    let audit = examine(dir, network)?;
-    let postings = open(dir, POSTINGS)?;
-    let postings = busy("checking the postings", || audit.check_postings(postings).context("FAILED"))?;
+pub(super) fn save_evidence(mut answer: Response, dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
+    let mut file = files::create(dir, EVIDENCE)?;
+    crate::spinner::copy("copying the evidence", &mut answer, &mut file)?;
+    Ok(file.sync_all()?)
+}
+
+pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
+    let network = kestrel_node::files::read_network(network)?;
+    let dir = match &dirs[..] {
+        [dir] if after.is_none() && !range::is_range(dir) => dir,
+        _ => return super::ranges::audit(dirs, *after, &network),
+    };
+    let audit = examine(dir, &network)?;
+    let mut tables = TableCheck::open(dir, &network).map_err(failed)?;
+    let postings = measured("checking the tables", |progress| audit.fill(&mut tables, progress)).map_err(failed)?;
     let (losses, forfeits) =
-        (std::io::read_to_string(open(dir, LOSSES)?)?, std::io::read_to_string(open(dir, FORFEITS)?)?);
+        (std::io::read_to_string(files::open(dir, LOSSES)?)?, std::io::read_to_string(files::open(dir, FORFEITS)?)?);
     let is_earlier = audit.is_from_before_debts(&losses);
     if is_earlier {
         audit.check_earlier_losses(&losses).context("FAILED")?;
@@ -96,13 +111,7 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         "Passed: {number} checkpoints, {postings} postings, {} double spends.",
         audit.losses.double_spends.len()
     ))?;
-    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited, all.redeemed];
-    for (name, cents) in
-        ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited", "redeemed"].iter().zip(parts)
-    {
-        print(&format!("{name:<12}{:>15}", money(cents)))?;
-    }
-    print(&format!("Of the reserve, {} has been handed in, and is owed in cash.", money(all.owed)))?;
+    print_money(all)?;
     for spend in &audit.losses.double_spends {
         print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.owed())))?;
     }
@@ -131,10 +140,7 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
             "Warning: {unexplained} rejected claims name a payment that the evidence lacks. Losses may be missing."
         ))?;
     }
-    print(&format!(
-        "It ends at checkpoint {number}, {hash}.\nNo key can show that there is no later one: compare it with a console or a phone."
-    ))?;
-    Ok(())
+    print_end((number, hash))
 }
 
 fn print_debts(audit: &audit::Audit) -> Result<()> {
@@ -163,11 +169,32 @@ fn decisions(audit: &audit::Audit, dir: &Path) -> Result<Vec<Decision>> {
     audit.check_decisions(&file).context("FAILED")
 }
 
-fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
-    let (network, evidence) = (files::read_network(network)?, open(dir, EVIDENCE)?);
-    busy("checking the evidence", || audit::Audit::of(&network, evidence).context("FAILED"))
+fn examine(dir: &Path, network: &Network) -> Result<audit::Audit> {
+    measured("checking the evidence", |progress| {
+        audit::Audit::of(network, files::open_evidence(dir, progress)?).context("FAILED")
+    })
 }
 
-fn open(dir: &Path, name: &str) -> Result<BufReader<File>> {
-    File::open(dir.join(name)).map(BufReader::new).with_context(|| dir.join(name).display().to_string())
+/// A file that cannot be read says nothing of whether the export is right.
+pub(super) fn failed(failure: Failure) -> anyhow::Error {
+    match failure {
+        Failure::Finding(finding) => anyhow::Error::new(finding).context("FAILED"),
+        Failure::Io(error) => error.into(),
+    }
+}
+
+pub(super) fn print_money(all: Money) -> Result<()> {
+    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited, all.redeemed];
+    for (name, cents) in
+        ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited", "redeemed"].iter().zip(parts)
+    {
+        print(&format!("{name:<12}{:>15}", money(cents)))?;
+    }
+    print(&format!("Of the reserve, {} has been handed in, and is owed in cash.", money(all.owed)))
+}
+
+pub(super) fn print_end((number, hash): (u64, Hash)) -> Result<()> {
+    print(&format!(
+        "It ends at checkpoint {number}, {hash}.\nNo key can show that there is no later one: compare it with a console or a phone."
+    ))
 }

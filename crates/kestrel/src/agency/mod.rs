@@ -7,6 +7,7 @@ mod export;
 mod founding;
 mod grants;
 mod programmes;
+mod ranges;
 
 use std::path::PathBuf;
 use std::time::Duration;

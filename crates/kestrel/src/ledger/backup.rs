@@ -1,19 +1,29 @@
 //! `kestrel backup` and `kestrel restore`.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Address;
 use kestrel_ledger::{Note, Sqlite};
 use kestrel_store::Folder;
 
 use super::{Place, read};
 use crate::agency::books;
+use crate::spinner::measured;
 
 #[derive(clap::Args)]
 pub struct Backup {
     /// The backup's folder. If it holds an earlier backup, only what is new is copied
     to: PathBuf,
+    // Gains a backup whose time grows only with what is new. Off because rot in the older part then goes unnoticed.
+    // Give it for the hourly backups of a large ledger, and leave it out once a day. See journal/ranges.md.
+    /// Check and copy only the checkpoints after this one, such as the last that the previous backup printed
+    #[arg(long, value_name = "NUMBER")]
+    after: Option<u64>,
+    /// Copy none after this checkpoint
+    #[arg(long, value_name = "NUMBER")]
+    through: Option<NonZeroU64>,
     #[command(flatten)]
     place: Place,
 }
@@ -35,14 +45,16 @@ pub struct Restore {
     no_new_gateways: bool,
 }
 
-pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
+pub fn back_up(Backup { to, after, through, place }: &Backup) -> Result<()> {
     if let Some(data) = place.data.as_deref().filter(|data| books::is_agency(data)) {
+        ensure!(after.is_none() && through.is_none(), "the agency's books have no checkpoints, and are copied whole");
         return books::back_up(data, to);
     }
     let mut database = read(place.data.as_deref(), place.database.as_deref())?;
     // A folder that a ledger runs in is locked, and so is never taken for a backup's.
     let _lock = Folder::create(to).with_context(|| to.display().to_string())?;
-    let tip = kestrel_ledger::back_up(&mut *database, to)?;
+    let range = after.unwrap_or(0).saturating_add(1)..=through.map_or(u64::MAX, NonZeroU64::get);
+    let tip = measured("backing up", |progress| kestrel_ledger::back_up_range(&mut *database, to, range, progress))?;
     println!("The backup in {} has all checkpoints up to number {}.", to.display(), tip.number);
     Ok(())
 }

@@ -16,6 +16,16 @@ pub struct PostingHistory {
 }
 
 impl PostingHistory {
+    /// One that has passed this checkpoint. It must then be told each account's height at that point.
+    pub fn after(passed: u64) -> Self {
+        Self { passed, heights: BTreeMap::new() }
+    }
+
+    /// Tells it one.
+    pub fn set_height(&mut self, account: Acct, height: u32) {
+        self.heights.insert(account, height);
+    }
+
     /// The number of the last checkpoint that it has passed.
     pub fn passed(&self) -> u64 {
         self.passed

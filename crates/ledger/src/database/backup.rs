@@ -1,5 +1,6 @@
 //! Backing up a database, and restoring one. A restore that is refused has written nothing.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use kestrel_lattice::Address;
@@ -14,6 +15,17 @@ use super::{Database, DatabaseError, Note, Notes, Postgres, Replication, Sqlite,
 /// those that the backup has already: if one has rotted, the backup is set aside and made anew, while that is still possible.
 /// The new one has all the checkpoints and gateways that can be read in the old.
 pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseError> {
+    back_up_range(database, dir, 1..=u64::MAX, &|_, _| {})
+}
+
+/// The same, in time that grows with `range`. It copies nothing after that, and does not check again what the backup has before it.
+/// `progress` is told how many entries have been checked or copied, and of how many.
+pub fn back_up_range(
+    database: &mut dyn Database,
+    dir: &Path,
+    range: RangeInclusive<u64>,
+    progress: &dyn Fn(u64, u64),
+) -> Result<Tip, DatabaseError> {
     let mut backup = match open_copy(dir, database.network()) {
         Ok(backup) => backup,
         Err(error @ DatabaseError::Corrupt(_)) => {
@@ -23,16 +35,24 @@ pub fn back_up(database: &mut dyn Database, dir: &Path) -> Result<Tip, DatabaseE
         Err(error) => replace_copy(dir, error, database.network(), &Notes::new())?,
     };
     require_key(&backup, database.network(), dir)?;
-    let (mut start, end) = span(database, &mut backup)?;
+    let (mut start, mut end) = span(database, &mut backup)?;
+    let last = start.number.max(*range.end()).max(1);
+    if last < end.number {
+        end = database.entry(last)?.tip(database.network());
+    }
+    let trusted = start.number.min(range.start().saturating_sub(1));
+    let report = |number: &u64| progress(number.saturating_sub(trusted), end.number - trusted);
     // Read after the tip, they name every gateway that had been given any of these checkpoints.
     let mut notes = database.notes()?;
     merge(&mut notes, backup.notes().unwrap_or_default());
-    if let Err(error) = backup.verify() {
+    let pages = if trusted == 0 { backup.verify_pages() } else { backup.notes().map(drop) };
+    let mut held = (trusted + 1..=start.number).inspect(report);
+    if let Err(error) = pages.and_then(|()| held.try_for_each(|number| backup.entry(number).map(drop))) {
         drop(backup);
         (backup, start) = (replace_copy(dir, error, database.network(), &notes)?, Tip::default());
     }
     backup.write_notes(&rewrite(&notes))?;
-    copy(database, &mut backup, start, end)?;
+    backup.append_all(&mut (start.number + 1..=end.number).inspect(report).map(|number| database.entry(number)))?;
     backup.close_as_one_file()?;
     Ok(end)
 }

@@ -8,7 +8,7 @@ mod postgres;
 mod primary;
 mod sqlite;
 
-pub use backup::{back_up, restore, restore_folder, restore_postgres};
+pub use backup::{back_up, back_up_range, restore, restore_folder, restore_postgres};
 pub use folder::{create, open};
 use kestrel_lattice::{Address, BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
 pub use mirrored::Mirrored;

@@ -91,12 +91,17 @@ impl Sqlite {
 
     /// Reads every page and every entry.
     pub(super) fn verify(&mut self) -> Result<(), DatabaseError> {
+        self.verify_pages()?;
+        (1..=self.tip()?.number).try_for_each(|number| self.entry(number).map(drop))
+    }
+
+    /// Reads every page, and the notes.
+    pub(super) fn verify_pages(&mut self) -> Result<(), DatabaseError> {
         let verdict: String = self.connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
         if verdict != "ok" {
             return Err(DatabaseError::Corrupt(verdict));
         }
-        self.notes()?;
-        (1..=self.tip()?.number).try_for_each(|number| self.entry(number).map(drop))
+        self.notes().map(drop)
     }
 
     /// Checks the postings against the entries, and the balances against the postings. SQLite has no checksums.

@@ -6,6 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { endingCard } from "./ending.js";
 import { attempt, card, field, save, table, today } from "./parts.js";
+import { periodsCard } from "./periods.js";
 
 /** @typedef {{id: number, programme: string, time: number, rows: number, cents: number}} Round */
 
@@ -16,7 +17,7 @@ const DAY_S = 86_400;
  * @param {(draw: () => unknown) => void} watch
  */
 export function books(_parts, watch) {
-  return [roundsCard(watch), statementCard(), h("div.pair", {}, h("div.screen", {}, backupCard(), currencyCard(watch)), endingCard())];
+  return [roundsCard(watch), statementCard(), periodsCard(watch), h("div.pair", {}, h("div.screen", {}, backupCard(), currencyCard(watch)), endingCard())];
 }
 
 /** @param {(draw: () => unknown) => void} watch */

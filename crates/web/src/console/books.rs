@@ -1,6 +1,5 @@
 //! Reaching the office's books, backing them up and restoring them.
 
-use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -99,15 +98,19 @@ pub(super) async fn back_up(State(console): State<Arc<Console>>) -> Result<impl 
     console.require_agency()?;
     let backup =
         console.office.books(|books, office| books.back_up(&office.network, &office.identity.key, &office.folder));
-    let parts = stream::try_unfold(backup.await?, |file: File| async move {
+    Ok((BYTES, stream_file(backup.await?)))
+}
+
+/// Reads a file only as fast as the client takes it.
+pub(super) fn stream_file(file: impl Read + Send + 'static) -> Body {
+    Body::from_stream(stream::try_unfold(file, |mut file| async move {
         let read = tokio::task::spawn_blocking(move || {
             let mut part = Vec::new();
-            let length = (&file).take(PART).read_to_end(&mut part)?;
+            let length = (&mut file).take(PART).read_to_end(&mut part)?;
             std::io::Result::Ok(if length > 0 { Some((part, file)) } else { None })
         });
         read.await?
-    });
-    Ok((BYTES, Body::from_stream(parts)))
+    }))
 }
 
 /// Replace the books with a backup

@@ -4,22 +4,24 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::Json;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_agency::{Evidence, Forfeit, Postings, forfeits_csv, losses_csv};
+use kestrel_agency::range::{RangeEvidence, RangeRequest};
+use kestrel_agency::{Evidence, Forfeit, Labels, Postings, forfeits_csv, losses_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
 use kestrel_store::Folder;
 use tokio::sync::oneshot;
 
-use super::Console;
+use super::{Console, Role, refuse};
 
 pub(super) const CSV: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "text/csv")];
-const PART: usize = 256 << 10;
+pub(super) const PART: usize = 256 << 10;
 /// An export of evidence pauses compaction, so it is broken off if it takes longer than this.
 const LONGEST_EXPORT: Duration = Duration::from_secs(6 * 3600);
 
@@ -86,6 +88,48 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
     let parts = parts(console.handle.clone(), evidence, |evidence, device| evidence.step(device.lattice(), PART));
     let parts = parts.map(move |part| if reading.is_closed() { Err(Stopped) } else { part });
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)))
+}
+
+/// Some checkpoints, with the blocks that they anchor
+#[utoipa::path(post, path = "/v1/export/range", operation_id = "export_range",
+    request_body(content = Vec<u8>, content_type = "application/octet-stream", description = "What `kestrel export` sends"),
+    responses(
+        (status = 200, description = "The range's evidence", body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 422, description = "This node has no such range"),
+        (status = 503, description = "This node has not caught up, or is changing to a new ledger key"),
+    ),
+)]
+pub(super) async fn range(State(console): State<Arc<Console>>, body: Bytes) -> Result<impl IntoResponse, Problem> {
+    let request = RangeRequest::decode(&body).ok_or_else(|| refuse("that is no request for a range", "bad-file"))?;
+    let evidence = console.start_range(request).await?;
+    let parts = parts(console.handle.clone(), evidence, |evidence, device| evidence.step(device.lattice(), PART));
+    Ok((super::books::BYTES, Body::from_stream(parts)))
+}
+
+/// The currency, and the names of programmes and mints, for an export's table of payments
+#[utoipa::path(get, path = "/v1/export/labels", responses(
+    (status = 200, description = "Only the agency's node has any", body = Labels),
+))]
+pub(super) async fn labels(State(console): State<Arc<Console>>) -> Result<Json<Labels>, Problem> {
+    Ok(Json(console.labels().await?))
+}
+
+impl Console {
+    pub(super) async fn labels(&self) -> Result<Labels, Problem> {
+        // The chain can be exported without the books.
+        if self.role != Role::Agency || self.office.is_damaged().await? {
+            return Ok(Labels::default());
+        }
+        self.office.books(|books, _| Ok(Labels::new(books.currency()?, &books.catalogue()?))).await
+    }
+
+    pub(super) async fn start_range(&self, request: RangeRequest) -> Result<RangeEvidence, Problem> {
+        let start = self.handle.with(|device| {
+            may_export(device)?;
+            RangeEvidence::start(device.lattice(), request).map_err(|why| refuse(why, "no-range"))
+        });
+        start.await?
+    }
 }
 
 /// No audit accepts what only a replaced ledger key proves, and it may yet be dropped.

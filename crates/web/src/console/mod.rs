@@ -14,6 +14,7 @@ mod grants;
 mod households;
 mod kiosks;
 mod mint;
+mod periods;
 mod plan;
 mod programmes;
 mod rounds;
@@ -32,7 +33,7 @@ use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site};
 use kestrel_node::{Device, Halt, Handle, Options};
 use kestrel_store::Folder;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -60,6 +61,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         office: books::Office::new(config),
         key_file: config.key_file.clone(),
         cash: Arc::default(),
+        shelf: periods::Shelf::new(&config.data),
         sessions: staff::Sessions::default(),
         naming: Mutex::default(),
         recorded_closings: Mutex::default(),
@@ -69,6 +71,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(grants::check))
         .routes(routes!(grants::pay))
         .routes(routes!(households::list, households::import))
+        .routes(routes!(exports::range))
         .layer(DefaultBodyLimit::max(grants::LARGEST_FILE))
         .routes(routes!(overview))
         .routes(routes!(programmes::list_programmes, programmes::create))
@@ -106,6 +109,11 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
         .routes(routes!(forfeits::list))
+        .routes(routes!(periods::list, periods::export))
+        .routes(routes!(periods::payments))
+        .routes(routes!(periods::archive))
+        .routes(routes!(periods::delete_files))
+        .routes(routes!(exports::labels))
         .routes(routes!(exports::postings))
         .routes(routes!(exports::losses))
         .routes(routes!(exports::forfeits))
@@ -126,6 +134,7 @@ struct Console {
     gateways: gateways::Watch,
     office: Arc<books::Office>,
     cash: Arc<cash_out::Cash>,
+    shelf: Arc<periods::Shelf>,
     sessions: staff::Sessions,
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
@@ -174,7 +183,7 @@ struct Overview {
 }
 
 /// In cents, as far as this node knows. The six after the first add up to it.
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 struct Totals {
     issued: u64,
     /// Still in the agency's account.
@@ -193,27 +202,23 @@ struct Totals {
     owed: u64,
 }
 
+impl From<Money> for Totals {
+    fn from(Money { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed }: Money) -> Self {
+        Self { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed }
+    }
+}
+
 /// Where the money is, and how the gateways are doing
 #[utoipa::path(get, path = "/v1/console", responses((status = 200, description = "As of now", body = Overview)))]
 async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>, Problem> {
     let (role, agency, gateways) = (console.role, console.agency.to_string(), console.gateways.list());
     let overview = console.with_cash(move |device, cash| {
         let lattice = device.lattice();
-        let Money { issued, reserve, settled, provisional, unclaimed, forfeited, redeemed, owed } = cash.money(lattice);
         Overview {
             role,
             address: device.identity().address().to_string(),
             agency,
-            money: has_history(device).is_ok().then_some(Totals {
-                issued,
-                reserve,
-                settled,
-                provisional,
-                unclaimed,
-                forfeited,
-                redeemed,
-                owed,
-            }),
+            money: has_history(device).is_ok().then_some(cash.money(lattice).into()),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             equivocation: lattice.equivocation().is_some(),

@@ -85,8 +85,26 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.check(api.request("post /v1/books/restore").body(backup), 200);
     assert_eq!(api.get("books", 200)["currency"], "KES");
 
+    examine_periods(&mut api, &town);
     examine_the_staff(&mut api);
     &api.untried & &kiosk.untried
+}
+
+fn examine_periods(api: &mut Examiner, town: &Town) {
+    assert_eq!(api.get("export/labels", 200)["programmes"], json!(["May"]));
+    api.check(api.request("post /v1/export/range").body("nonsense"), 422);
+    let from_the_start = kestrel_agency::range::RangeRequest::default().encode();
+    api.send(api.request("post /v1/export/range").body(from_the_start), 200);
+
+    PATIENCE.until(|| town.json("status --config agency.toml")["provisional"] == 0);
+    api.post("periods", json!({}), 200);
+    PATIENCE.until(|| api.get("periods", 200)["job"]["state"] == "exported");
+    let last = api.get("periods", 200)["periods"][0]["last"].take();
+    let payments = String::from_utf8(api.file(&format!("get /v1/periods/{last}/payments.csv"), json!({}))).unwrap();
+    assert!(payments.lines().any(|row| row.contains("Z,grant,May,") && row.contains(",0.05,0.05,KES,")), "{payments}");
+    api.file(&format!("get /v1/periods/{last}/export.tar"), json!({}));
+    assert_eq!(api.check(api.request(&format!("delete /v1/periods/{last}")), 200)["periods"][0]["has_files"], false);
+    api.get(&format!("periods/{last}/payments.csv"), 404);
 }
 
 fn examine_the_staff(api: &mut Examiner) {

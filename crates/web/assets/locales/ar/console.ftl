@@ -620,3 +620,22 @@ problem-not-waiting = لم يعد هذا ينتظر.
 problem-two-approvers = يجب أن يوجد دائمًا معتمِدان باسمين مختلفين.
 problem-bad-staff = يحتاج كل شخص إلى اسم، والجديد إلى كلمة مرور.
 problem-bad-password = كلمة المرور 10 أحرف على الأقل.
+
+## Periods
+
+periods = الفترات
+periods-mean = تضم الفترة كل دفعة أصبحت نهائية منذ الفترة السابقة. يتحقق المدقق من ملفاتها بالأمر «kestrel audit».
+no-periods = لم تُصدَّر أي فترة بعد.
+period-export = صدّر فترة جديدة
+period-payments = الدفعات، CSV
+period-files = ملفات للمدقق
+period-delete = احذف الملفات
+period-delete-confirm = هل تريد حذف ملفات هذه الفترة من هذا الحاسوب؟ احفظها أولًا إن كنت تحتاجها.
+job-copying = جارٍ نسخ الدفعات: { $percent }٪
+job-writing = جارٍ التحقق وكتابة الجداول: { $percent }٪
+job-exported = تم تصدير الفترة.
+job-failed = فشل التصدير: { $why }
+column-checkpoints = نقاط التحقق
+column-postings = القيود
+column-issued = المُصدَر
+problem-job-running = هناك تصدير جارٍ بالفعل.

@@ -612,3 +612,22 @@ problem-not-waiting = That no longer waits.
 problem-two-approvers = There must always be two approvers, with different names.
 problem-bad-staff = Each person needs a name, and a new one a password.
 problem-bad-password = A password has at least 10 characters.
+
+## Periods
+
+periods = Periods
+periods-mean = A period has every payment that has become final since the last one. An auditor checks its files with “kestrel audit”.
+no-periods = No period has been exported yet.
+period-export = Export a new period
+period-payments = Payments, CSV
+period-files = Files for an auditor
+period-delete = Delete the files
+period-delete-confirm = Delete this period’s files from this computer? Save them first if you need them.
+job-copying = Copying the payments: { $percent }%
+job-writing = Checking them and writing the tables: { $percent }%
+job-exported = The period is exported.
+job-failed = The export failed: { $why }
+column-checkpoints = Checkpoints
+column-postings = Postings
+column-issued = Issued
+problem-job-running = An export is already running.

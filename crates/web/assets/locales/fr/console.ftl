@@ -612,3 +612,22 @@ problem-not-waiting = Cela n’est plus en attente.
 problem-two-approvers = Il faut toujours deux approbateurs, aux noms différents.
 problem-bad-staff = Chacun a besoin d’un nom, et un nouveau venu d’un mot de passe.
 problem-bad-password = Un mot de passe a au moins 10 caractères.
+
+## Periods
+
+periods = Périodes
+periods-mean = Une période contient tous les paiements devenus définitifs depuis la précédente. Un auditeur vérifie ses fichiers avec « kestrel audit ».
+no-periods = Aucune période n’a encore été exportée.
+period-export = Exporter une nouvelle période
+period-payments = Paiements, CSV
+period-files = Fichiers pour un auditeur
+period-delete = Supprimer les fichiers
+period-delete-confirm = Supprimer de cet ordinateur les fichiers de cette période ? Enregistrez-les d’abord si vous en avez besoin.
+job-copying = Copie des paiements : { $percent } %
+job-writing = Vérification et écriture des tableaux : { $percent } %
+job-exported = La période est exportée.
+job-failed = L’export a échoué : { $why }
+column-checkpoints = Points de contrôle
+column-postings = Écritures
+column-issued = Émis
+problem-job-running = Un export est déjà en cours.

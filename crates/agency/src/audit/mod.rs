@@ -3,111 +3,34 @@
 //! The evidence is believed only as far as signatures prove it. The rule is then run on it from nothing, and the
 //! postings and the losses must be exactly what comes out.
 
+pub mod files;
+mod finding;
+mod tables;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, Read};
+use std::io::Read;
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{
-    Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Inadmissible, Lattice, LocalBody,
-    MemoryStore, Network, Posting, Proof, Ref, Verdict,
+    Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Lattice, LocalBody, MemoryStore, Network,
+    PostingHistory, Proof, Ref, Verdict,
 };
 use rayon::prelude::*;
 
+use self::files::Progress;
+pub use self::finding::{Failure, Finding};
+pub(crate) use self::tables::ROWS_A_THREAD;
+pub use self::tables::{PostingCheck, TableCheck, TableWriter, Tables};
 use crate::cash_out::CashBook;
 use crate::earlier_losses::least_losses;
 use crate::evidence::{self, Piece};
 use crate::shortfalls::{Shortfalls, check_earlier_forfeits};
-use crate::{Decision, Forfeit, LossSearch, Losses, Money, Postings, forfeits_csv, losses_csv};
+use crate::{Decision, Forfeit, LossSearch, Losses, Money, forfeits_csv, losses_csv};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
 const CHUNK: usize = 1 << 14;
 /// How the file of losses began before a rejected send was a debt.
 const EARLIER_LOSSES_HEADER: &str = "address,cents,double_spender,cap,lost";
-
-/// What is wrong with an export.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Finding {
-    /// It is not a whole file of evidence.
-    #[error("the evidence is garbled or cut short")]
-    Garbled,
-    /// A checkpoint has a false signature, or has none and leads up to none.
-    #[error("checkpoint {0} was not signed by this network's ledger")]
-    Forged(u64),
-    /// A key that has been replaced may have been stolen, so its signature alone shows nothing.
-    #[error(
-        "the key that signed checkpoint {0} has been replaced, and that checkpoint does not lead to the handover: \
-         it is forged, or the exporting node has yet to catch up with the new key"
-    )]
-    ReplacedKey(u64),
-    /// The ledger has contradicted itself.
-    #[error("the ledger has signed two checkpoints numbered {0}")]
-    Equivocation(u64),
-    /// A block breaks the rules of admission.
-    #[error("block {0} may not exist: {1}")]
-    Inadmissible(BlockId, Inadmissible),
-    /// A block is not authentic.
-    #[error("neither its owner's signature nor a checkpoint proves block {0}")]
-    Unproved(BlockId),
-    /// `postings.csv` is not what the rule gives.
-    #[error("the postings, line {line}: {why}")]
-    Posting {
-        /// From 1.
-        line: usize,
-        /// What should be there.
-        why: String,
-    },
-    /// `losses.csv` is not what the rule gives.
-    #[error("the losses, line {line}: the blocks give `{due}`")]
-    Loss {
-        /// From 1.
-        line: usize,
-        /// What should be there.
-        due: String,
-    },
-    /// A line of the file of forfeits is not what the blocks give.
-    #[error("line {line} of the forfeits should be `{due}`")]
-    Forfeit {
-        /// Counted from 1.
-        line: usize,
-        /// What should be there.
-        due: String,
-    },
-    /// A line of the file of missing sends is not what the blocks give.
-    #[error("line {line} of the missing sends should be `{due}`")]
-    MissingSend {
-        /// Counted from 1.
-        line: usize,
-        /// What should be there.
-        due: String,
-    },
-    /// A row of `decisions.csv`, counted from 1, has been changed or made up.
-    #[error("decision {0} was not signed by this network's agency as it stands")]
-    Decision(usize),
-    /// The ledger has closed an account against its order, or has not given its money to the heir.
-    #[error("the ledger had no right to add block {0}: {1}")]
-    Closing(BlockId, &'static str),
-    /// The agency's batch that starts at this block would pay out cash that nobody is owed.
-    #[error("cash-out batch {0} retires money that no stall has handed in, or retires it twice")]
-    Retirement(u32),
-    /// A write-off would hide debts.
-    #[error("the agency did not sign the evidence's write-off")]
-    WriteOff,
-    /// An export has one decision at most for each loss.
-    #[error("decision {0} is about the same loss as an earlier one")]
-    Repeated(usize),
-    /// A row of `decisions.csv`, counted from 1, goes beyond what the blocks show.
-    #[error("decision {0} pays more than its victim lost, or names an account that did not spend twice")]
-    Overpaid(usize),
-    /// So does this line of an earlier version's `losses.csv`.
-    #[error("the losses, line {0}: the blocks show no such loss")]
-    UnfoundedLoss(usize),
-    /// An earlier version's `losses.csv` leaves out, or understates, the loss of this account.
-    #[error("the losses leave out {1} cents that {0} has lost for good")]
-    OmittedLoss(Address, u64),
-    /// Or this line of its `forfeits.csv`, or the file ends there and leaves a forfeit out.
-    #[error("the forfeits, line {0}: the blocks show another forfeit")]
-    UnfoundedForfeit(usize),
-}
 
 /// Evidence that has been proved, and all that follows from it.
 pub struct Audit {
@@ -136,7 +59,7 @@ impl Audit {
     pub fn of(network: &Network, mut file: impl Read) -> Result<Self, Finding> {
         let mut lattice = Lattice::new(network.clone(), MemoryStore::default());
         let (mut checkpoints, mut chunk, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
-        evidence::read_magic(&mut file).then_some(()).ok_or(Finding::Garbled)?;
+        evidence::read_magic(&mut file, evidence::MAGIC).then_some(()).ok_or(Finding::Garbled)?;
         loop {
             match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
                 Piece::Checkpoint(checkpoint) if checkpoint.is_forged(lattice.network()) => {
@@ -183,37 +106,18 @@ impl Audit {
         Ok(Self { losses: LossSearch::whole(&lattice), cash, lattice })
     }
 
-    /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may
-    /// be interleaved in any way, so the ledger's own postings pass too. Returns how many there are.
-    pub fn check_postings(&self, file: impl BufRead) -> Result<usize, Finding> {
-        let (mut rows, mut line) = (file.lines().map(Result::unwrap_or_default), 1);
-        let wrong = |line, why: String| Err(Finding::Posting { line, why });
-        if rows.next().as_deref() != Some(Posting::HEADER) {
-            return wrong(line, format!("it should be `{}`", Posting::HEADER));
+    /// Gives `tables` every anchored block with its posting, and returns how many there are.
+    pub fn fill(&self, tables: &mut dyn Tables, progress: Progress) -> Result<usize, Failure> {
+        let (lattice, mut history, mut count) = (&self.lattice, PostingHistory::default(), 0);
+        while let Some(checkpoint) = history.next(lattice) {
+            let postings = history.postings(lattice, &checkpoint);
+            count += postings.len();
+            tables.add(&Vec::from_iter(postings.into_iter().map(|(at, posting)| (lattice.block(at), posting))))?;
+            history.pass(lattice, &checkpoint);
+            progress(count as u64, lattice.len().into());
         }
-        let mut postings = Postings::start(&self.lattice);
-        while let Some(due) = postings.step(&self.lattice) {
-            let texts: Vec<String> = due.par_iter().map(ToString::to_string).collect();
-            let mut left: BTreeMap<&str, BlockId> =
-                texts.iter().map(String::as_str).zip(due.iter().map(|row| row.id)).collect();
-            let mut last: BTreeMap<Address, u32> = BTreeMap::new();
-            while !left.is_empty() {
-                line += 1;
-                let row = rows.next().unwrap_or_default();
-                let Some(id) = left.remove(row.as_str()) else {
-                    let about = |text: &&&str| text.split(',').nth(3) == row.split(',').nth(3);
-                    let instead = left.keys().find(about).or(left.keys().next()).copied().unwrap_or_default();
-                    return wrong(line, format!("it has `{row}`, but the blocks give `{instead}`"));
-                };
-                if last.insert(id.account, id.seq).is_some_and(|before| before > id.seq) {
-                    return wrong(line, "it is out of its account's order".into());
-                }
-            }
-        }
-        match rows.next() {
-            Some(_) => wrong(line + 1, "no checkpoint that the evidence bears out anchors that".into()),
-            None => Ok(line - 1),
-        }
+        tables.finish()?;
+        Ok(count)
     }
 
     /// Whether this file of losses and this evidence are both from before a rejected send was a debt. Such losses and

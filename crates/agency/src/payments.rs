@@ -1,0 +1,112 @@
+//! An export's table for people: every final mint and send, with its date, its payee and its programme.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::debts::is_forfeit_payout;
+use kestrel_lattice::{Address, Block, Body, Network, Posting, Purpose};
+use kestrel_wallet::names::{PaymentName, Series};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::cash_out;
+use crate::catalogue::Catalogue;
+use crate::grants::{Kind, Name};
+use crate::spreadsheet::{self, Spreadsheet};
+
+/// What the table needs from the agency's books. The chain has each name's hash, so a false name labels nothing.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Labels {
+    /// Three letters, such as `KES`, or nothing.
+    pub currency: String,
+    /// The names of programmes.
+    pub programmes: Vec<String>,
+    /// The names of mints.
+    pub mints: Vec<String>,
+}
+
+/// Writes that table, a checkpoint at a time.
+pub struct PaymentTable {
+    agency: Address,
+    currency: String,
+    names: BTreeMap<Series, String>,
+}
+
+impl Labels {
+    /// All the names in a catalogue.
+    pub fn new(currency: String, catalogue: &Catalogue) -> Self {
+        let names = |kind| catalogue.entries.iter().filter(|it| it.kind == kind).map(|it| it.name.clone()).collect();
+        Self { currency, programmes: names(Kind::Programme), mints: names(Kind::Mint) }
+    }
+}
+
+impl PaymentTable {
+    /// One with these labels.
+    pub fn new(network: &Network, labels: &Labels) -> Self {
+        let programmes = labels.programmes.iter().map(|name| Name::new(Kind::Programme, name));
+        let mints = labels.mints.iter().map(|name| Name::new(Kind::Mint, name));
+        let names = programmes.chain(mints).map(|name| (name.series(), name.text().to_owned())).collect();
+        Self { agency: network.agency_address(), currency: labels.currency.clone(), names }
+    }
+
+    /// The file's first lines.
+    pub fn header() -> Vec<u8> {
+        let columns = [
+            ("checkpoint", "#meta+checkpoint"),
+            ("date", "#date"),
+            ("kind", "#activity+type"),
+            ("programme", "#activity+name"),
+            ("payer", "#beneficiary+code+payer"),
+            ("payee", "#beneficiary+code+payee"),
+            ("amount", "#value+ordered"),
+            ("moved", "#value+moved"),
+            ("currency", "#currency+code"),
+            ("payment", "#meta+payment"),
+        ];
+        Spreadsheet::new(&columns).finish()
+    }
+
+    /// The lines of one checkpoint's blocks, by payer and sequence number.
+    pub fn lines(&self, blocks: &[(Block, Posting)]) -> Vec<u8> {
+        let (mut sorted, mut sheet) = (Vec::from_iter(blocks), Spreadsheet::continued());
+        sorted.sort_unstable_by_key(|(_, posting)| posting.id);
+        for (block, posting) in sorted {
+            let (payee, amount, minute) = match block.body {
+                Body::Mint { amount, .. } => (block.account, amount, 0),
+                Body::Send { to, amount, minute, .. } => (to, amount, minute),
+                _ => continue,
+            };
+            // Mints, repayments and the ledger's sends have no date.
+            let date = if minute == 0 { String::new() } else { spreadsheet::date(u64::from(minute) * 60) };
+            let series = match block.body.purpose() {
+                Some(Purpose::Name(name)) => Some(PaymentName::from(name).series),
+                _ => None,
+            };
+            sheet.row([
+                posting.checkpoint.to_string().as_str(),
+                &date,
+                self.kind(block, payee, series),
+                series.and_then(|series| self.names.get(&series)).map_or("", String::as_str),
+                &block.account.to_string(),
+                &payee.to_string(),
+                &spreadsheet::amount(amount.cents()),
+                &spreadsheet::amount(posting.change.unsigned_abs()),
+                &self.currency,
+                &posting.id.to_string(),
+            ]);
+        }
+        sheet.finish()
+    }
+
+    fn kind(&self, block: &Block, payee: Address, series: Option<Series>) -> &'static str {
+        match (block.body.purpose(), series) {
+            _ if matches!(block.body, Body::Mint { .. }) => "mint",
+            (Some(Purpose::Repays { .. }), _) => "repayment",
+            (_, Some(cash_out::SERIES)) => "retirement",
+            (_, Some(series)) if Kind::Programme.includes(&series) => "grant",
+            (Some(purpose), _) if is_forfeit_payout(&purpose) => "forfeit",
+            (Some(_), _) => "reimbursement",
+            _ if payee == self.agency => "to-agency",
+            _ => "payment",
+        }
+    }
+}

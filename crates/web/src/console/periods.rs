@@ -1,0 +1,252 @@
+//! Periods: consecutive ranges of checkpoints that the node exports into its own folder in the background.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path as FilePath, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use kestrel_agency::audit::Failure;
+use kestrel_agency::audit::files::{self, EVIDENCE, LABELS, PAYMENTS, POSTINGS};
+use kestrel_agency::range::{self, OPENING, RangeSummary};
+use kestrel_node::api::Problem;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::books::{BYTES, stream_file};
+use super::exports::{CSV, PART};
+use super::{Console, Totals, aside, now};
+
+const SUMMARY: &str = "summary.json";
+/// The period that is being exported. A start after a crash overwrites it.
+const DRAFT: &str = "draft";
+/// Deleting a period's files keeps only what the next period needs.
+const LARGE_FILES: [&str; 5] = [EVIDENCE, POSTINGS, PAYMENTS, LABELS, OPENING];
+
+/// The folder of the periods, and the job that is running or has run last.
+pub(super) struct Shelf {
+    folder: PathBuf,
+    job: Mutex<Option<Job>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Periods {
+    /// The earliest first.
+    periods: Vec<Period>,
+    /// The latest export since the node started.
+    job: Option<Job>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+struct Period {
+    /// The numbers of its first and last checkpoints.
+    first: u64,
+    last: u64,
+    /// The hash of the last, which an audit prints too.
+    hash: String,
+    /// When it was exported, in seconds since 1970.
+    time: u64,
+    postings: usize,
+    /// At its end.
+    money: Totals,
+    /// False once they have been deleted.
+    has_files: bool,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+#[schema(as = PeriodJob)]
+struct Job {
+    /// `copying` or `writing` while it runs, and then `exported` or `failed`.
+    state: &'static str,
+    /// How much of that step is done.
+    percent: u64,
+    /// Why it has failed.
+    failure: Option<String>,
+}
+
+/// The periods that have been exported, and how far the running job has got
+#[utoipa::path(get, path = "/v1/periods", operation_id = "periods", responses(
+    (status = 200, description = "As of now", body = Periods),
+))]
+pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Periods>, Problem> {
+    let job = console.shelf.job().clone();
+    Ok(Json(Periods { job, periods: on_disk(&console, Shelf::periods).await? }))
+}
+
+/// Start to export the checkpoints since the last period
+#[utoipa::path(post, path = "/v1/periods", operation_id = "export_period", responses(
+    (status = 200, description = "It has started", body = Periods),
+    (status = 409, description = "Another job is running"),
+))]
+pub(super) async fn export(State(console): State<Arc<Console>>) -> Result<Json<Periods>, Problem> {
+    console.shelf.begin()?;
+    let worker = console.clone();
+    tokio::spawn(async move { worker.shelf.end(export_next(&worker).await) });
+    list(State(console)).await
+}
+
+/// A period's payments, with dates, payees and programmes
+#[utoipa::path(get, path = "/v1/periods/{last}/payments.csv", operation_id = "period_payments", responses(
+    (status = 200, description = "With a row of HXL tags", body = String, content_type = "text/csv"),
+    (status = 404, description = "No period with files ends at that checkpoint"),
+))]
+pub(super) async fn payments(
+    State(console): State<Arc<Console>>,
+    Path(last): Path<u64>,
+) -> Result<impl IntoResponse, Problem> {
+    let file = File::open(console.shelf.with_files(last)?.join(PAYMENTS)).map_err(|error| problem(error.into()))?;
+    Ok((CSV, stream_file(file)))
+}
+
+/// All of a period's files, for `kestrel audit`
+#[utoipa::path(get, path = "/v1/periods/{last}/export.tar", operation_id = "period_files", responses(
+    (status = 200, description = "One folder", body = Vec<u8>, content_type = "application/octet-stream"),
+    (status = 404, description = "No period with files ends at that checkpoint"),
+))]
+pub(super) async fn archive(
+    State(console): State<Arc<Console>>,
+    Path(last): Path<u64>,
+) -> Result<impl IntoResponse, Problem> {
+    let (dir, (reader, writer)) = (console.shelf.with_files(last)?, io::pipe().map_err(|error| problem(error.into()))?);
+    // An error leaves the archive without its end, and any audit of it fails.
+    tokio::task::spawn_blocking(move || tar::Builder::new(writer).append_dir_all(format!("period-{last}"), dir));
+    Ok((BYTES, stream_file(reader)))
+}
+
+/// Delete a period's large files. The next period can still follow it
+#[utoipa::path(delete, path = "/v1/periods/{last}", operation_id = "delete_period_files", responses(
+    (status = 200, description = "They are deleted", body = Periods),
+    (status = 404, description = "No period with files ends at that checkpoint"),
+))]
+pub(super) async fn delete_files(
+    State(console): State<Arc<Console>>,
+    Path(last): Path<u64>,
+) -> Result<Json<Periods>, Problem> {
+    let dir = console.shelf.with_files(last)?;
+    let files = LARGE_FILES.map(|name| dir.join(name));
+    on_disk(&console, move |_| Ok(files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)?)).await?;
+    list(State(console)).await
+}
+
+async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
+    let (labels, periods) = (console.labels().await?, on_disk(console, Shelf::periods).await?);
+    // A new ledger key may have voided the last periods. The next one then follows the latest that stands.
+    let previous = console.handle.with(move |device| {
+        let lattice = device.lattice();
+        let stands = |period: &&Period| {
+            lattice.checkpoints_numbered(period.last).any(|it| it.hash(lattice.network()).to_string() == period.hash)
+        };
+        periods.iter().rfind(stands).map(|period| period.last)
+    });
+    let previous = previous.await?.map(|last| console.shelf.dir(last));
+    let (draft, after) = (console.shelf.folder.join(DRAFT), previous.clone());
+    let (request, mut file) = on_disk(console, {
+        let draft = draft.clone();
+        move |_| {
+            _ = fs::remove_dir_all(&draft);
+            fs::create_dir_all(&draft)?;
+            Ok((range::request(after.as_deref(), None)?, files::create(&draft, EVIDENCE)?))
+        }
+    })
+    .await?;
+
+    let (after, mut evidence) = (request.after.0, console.start_range(request).await?);
+    loop {
+        let part;
+        (part, evidence) = console.handle.with(move |device| (evidence.step(device.lattice(), PART), evidence)).await?;
+        let Some(part) = part else { break };
+        file = on_disk(console, move |_| Ok(file.write_all(&part).map(|()| file)?)).await?;
+        let (written, last) = evidence.progress();
+        console.shelf.report("copying", written - after, last - after);
+    }
+    let network = console.office.network.clone();
+    on_disk(console, move |shelf| {
+        file.sync_all()?;
+        let progress = |done, total| shelf.report("writing", done, total);
+        shelf.keep(&draft, range::export(&draft, previous.as_deref(), &network, &labels, &progress)?)
+    })
+    .await
+}
+
+impl Shelf {
+    pub fn new(data: &FilePath) -> Arc<Self> {
+        Arc::new(Self { folder: data.join("periods"), job: Mutex::default() })
+    }
+
+    fn dir(&self, last: u64) -> PathBuf {
+        self.folder.join(last.to_string())
+    }
+
+    fn with_files(&self, last: u64) -> Result<PathBuf, Problem> {
+        if !self.dir(last).join(EVIDENCE).exists() {
+            return Err(Problem::new(StatusCode::NOT_FOUND, "no period with files ends at that checkpoint"));
+        }
+        Ok(self.dir(last))
+    }
+
+    fn periods(&self) -> Result<Vec<Period>, Failure> {
+        let mut periods = Vec::new();
+        for entry in fs::read_dir(&self.folder).into_iter().flatten() {
+            let dir = entry?.path();
+            // One whose summary is lost is exported again, as a part of the next.
+            if !dir.ends_with(DRAFT)
+                && let Ok(summary) = fs::read(dir.join(SUMMARY))
+                && let Ok(period) = serde_json::from_slice(&summary)
+            {
+                periods.push(Period { has_files: dir.join(EVIDENCE).exists(), ..period });
+            }
+        }
+        periods.sort_by_key(|period| period.last);
+        Ok(periods)
+    }
+
+    fn keep(&self, draft: &FilePath, summary: RangeSummary) -> Result<(), Failure> {
+        let RangeSummary { first, last: (last, hash), postings, money, .. } = summary;
+        let (hash, money) = (hash.to_string(), money.into());
+        let period = Period { first, last, hash, time: now(), postings, money, has_files: true };
+        let mut file = files::create(draft, SUMMARY)?;
+        file.write_all(&serde_json::to_vec(&period).map_err(io::Error::from)?)?;
+        file.sync_all()?;
+        // A period that ends there already has been voided, or has lost its summary.
+        _ = fs::remove_dir_all(self.dir(last));
+        Ok(fs::rename(draft, self.dir(last))?)
+    }
+
+    fn job(&self) -> MutexGuard<'_, Option<Job>> {
+        self.job.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn begin(&self) -> Result<(), Problem> {
+        let mut job = self.job();
+        if job.as_ref().is_some_and(|job| matches!(job.state, "copying" | "writing")) {
+            return Err(Problem::new(StatusCode::CONFLICT, "an export is running").code("job-running"));
+        }
+        *job = Some(Job { state: "copying", percent: 0, failure: None });
+        Ok(())
+    }
+
+    fn report(&self, state: &'static str, done: u64, total: u64) {
+        *self.job() = Some(Job { state, percent: done * 100 / total.max(1), failure: None });
+    }
+
+    fn end(&self, outcome: Result<(), Problem>) {
+        let state = if outcome.is_ok() { "exported" } else { "failed" };
+        let failure = outcome.err().and_then(|problem| serde_json::json!(problem)["detail"].as_str().map(String::from));
+        *self.job() = Some(Job { state, percent: 100, failure });
+    }
+}
+
+async fn on_disk<T: Send + 'static>(
+    console: &Console,
+    work: impl FnOnce(&Shelf) -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Problem> {
+    let shelf = console.shelf.clone();
+    aside(move || work(&shelf)).await?.map_err(problem)
+}
+
+fn problem(failure: Failure) -> Problem {
+    Problem::new(StatusCode::INSUFFICIENT_STORAGE, failure)
+}
