@@ -69,7 +69,6 @@ AWAKE_S = 60  # Links keep their quick pace for so long after the last call.
 VALLEY_ACCOUNTS, VALLEY_RATE = 400_000, 230
 AVERAGE = 0.1
 SHARE_OF_PEAK = {"idle": 0, "peak": 1, "cut": 1, "audit": 0}
-PHASES = ("idle", "peak", "day", "aid", "cut", "morning", "move")
 
 
 @dataclass(eq=False)
@@ -97,6 +96,8 @@ async def pause(since: float, least: float = 0.1) -> None:
 
 class Run:
     """The phases. Each returns its figures. What a phase has missed goes on in the background."""
+
+    PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move")
 
     def __init__(self, mesh: Mesh) -> None:
         self.mesh, self.args, self.rng = mesh, mesh.args, random.Random(mesh.args.seed)
@@ -427,7 +428,7 @@ class Run:
         return figures | {"misses": misses, "wrong": len(self.wrong), "first_wrong": self.wrong[:5]}
 
 
-def arguments() -> argparse.Namespace:
+def arguments(phases: Collection[str]) -> argparse.Namespace:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel", type=os.path.abspath)
     cli.add_argument("--phones", type=int, default=300)
@@ -462,7 +463,7 @@ def arguments() -> argparse.Namespace:
     cli.add_argument("--tally", action="store_true", help="count what the phones send, by kind of message")
     cli.add_argument("--verbose", action="store_true")
     args = cli.parse_args()
-    if unknown := set(args.phases) - set(PHASES):
+    if unknown := set(args.phases) - set(phases):
         cli.error(f"no such phase: {unknown}")
     if args.valley:
         args.strangers, args.elsewhere = VALLEY_ACCOUNTS - args.phones, round(VALLEY_RATE - args.rate)
@@ -471,8 +472,8 @@ def arguments() -> argparse.Namespace:
     return args
 
 
-def main() -> None:
-    args = arguments()
+def main(run: type[Run]) -> None:
+    args = arguments(run.PHASES)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if args.tally:
         os.environ["KESTREL_LOG"] = "info,tally=debug"
@@ -484,7 +485,7 @@ def main() -> None:
         try:
             mesh.forge()
             mesh.start_shapers()
-            figures = asyncio.run(Run(mesh).all())
+            figures = asyncio.run(run(mesh).all())
         finally:
             mesh.end()
     print(json.dumps(figures))
@@ -492,4 +493,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(Run)
