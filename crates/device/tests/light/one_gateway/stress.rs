@@ -12,7 +12,7 @@ const ROAD_RATE: u32 = 20_000;
 const WINDOW_SECONDS: usize = 30;
 
 impl Catchment {
-    /// The gateway loses its uplink, and the villages trade hard. No phase can follow it.
+    /// The gateway loses its uplink, and the villages trade hard. Then the uplink returns.
     pub(super) fn trade_in_valley(&mut self) {
         self.mesh.cut(LEDGER, GATEWAY);
         self.trade(0, 60, |_, _| {});
@@ -33,6 +33,26 @@ impl Catchment {
         let far = self.payments.iter().filter(|it| village_of(it.payer) != village_of(it.payee));
         print_times("told in another village", far.map(|it| Some(it.times[1]? - it.ordered_at)));
         println!("MB sent and heard in 20 minutes: median phone {:.1}, p99 {:.1}", median * scale, p99 * scale);
+        self.end_outage();
+    }
+
+    /// Runs until the backlog is final on its phones and on every full node.
+    fn end_outage(&mut self) {
+        let began = self.mesh.now;
+        self.mesh.join(LEDGER, GATEWAY);
+        for _ in 0..8 {
+            let window_began = self.mesh.now;
+            self.trade(0, WINDOW_SECONDS, |this, _| this.payments.retain(|payment| payment.times[3].is_none()));
+            let open = std::mem::take(&mut self.payments);
+            self.print("after the outage", window_began);
+            let lattices = (0..self.map.kinds.len()).filter_map(|node| self.mesh[node].lattice_if_full());
+            let checkpoints = Vec::from_iter(lattices.map(|lattice| lattice.last_checkpoint().0));
+            println!("after {:?}: {} not final, full nodes at {checkpoints:?}", self.mesh.now - began, open.len());
+            if open.is_empty() && checkpoints.iter().all(|number| *number == checkpoints[LEDGER]) {
+                return;
+            }
+            self.payments = open;
+        }
     }
 
     /// For a while people pay so many times as often as at the peak, and the roads carry such a part of their bytes. The peak goes on.
