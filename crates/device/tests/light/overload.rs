@@ -84,3 +84,27 @@ fn a_carrier_delivers_at_once_if_the_payer_and_her_witnesses_have_gone() {
     mesh.join(GATEWAY, WALLETS.start);
     mesh.within(10, |mesh| mesh.is_final(LEDGER, &send));
 }
+
+#[test]
+fn the_checks_of_an_outage_are_not_flooded_again_when_it_ends() {
+    let (payer, relay, stall) = (2, 3, 4);
+    let (mut mesh, floods) = (Mesh::new("LGlll"), Rc::new(Cell::new(0)));
+    mesh.chain(&[GATEWAY, relay, stall, payer]);
+    mesh.wait(30);
+    let counter = floods.clone();
+    mesh.meddle(move |_, to, message| match &message {
+        Message::Light(Light::Query { .. }) if to == GATEWAY => Vec::new(),
+        Message::Light(Light::FloodedQuery(flooded)) if flooded.query.question.is_check() => {
+            counter.set(counter.get() + 1);
+            vec![message]
+        }
+        _ => vec![message],
+    });
+    let paid = mesh.pay(payer, stall, 5);
+    mesh.within(60, |mesh| mesh.is_claimed(stall, &paid));
+    mesh.wait(61);
+    assert!(floods.take() > 0);
+    mesh.join(LEDGER, payer);
+    mesh.within(30, |mesh| mesh.is_final(stall, &paid));
+    assert_eq!(floods.get(), 0);
+}

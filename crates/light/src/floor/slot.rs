@@ -82,7 +82,10 @@ impl Slot {
     }
 
     pub fn has_expired(&self, clock: &Clock) -> bool {
-        clock.now() >= self.since + Timer::FloodLifetime.period()
+        // Nobody waits longer for a check, and those of a whole outage would be flooded again when the ledger came back.
+        let is_check = self.flooded.query.question.is_check();
+        let lifetime = if is_check { Timer::LongestCheck } else { Timer::FloodLifetime };
+        clock.now() >= self.since + lifetime.period()
     }
 
     /// Whether a node of this kind could add to its answers. Any certified node may know a later head than the others.
