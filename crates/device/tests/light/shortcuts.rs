@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_device::Message;
-use kestrel_light::{Message as Light, Request, Route, Way};
+use kestrel_device::{Lookup, Message};
+use kestrel_light::{Message as Light, Report, Request, Route, Way};
+use kestrel_sync::Config;
 use kestrel_wallet::Check;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -77,6 +78,57 @@ fn only_the_gateway_passes_a_check() {
     let paid = mesh.pay(PAYER, STALL, 5);
     mesh.within(2, |mesh| mesh.is_applied(STALL, &paid));
     mesh.throughout(120, |mesh| !mesh.is_claimed(STALL, &paid));
+}
+
+#[test]
+fn the_nearest_node_shows_that_a_payment_is_to_somebody_else() {
+    let mut mesh = village('G');
+    let paid = mesh.pay(GATEWAY, ROAD, 5);
+    mesh.wait(10);
+    let requests = watch_road(&mut mesh, |_, _, _| false);
+    mesh.within(1, |mesh| mesh[STALL].look_up_payment(&paid) == Lookup::Absent);
+    assert_eq!(requests.take(), []);
+}
+
+/// Once the relays have given up the gateway, the kiosk is the end of the route, and may deny it.
+#[test]
+fn only_the_end_of_the_route_denies_that_a_payment_exists() {
+    let mut mesh = village('G');
+    let never_signed = kestrel_lattice::BlockId { seq: 9, ..mesh.town.heads[ROAD] };
+    mesh.within(2, |mesh| mesh[PAYER].look_up_payment(&never_signed) == Lookup::Absent);
+
+    watch_road(&mut mesh, |_, to, it| {
+        to == GATEWAY && matches!(it, Message::Light(Light::Query { .. } | Light::FloodedQuery(_)))
+    });
+    mesh.throughout(15, |mesh| mesh[STALL].look_up_payment(&never_signed) == Lookup::Pending);
+}
+
+#[test]
+fn a_node_that_withholds_pages_does_not_stop_a_look_up() {
+    let mut mesh = Mesh::new("LGllllFll");
+    mesh.configure(STALL, Config { light_history: 8, light_slack_bytes: 0, ..Config::DEFAULT });
+    let stranger = mesh.town.heads.len() - 1;
+    let sends = Vec::from_iter((0..1100).map(|_| mesh.town.send(stranger, STALL, 1)));
+    mesh.publish();
+    mesh.chain(&[LEDGER, GATEWAY, ROAD, 3, 4, JUNCTION]);
+    mesh.chain(&[KIOSK, JUNCTION, STALL]);
+    mesh.wait(300);
+
+    let (network, key, stall) = (mesh.town.fixture.network.clone(), mesh.town.keys[KIOSK].clone(), mesh.address(STALL));
+    let withheld = Rc::new(RefCell::new(0));
+    let counter = withheld.clone();
+    mesh.meddle(move |from, _, mut message| {
+        if let Message::Light(Light::Report(_, report)) = &mut message
+            && from == KIOSK
+            && report.evidence.runs.iter().any(|run| run.account == stall)
+        {
+            *counter.borrow_mut() += 1;
+            **report = Report::sign(&network, &key, None, report.signed.confirmation.clone(), Default::default());
+        }
+        vec![message]
+    });
+    mesh.within(30, |mesh| matches!(mesh[STALL].look_up_payment(&sends[0]), Lookup::Found(_)));
+    assert!(withheld.take() > 0);
 }
 
 #[test]

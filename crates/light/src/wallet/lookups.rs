@@ -126,6 +126,11 @@ impl Lookups {
         self.sought.contains_key(send)
     }
 
+    /// Whether this payment has been asked about in vain.
+    pub fn is_repeating(&self, send: &BlockId) -> bool {
+        self.sought.get(send).is_some_and(|sought| sought.retry.is_repeat())
+    }
+
     /// Whether they have had no query for so long that they may join one about watched blocks. On a slow route some of
     /// those are always due.
     pub fn is_passed_over(&self, clock: &Clock) -> bool {
@@ -234,6 +239,8 @@ impl LightWallet {
         // A node that is behind this wallet may lack a settled payment that the history has lost.
         let newest = self.root.map_or(0, |it| it.number).max(self.own_head.certified_root);
         let is_level = destination == Destination::Ledger || confirmation.root >= newest;
+        // The gateway may have a payment that has yet to reach a shortcut's node.
+        let is_best_word = destination.is_trusted() && !self.queries.is_on_shortcut();
         let hides_payments = self.leaf_hides_payments();
         let may_be_full = evidence.bytes() >= FULL_REPORT_BYTES;
         // The wants of watched blocks come first, and may have filled the report.
@@ -250,7 +257,7 @@ impl LightWallet {
             let Some(standing) = confirmation.blocks.iter().find(|standing| standing.id == *send) else { continue };
             sought.is_held_by_node |= standing.judgement.is_some();
             let is_unknown_here = !sought.is_held_by_node && !self.payments.may_lack(&self.holdings.held, send);
-            let can_deny = destination.is_trusted() && (is_level || is_unknown_here && !hides_payments);
+            let can_deny = is_best_word && (is_level || is_unknown_here && !hides_payments);
             let run = take_run(self.holdings.held.network(), evidence, send);
             let is_final = standing.judgement.is_some_and(|theirs| theirs.is_final);
             match run.as_ref().and_then(|run| run.bodies.last()) {

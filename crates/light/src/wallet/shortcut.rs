@@ -108,10 +108,12 @@ impl Shortcut {
 }
 
 impl LightWallet {
-    /// Whether a watch must go to the gateway. Only that can deny a payee or a payment.
+    /// Whether a watch must go to the gateway: only that can deny a payee, and it gets whatever the nearest node has left undone.
     pub(super) fn needs_gateway(&self, clock: &Clock, due: &[BlockId], asked: &Asked) -> bool {
-        let may_be_denied = !asked.payees.is_empty() || !asked.looked_up.is_empty();
-        may_be_denied || due.iter().any(|id| self.is_late(clock, id))
+        !asked.payees.is_empty()
+            || asked.looked_up.iter().any(|send| self.lookups.is_repeating(send))
+            || asked.pages.iter().any(|(purpose, _)| self.pages.is_repeating(*purpose))
+            || due.iter().any(|id| self.is_late(clock, id))
     }
 
     /// Whether the nearest node has had its time to settle a block, or the block's owner may be asking the gateway for her head.

@@ -89,6 +89,10 @@ impl Retry {
         self.due_at = clock.now() + Timer::ProofRetry.backoff(Timer::IdleQuery, self.repeats);
         self.repeats += 1;
     }
+
+    pub fn is_repeat(&self) -> bool {
+        self.repeats > 0
+    }
 }
 
 /// Nothing of it is kept on disk.
@@ -98,6 +102,11 @@ pub struct PageReader {
 }
 
 impl PageReader {
+    /// Whether a page for this purpose has been asked for in vain.
+    pub fn is_repeating(&self, purpose: Purpose) -> bool {
+        self.readings(purpose).any(|reading| reading.retry.is_repeat())
+    }
+
     /// Queues the blocks from `top` down to the one after this sequence number, unless they are queued or are none.
     pub fn plan(&mut self, purpose: Purpose, top: BlockId, after: u32) {
         let queue = self.readings.entry(purpose).or_default();
