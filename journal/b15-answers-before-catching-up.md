@@ -24,7 +24,7 @@ The cost is that a phone which restarts alone shows no history while its latest 
 
 **A third fix.** The second history check found that "may sign" is too early as well. A full phone got its owner's chain through light wallets, and its checkpoints later. A light wallet could
 likewise have the answer to its head query before its proofs. Now a device that knows that it lacks what was settled before its start says nothing of an earlier payment but that it is final
-([the rule](../docs/wallet.md#when-the-wallet-will-not-sign)). Signing and vouching are unchanged, and new payments are shown, so no village stops trading.
+([the rule](../docs/restarts.md)). Signing and vouching are unchanged, and new payments are shown, so no village stops trading.
 The tests are `old_full_phone_answers_before_its_checkpoints` and `device/tests/light/earlier_finality.rs`.
 
 The cost: a phone that is far behind shows only its last known balance, and none of its earlier provisional payments, until it is level or [a stand-in](b28-far-behind.md) serves its owner. That includes a phone that has signed nothing since its start

@@ -346,7 +346,7 @@ def new_key_deletes_another_key():
 
 @case
 def restore_fails_beside_a_light_wallet():
-    """docs/wallet.md: `restore` gets the key's voucher back from any phone or kiosk in range."""
+    """docs/running-a-node.md: `restore` gets the key's voucher back from any phone or kiosk in range."""
     with Market() as market:
         full = market.phone(2)
         light = market.phone(3, "--peer", full.at, "--light")
@@ -388,7 +388,7 @@ def dump_cuts_a_light_wallets_log():
 
 @case
 def pay_fails_after_paying():
-    """Its output goes to a file on a full disk. docs/wallet.md: `pay` succeeds once the payment is signed."""
+    """Its output goes to a file on a full disk. docs/running-a-node.md: `pay` succeeds once the payment is signed."""
     with Market() as market, open("/dev/full", "w") as full:
         payer, _ = market.pair()
         control(market.run("pay", market.address[2], 1, "--data", payer.data).returncode == 0, "it did not pay")

@@ -12,6 +12,9 @@ use kestrel_wallet::{Answer, Keep, KeepRequest, Keeping, Message, Receipt, Store
 use crate::role::Role;
 use crate::{Action, Context, Device, Offence};
 
+/// A larger proof of funds is not sent while a certified node is in reach, whose confirmation gets to the payee sooner.
+const CONFIRMABLE_BYTES: usize = 16 << 10;
+
 /// The payer's side.
 impl<D: Disk> Device<D> {
     pub(crate) fn seek_witnesses(&mut self) {
@@ -80,7 +83,9 @@ pub(crate) fn evidence<D>(cx: &Context<D>, prover: &impl Prover, request: &KeepR
     }
 
     let add_funds = |builder: &mut Builder<_>| builder.add_payment(&witness.address, &id, Sources::Fewest);
-    let funds = if request.is_payee { builder.whole(cx.config.proof_bytes, add_funds) } else { Err(TooLarge) };
+    let has_certified_node = cx.router.is_working() && cx.router.route().is_some_and(|it| it.destination.is_trusted());
+    let most = if has_certified_node { cx.config.proof_bytes.min(CONFIRMABLE_BYTES) } else { cx.config.proof_bytes };
+    let funds = if request.is_payee { builder.whole(most, add_funds) } else { Err(TooLarge) };
     if funds.is_err()
         && let Ok(page_end) = add_chain(&mut builder)
         && let Some(base) = prover.start_before(&id)

@@ -348,7 +348,7 @@ impl Mesh {
     }
 
     pub fn balance(&self, node: usize) -> u64 {
-        self[node].view().unwrap().balance().cents
+        self[node].view().unwrap().balance().proved
     }
 
     /// How many blocks a light wallet keeps as a witness.

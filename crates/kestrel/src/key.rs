@@ -64,7 +64,7 @@ pub struct NewFile {
     file: Args,
     // Gains a key that is useless to whoever copies the file; that was not measured. Off because every start then needs
     // the passphrase, so a node cannot come back by itself after a power cut. Turn it on where the disk may be stolen
-    // and somebody is at hand. No journal entry weighs it: see docs/wallet.md.
+    // and somebody is at hand. No journal entry weighs it: see docs/running-a-node.md.
     /// Ask for a passphrase to lock the key under. --passphrase-file locks it too
     #[arg(long)]
     lock: bool,

@@ -1,6 +1,6 @@
 //! What one device can ask another to prove, directly or in a query.
 
-use kestrel_lattice::{Address, BlockId, Body, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, Purpose, Verdict};
 use kestrel_proof::{Builder, Conflict, Evidence, Prover, Sources, TooLarge};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,11 @@ pub enum Item {
     Chain(BlockId),
     /// The newest leaf of this account, which is under the root with this number. Its head may not have changed.
     NewerLeaf(Address, u64),
+    /// A send's proof of funds if that takes at most so many kilobytes, and otherwise the signed send alone.
+    Proof(BlockId, u8),
+    /// The bare sends that the receives name in a [page](Item::CLAIM_PAGE) of the asker's chain, up to this block. A certified
+    /// node gives their verdicts in [`crate::Statement::claims`].
+    Claims(BlockId),
 }
 
 /// A request for an item.
@@ -40,12 +45,16 @@ pub struct Want {
 }
 
 impl Item {
+    /// The blocks in a page of [`Item::Claims`].
+    pub const CLAIM_PAGE: usize = 512;
+
     /// Whose blocks it is about.
     pub fn account(&self) -> Address {
         match self {
             Self::Conflict(conflict) => conflict.account(),
             Self::NewerLeaf(account, _) => *account,
             Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
+            Self::Proof(id, _) | Self::Claims(id) => id.account,
         }
     }
 }
@@ -78,6 +87,14 @@ impl Want {
         _ = match self.item {
             Item::Conflict(_) => Err(TooLarge),
             Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
+            Item::Proof(send, kilobytes) => {
+                let most = payment_cap(prover, &send, proof_bytes.min(usize::from(kilobytes) << 10));
+                add_proof_or_send(builder, prover, send, known, most)
+            }
+            Item::Claims(last) => {
+                let mut held = sources_in_page(prover, last).filter(|send| send.account != last.account);
+                held.try_for_each(|send| builder.add_unsigned(&send))
+            }
             Item::Tail(id, count) => builder.whole(PAGE_BYTES, |builder| builder.add_tail(&id, count.into())),
             Item::Leaf(BlockId { account, .. }) | Item::NewerLeaf(account, _) => {
                 builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, account, known))
@@ -99,6 +116,37 @@ fn add_payment<P: Prover>(
     let (payee, most) = (payee_of(prover, send), payment_cap(prover, send, proof_bytes));
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
     proved.or_else(|TooLarge| add_without_funds(builder, send, most))
+}
+
+/// The ids that the receives name in a page of [`Item::Claims`], the latest first.
+pub(crate) fn sources_in_page(prover: &impl Prover, last: BlockId) -> impl Iterator<Item = BlockId> {
+    let page = std::iter::successors(prover.block(&last), |block| prover.block(&block.prev_id()?));
+    page.take(Item::CLAIM_PAGE).filter_map(|block| block.source_id())
+}
+
+fn add_proof_or_send<P: Prover>(
+    builder: &mut Builder<'_, P>,
+    prover: &P,
+    send: BlockId,
+    known: Option<BlockId>,
+    most: usize,
+) -> Result<(), TooLarge> {
+    if builder.whole(most, |builder| builder.add_payment(&payee_of(prover, &send), &send, Sources::Fewest)).is_ok() {
+        return Ok(());
+    }
+    // An asker who has some of the payer's chain may have its sources too.
+    if known.is_some() && builder.whole(most, |builder| builder.add_chain(&send)).is_ok() {
+        return Ok(());
+    }
+    // A repayment is listed only with its chain.
+    if prover.block(&send).is_some_and(|block| matches!(block.body.purpose(), Some(Purpose::Repays { .. }))) {
+        return add_without_funds(builder, &send, PAGE_BYTES);
+    }
+    builder.whole(PAGE_BYTES, |builder| {
+        builder.add_alone(&send)?;
+        // The payer's leaf shows a payee whether the send is later than all that she may have forgotten.
+        builder.add_base(prover.newest(&send.account).ok_or(TooLarge)?.id(), &[], 0)
+    })
 }
 
 /// The payer's own chain, or if even that is too long, the send alone. The payee can then fetch the rest in pages.

@@ -9,11 +9,16 @@ use std::collections::BTreeMap;
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::debts::{Debts, Liability, LiabilityKind, MOST_LOSERS, Owing};
 use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
-use kestrel_proof::FullProver;
+use kestrel_proof::{FullProver, Judgement, Prover};
 use serde::{Deserialize, Serialize};
+
+use crate::Item;
 
 /// Each list has the most urgent so many. Others take their places as those are paid.
 const MOST_LISTED: usize = 32;
+/// So many of an account's latest provisional blocks are searched for rejected claims, and so many of those are listed.
+const SEARCHED_BLOCKS: usize = 1 << 16;
+const MOST_REJECTED_CLAIMS: usize = 4096;
 
 /// One account's debts, both ways. For nearly every account it is empty.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +37,12 @@ pub struct Statement {
     /// The latest final payments to her that have moved nothing, and that she has not claimed. No leaf lists those.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
     pub rejected: Vec<BlockId>,
+    /// Her provisional receives of rejected sends, by sequence number, each with its send's verdict. She then asks about those.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_REJECTED_CLAIMS>")]
+    pub rejected_claims: Vec<(u32, Judgement)>,
+    /// If she has asked for [`Item::Claims`], the verdicts on those sends, the latest claimed first. The digest leaves them out.
+    #[serde(deserialize_with = "at_most::<_, _, { Item::CLAIM_PAGE }>")]
+    pub claims: Vec<Judgement>,
 }
 
 /// A branch that has lost.
@@ -50,6 +61,7 @@ impl Statement {
         prover: &FullProver<S>,
         account: Acct,
         rejected_incomes: impl Iterator<Item = Ref>,
+        rejected_claims: Vec<(u32, Judgement)>,
     ) -> Self {
         let debts = Debts::new(lattice);
         let mut liabilities = debts.liabilities(account);
@@ -69,6 +81,8 @@ impl Statement {
             lost_branches: lost_branches(lattice, account),
             liabilities,
             held_back: debts.held_back(account),
+            rejected_claims,
+            claims: Vec::new(),
             rejected: rejected_incomes.take(MOST_LISTED).map(|send| lattice.id(send)).collect(),
             owing: owing.into_iter().take(MOST_LISTED).map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
@@ -110,4 +124,26 @@ fn lost_branches(lattice: &Lattice<impl BlockStore>, account: Acct) -> Vec<LostB
     }
     let tips = branches.into_iter().rev().filter(|(_, branch)| branch.has_send && !branch.is_followed);
     tips.take(MOST_LISTED).map(|(tip, branch)| LostBranch { tip: lattice.id(tip), fork: branch.fork }).collect()
+}
+
+/// See [`Statement::rejected_claims`]. One lost send can leave hundreds of a stall's customers short.
+pub(crate) fn rejected_claims<S: BlockStore>(
+    lattice: &Lattice<S>,
+    prover: &FullProver<S>,
+    account: Acct,
+) -> Vec<(u32, Judgement)> {
+    let mut claims = Vec::new();
+    if lattice.losers() == 0 {
+        return claims;
+    }
+    for &claim in lattice.unanchored(account).iter().rev().take(SEARCHED_BLOCKS) {
+        prover.count_steps(1);
+        if lattice.status(claim).verdict == Verdict::BadSource
+            && claims.len() < MOST_REJECTED_CLAIMS
+            && let Some(send) = lattice.source(claim, &lattice.record(claim))
+        {
+            claims.push((lattice.fields(claim).seq, prover.judge(&lattice.address(account), &lattice.id(send))));
+        }
+    }
+    claims
 }

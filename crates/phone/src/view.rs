@@ -92,8 +92,12 @@ pub struct Light {
 /// In cents.
 #[derive(Debug, Clone, PartialEq, Serialize, ToSchema)]
 pub struct Money {
-    /// What can be spent: `final` and `provisional` together.
+    /// What is proved: `final` and `provisional` together.
     pub balance: u64,
+    /// What can be spent. On a light wallet that includes what a certified node has confirmed.
+    pub shown: u64,
+    /// What she has claimed on such a node's word and has not proved, whether or not she has spent it.
+    pub confirmed: u64,
     /// What is left whichever of the owner's payments flip. Unlike an account's `final_balance`, it
     /// leaves out what she has spent since the last checkpoint.
     #[serde(rename = "final")]
@@ -104,7 +108,7 @@ pub struct Money {
     pub unclaimed: u64,
     /// What flips have taken from her, less what was recovered or repaid. Setting the limit writes off the part that is final.
     pub lost: u64,
-    /// `provisional`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
+    /// `provisional`, `confirmed`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
     pub at_risk: u64,
     /// What the owner owes for rejected payments. See `GET /v1/debts`.
     pub owed: u64,
@@ -155,6 +159,12 @@ pub struct HistoryEntry {
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub verdict: Verdict,
+    /// The verdict that the page shows, and that `stage` and `advice` follow. It differs only if `confirmed` is set.
+    #[serde(serialize_with = "text")]
+    #[schema(value_type = String)]
+    pub shown: Verdict,
+    /// If a light wallet has a certified node's verdict and no proof, the cents that it moved by that verdict.
+    pub confirmed: Option<u64>,
     /// Whether the verdict can still change, in either direction.
     pub can_flip: bool,
     /// Whether it is durable on two devices, this one among them. Unknown if it was made on a phone since lost.
@@ -269,15 +279,18 @@ impl<'a> View<'a> {
         let (money, last_known) = if self.has_compared() { (account.money, None) } else { (None, account.money) };
         // A balance that lacks blocks in her wallet log may be one that she was never shown.
         let last_known = last_known.filter(|_| !device.owner().is_some_and(|owner| owner.has_unheld_blocks()));
+        let proved = account.proved_balance;
         Summary {
             address: device.identity().address(),
             agency: device.network().agency().address(),
             light: if device.owners_wallet().is_some() { Some(light) } else { None },
             last_known_balance: last_known.map(|money| money.balance),
             money: money.map(|money| Money {
-                balance: money.balance,
-                safe: money.balance - money.provisional,
-                provisional: money.provisional,
+                balance: proved,
+                shown: money.balance,
+                confirmed: money.confirmed,
+                safe: proved.min(money.balance - money.provisional),
+                provisional: proved.saturating_sub(money.balance - money.provisional),
                 unclaimed: money.unclaimed,
                 lost: money.lost,
                 at_risk: money.at_risk,
@@ -331,14 +344,16 @@ impl<'a> View<'a> {
             direction,
             with,
             amount: cents,
-            moved: state.moved,
+            moved: if state.is_confirmed { 0 } else { state.moved },
             owed: state.owing.owed,
             due: state.owing.due,
             repaid: state.owing.repaid,
             repays,
             time: minute.map(seconds),
             stage: state.stage(),
-            verdict: state.status.verdict,
+            verdict: if state.is_confirmed { Verdict::Waiting } else { state.status.verdict },
+            shown: state.status.verdict,
+            confirmed: if state.is_confirmed { Some(state.moved) } else { None },
             can_flip: !state.status.is_final,
             saved: state.saved,
             claimed: state.claimed,

@@ -347,6 +347,15 @@ impl<'a, P: Prover> Builder<'a, P> {
         Ok(())
     }
 
+    /// Adds a block alone and with no proof, if it is held, for a reader who knows its id to be authentic.
+    pub fn add_unsigned(&mut self, id: &BlockId) -> Result<(), TooLarge> {
+        if self.prover.block(id).is_none() {
+            return Ok(());
+        }
+        self.add_block(id)?;
+        self.add_end(*id, None)
+    }
+
     /// Adds a block alone with its own proof, if that is held and takes no more than `most_bytes`.
     pub fn add_signature(&mut self, id: &BlockId, most_bytes: usize) {
         if self.prover.proof(id).is_some() {

@@ -30,6 +30,8 @@ pub struct Page<'a> {
 pub struct Summary {
     /// Missing until the device has caught up, since it would be wrong. The losses that she has written off are left out.
     pub money: Option<Money>,
+    /// See [`crate::Balance::proved`].
+    pub proved_balance: u64,
     /// The cents that she owes, apart from the lost sends that she is asked about.
     pub owed: u64,
     /// The part of that which is due.
@@ -100,6 +102,7 @@ impl<'a> Page<'a> {
         };
         Summary {
             money,
+            proved_balance: if flag == Some(Flag::Closed) { 0 } else { self.view.balance().proved },
             owed: self.debts().map(Liability::owed).fold(0, u64::saturating_add),
             due: self.debts().map(|debt| debt.due).fold(0, u64::saturating_add),
             readiness: self.owner.readiness(&*self.view),

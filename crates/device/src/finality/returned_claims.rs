@@ -83,7 +83,8 @@ impl<D: Disk> Device<D> {
     pub(crate) fn waiting_receives(&self) -> usize {
         if let Some(wallet) = self.role.wallet() {
             let incoming = wallet.open_entries().filter(|(send, _)| send.account != self.cx.identity.address());
-            return incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting).count();
+            let waiting = incoming.filter(|(_, it)| it.claim.is_some() && it.judgement.verdict == Verdict::Waiting);
+            return waiting.filter(|(send, _)| wallet.confirmed_verdict(send).is_none()).count();
         }
         let lattice = self.lattice();
         lattice.account(&self.cx.identity.address()).map_or(0, |owner| lattice.waiting_receives(owner))

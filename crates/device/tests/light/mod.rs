@@ -8,6 +8,7 @@ mod beyond_limits;
 mod catching_up;
 mod circuits;
 mod claims;
+mod confirmations;
 mod congestion;
 mod cost;
 mod cut_off_stall;

@@ -21,7 +21,7 @@ pub struct Create {
     dir: PathBuf,
     // Gains keys that are useless to whoever copies the file; that was not measured. Off because every start then needs
     // the passphrase, so a node cannot come back by itself after a power cut. Turn it on where the disk may be stolen
-    // and somebody is at hand. No journal entry weighs it: see docs/wallet.md.
+    // and somebody is at hand. No journal entry weighs it: see docs/running-a-node.md.
     /// Ask for a passphrase to lock the two keys under. --passphrase-file locks them too
     #[arg(long)]
     lock: bool,

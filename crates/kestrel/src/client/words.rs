@@ -15,7 +15,7 @@ pub fn list(items: &Value) -> impl Iterator<Item = &Value> {
 }
 
 pub(super) fn paid(payment: &Value) -> String {
-    let how = match (text(&payment["verdict"]), payment["final"] == true) {
+    let how = match (text(&payment["shown"]), payment["final"] == true) {
         (verdict @ ("lost" | "unfunded"), is_final) => rejection(verdict, &payment["moved"], !is_final),
         ("waiting", _) => "signed, and waiting for money that was paid to this account. Do not pay again".into(),
         (_, true) => "final".into(),
@@ -27,9 +27,14 @@ pub(super) fn paid(payment: &Value) -> String {
     format!("{how}{doubt}\n{}", text(&payment["id"]))
 }
 
+/// By its proof, or else by a certified node's word.
+fn moved(payment: &Value) -> &Value {
+    if payment["confirmed"].is_null() { &payment["moved"] } else { &payment["confirmed"] }
+}
+
 pub(super) fn claimed(payment: &Value) -> String {
     let risk = if payment["can_flip"] == true { ", and provisional until the ledger has it" } else { "" };
-    format!("{} is claimed{risk}", amount(&payment["moved"]))
+    format!("{} is claimed{risk}", amount(moved(payment)))
 }
 
 pub(super) fn overruled(answer: &Value) -> String {
@@ -48,6 +53,7 @@ pub(super) fn overruled(answer: &Value) -> String {
 
 pub(super) fn balance(wallet: &Value) -> String {
     let shown = ["balance", "final", "provisional"].into_iter();
+    let shown = shown.chain(["shown"].into_iter().filter(|part| wallet[part] != wallet["balance"]));
     let shown = shown.chain(["unclaimed", "lost", "owed"].into_iter().filter(|part| wallet[part] != 0));
     shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
 }
@@ -86,8 +92,8 @@ pub(super) fn history(payments: &Value) -> String {
     let line = |payment: &Value| {
         let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
         let stage = match text(&payment["stage"]) {
-            "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
-            stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
+            "rejected" => rejection(text(&payment["shown"]), moved(payment), payment["can_flip"] == true),
+            stage if payment["shown"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
             stage if payment["origin"] == "disputed" => {
                 format!("{stage}, but its money may have been spent elsewhere too")
             }
@@ -104,6 +110,9 @@ pub(super) fn history(payments: &Value) -> String {
                 format!("{stage}, but its proof is old and no certified node has checked it")
             }
             stage if payment["check"] == "unchecked" => format!("{stage}, and no certified node has checked it"),
+            stage if payment["verdict"] == "waiting" => {
+                format!("{stage}, confirmed by a certified node but not proved")
+            }
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));

@@ -41,7 +41,7 @@ pub struct Args {
     agency: key::Args,
     // Gains a key that is useless to whoever copies the file; that was not measured. Off because every start then needs
     // the passphrase, so a node cannot come back by itself after a power cut. Turn it on where the disk may be stolen
-    // and somebody is at hand. No journal entry weighs it: see docs/wallet.md.
+    // and somebody is at hand. No journal entry weighs it: see docs/running-a-node.md.
     /// Ask for a passphrase to lock the new key under
     #[arg(long)]
     lock: bool,

@@ -225,6 +225,9 @@ impl LightWallet {
             self.book_first_offer(clock, account);
         }
         self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
+        for (send, entry) in Vec::from_iter(self.payments.open_entries().map(|(send, entry)| (*send, *entry))) {
+            self.note_unproved(&send, &entry);
+        }
         let open = self.payments.open_entries().map(|(send, _)| *send);
         for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
             self.note_payment(clock, &id);
@@ -235,7 +238,13 @@ impl LightWallet {
     /// Brings the owner's payments up to date with the evidence.
     pub(super) fn review(&mut self, clock: &Clock, is_starting: bool) {
         self.revision += 1;
-        for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
+        let records = self.payments.review(&mut self.holdings, &self.config, is_starting);
+        for record in &records {
+            if let Record::Entry(send, entry) = record {
+                self.note_unproved(send, entry);
+            }
+        }
+        for record in records {
             if let Record::Entry(send, entry) = &record {
                 self.records.extend(self.debts.note_entry(&self.holdings.held, *send, entry));
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
@@ -257,10 +266,12 @@ impl LightWallet {
 
     fn note_payment(&mut self, clock: &Clock, send: &BlockId) {
         let Some(entry) = self.payments.get(send) else { return };
-        if entry.terms.is_some_and(|terms| terms.to == self.me) && entry.claim.is_none() && entry.judgement.moved > 0 {
+        let is_unclaimed_income = entry.terms.is_some_and(|terms| terms.to == self.me) && entry.claim.is_none();
+        let verdict = self.shown_verdict(send, entry);
+        if is_unclaimed_income && verdict.moved > 0 {
             self.claimable.insert(*send);
         }
-        if send.account != self.me && entry.judgement == Judgement::WAITING {
+        if send.account != self.me && verdict == Judgement::WAITING {
             self.paging.add(clock, *send);
         }
     }

@@ -49,7 +49,7 @@ pub(super) struct Holdings {
 
 /// Bytes that are charged to blocks.
 #[derive(Default)]
-struct Charges {
+pub(super) struct Charges {
     charges: BTreeMap<BlockId, usize>,
     by_account: BTreeMap<Address, usize>,
     total: usize,
@@ -402,7 +402,7 @@ fn signed_runs(held: &PartialLattice, id: &BlockId) -> Evidence {
 
 impl Charges {
     /// How many more bytes an account may be charged, out of `most` for all.
-    fn room(&self, account: &Address, most: usize) -> usize {
+    pub fn room(&self, account: &Address, most: usize) -> usize {
         self.room_for_shares(account, most, 1)
     }
 
@@ -411,13 +411,13 @@ impl Charges {
         (most.saturating_sub(self.total - own) / SHARE * shares).saturating_sub(own)
     }
 
-    fn add(&mut self, id: BlockId, bytes: usize) {
+    pub fn add(&mut self, id: BlockId, bytes: usize) {
         *self.charges.entry(id).or_default() += bytes;
         *self.by_account.entry(id.account).or_default() += bytes;
         self.total += bytes;
     }
 
-    fn remove(&mut self, id: &BlockId) {
+    pub fn remove(&mut self, id: &BlockId) {
         let Some(bytes) = self.charges.remove(id) else { return };
         self.total -= bytes;
         let of_account = self.by_account.entry(id.account).or_default();

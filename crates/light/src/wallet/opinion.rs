@@ -128,7 +128,7 @@ impl LightWallet {
     }
 
     fn check_by_opinion(&self, send: &BlockId, entry: &Entry) -> Option<Check> {
-        let ours = entry.judgement.verdict;
+        let ours = self.shown_verdict(send, entry).verdict;
         match self.opinion(send)? {
             Opinion::Decided(theirs) if theirs == ours => Some(Check::Passed),
             // This wallet only lacks the proof. The node has not disagreed, and the payment waits for that anyway.
@@ -160,7 +160,7 @@ impl LightWallet {
         check
     }
 
-    fn opinion(&self, send: &BlockId) -> Option<Opinion> {
+    pub(super) fn opinion(&self, send: &BlockId) -> Option<Opinion> {
         self.checks.opinion(send, base_of(self.held(), send))
     }
 

@@ -114,6 +114,12 @@ impl Paging {
         self.waiting.entry(send).or_insert((clock.now() + Timer::SourceSearch.period(), 0));
     }
 
+    /// A certified node has confirmed a payment, so nobody is waiting for its proof.
+    pub fn remove(&mut self, send: &BlockId) {
+        self.waiting.remove(send);
+        self.unrooted.retain(|_, unrooted| unrooted != send);
+    }
+
     /// A new neighbour may have what the others lack.
     pub fn hasten(&mut self, clock: &Clock) {
         for (due_at, _) in self.waiting.values_mut() {
@@ -125,6 +131,9 @@ impl Paging {
 impl LightWallet {
     /// Asks for the next pages, if that is due. Where the ledger is in reach, finality will soon do as well.
     pub(super) fn fetch_sources(&mut self, clock: &Clock, exchange: &mut Exchange) {
+        if self.reach.is_working && self.claims_want().is_some() {
+            return;
+        }
         let Some(mut search) = self.paging.search.take().or_else(|| self.begin_search(clock)) else { return };
         let round = if search.unanswered.is_empty() { Timer::Offer } else { Timer::ItemRequest };
         if !clock.expired(round, search.round_at) {
@@ -214,7 +223,7 @@ impl LightWallet {
         }
     }
 
-    fn is_unheard_of(&self, send: &BlockId) -> bool {
+    pub(super) fn is_unheard_of(&self, send: &BlockId) -> bool {
         self.payments.get(send).is_none() && !self.held().holds(send) && self.held().covered_since(send).is_none()
     }
 
@@ -242,7 +251,7 @@ impl LightWallet {
 
     fn is_waiting(&self, send: &BlockId) -> bool {
         match self.payments.get(send) {
-            Some(entry) => entry.closed_at.is_none() && entry.judgement == Judgement::WAITING,
+            Some(entry) => entry.closed_at.is_none() && self.shown_verdict(send, entry) == Judgement::WAITING,
             None => self.paging.unrooted.get(&send.account) == Some(send) && self.is_unheard_of(send),
         }
     }

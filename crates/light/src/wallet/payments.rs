@@ -147,6 +147,12 @@ impl Payments {
         self.entries.range(first..).take_while(|(send, _)| send.account == self.owner)
     }
 
+    /// The owner's send with the highest sequence number.
+    pub fn last_sent(&self) -> Option<(&BlockId, &Entry)> {
+        let last = BlockId { account: self.owner, seq: u32::MAX, hash: Hash::MAX };
+        self.entries.range(..=last).next_back().filter(|(send, _)| send.account == self.owner)
+    }
+
     /// One payer's anchored sends to the owner that have these sequence numbers.
     pub fn settled_incomes(
         &self,
@@ -293,6 +299,29 @@ impl Payments {
         let entry = Entry { terms: Some(terms), closed_at: None, ..old };
         self.store(send, entry);
         self.invalidate(send);
+        Some(Record::Entry(send, entry))
+    }
+
+    /// Lists a payment to the owner of which only the signed send is known, if there is room. The next review decides
+    /// whether it is new to her.
+    pub fn list_signed(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
+        if !self.has_room_to_list(&send) {
+            return None;
+        }
+        let entry = Entry { terms: Some(terms), ..self.new_entry(self.memory.read_to.seq) };
+        self.store(send, entry);
+        self.invalidate(send);
+        Some(Record::Entry(send, entry))
+    }
+
+    /// Fills in what an open payment to the owner says, if only her receive has named it so far.
+    pub fn name_claimed(&mut self, send: BlockId, terms: Terms) -> Option<Record> {
+        let old = *self.get(&send)?;
+        if old.terms.is_some() || old.closed_at.is_some() || terms.to != self.owner {
+            return None;
+        }
+        let entry = Entry { terms: Some(terms), ..old };
+        self.store(send, entry);
         Some(Record::Entry(send, entry))
     }
 

@@ -73,6 +73,10 @@ pub enum Record {
     Debts(DebtRecord),
     /// A rejected payment that her history has forgotten. Only a compacted log needs to say so.
     ForgottenRejection(BlockId),
+    /// A certified node's verdict on a payment to the owner that is not proved.
+    Confirmed(BlockId, Judgement),
+    /// The send of such a payment, under its payer's signature.
+    SignedSend(BlockId, Evidence),
 }
 
 impl Record {
@@ -161,6 +165,7 @@ impl LightWallet {
         log.extend(self.errands.records().chain(self.errand_lists.records()).chain(self.lost_pages.records()));
         log.extend(self.debts.compact(&self.payments));
         log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
+        log.extend(self.confirmations.records());
         log.extend(self.payments.reopened.iter().copied().map(Record::Reopened));
         log.extend(self.payments.voided_proofs.iter().copied().map(Record::VoidedProof));
         log.extend(self.payments.anchored().map(|(id, body)| Record::Anchored(*id, body.clone())));
@@ -187,7 +192,12 @@ impl LightWallet {
                 evidence.append(last);
                 self.hold(&std::mem::take(evidence).trusted(self.held().network()));
             }
-            Record::Entry(send, entry) => self.payments.store(send, entry),
+            Record::Entry(send, entry) => {
+                self.payments.store(send, entry);
+                self.confirmations.note_entry(&send, &entry);
+            }
+            Record::Confirmed(send, verdict) => self.confirmations.insert(send, verdict),
+            Record::SignedSend(send, evidence) => self.confirmations.insert_signed(send, evidence),
             Record::Memory(read_to, since) => {
                 (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
             }

@@ -5,12 +5,14 @@
 //! how the watched blocks stand. Where the node lacks one, the next query brings it. Where the node's verdict differs from
 //! the wallet's, the next query asks for the proof. That goes on, more and more slowly, until a leaf settles the block.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
 use kestrel_proof::{Judgement, Prover};
 use kestrel_sync::{Clock, Timer};
 
+use super::confirmed::SMALL_PROOF_KB;
 use super::sources::is_funded;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
@@ -82,6 +84,26 @@ impl LightWallet {
         }
     }
 
+    /// Asks about the claimed payments whose verdicts have changed, the losers first. `rejected` is a node's list of those that
+    /// are rejected, in the owner's chain up to `head`.
+    pub(super) fn ask_about_flips(&mut self, clock: &Clock, head: Option<BlockId>, rejected: &[(u32, Judgement)]) {
+        let rejected = BTreeMap::from_iter(rejected.iter().copied());
+        for (send, entry) in self.payments.open_entries() {
+            let Some(claim) = entry.claim.filter(|claim| claim.account == self.me && Some(*claim) <= head) else {
+                continue;
+            };
+            let (ours, theirs) = (self.shown_verdict(send, entry), rejected.get(&claim.seq));
+            let has_changed = match theirs {
+                Some(theirs) => *theirs != ours && entry.terms.is_some(),
+                None => matches!(ours.verdict, Verdict::Lost | Verdict::Unfunded),
+            };
+            if has_changed && !ours.is_final {
+                let has_lost = theirs.is_some_and(|theirs| theirs.verdict == Verdict::Lost);
+                self.watches.add(*send, if has_lost { Duration::ZERO } else { clock.now() }, false);
+            }
+        }
+    }
+
     /// Each send of the owner's is awaited when she signs it. If she has signed more before it is asked about, her tip delivers
     /// it and stands for it. Otherwise a busy payer would deliver only as many blocks a round trip as one query can name.
     pub(super) fn put_off_earlier_sends(&mut self, clock: &Clock) {
@@ -128,6 +150,9 @@ impl LightWallet {
         // The owner cannot sign without this block, however settled the payment that it makes.
         if self.lacks_own(id) {
             return Urgency::Awaited;
+        }
+        if self.can_do_without_proof(id) && !self.is_unsettled_tip(id) {
+            return Urgency::Idle;
         }
         match self.payments.get(id) {
             Some(entry) if id.account == self.me => self.urgency_of_own_send(id, entry),
@@ -178,7 +203,7 @@ impl LightWallet {
             Some(standing) => standing.judgement.is_none(),
             None => watch.is_sent_unasked && !self.is_far_from_proof(id),
         };
-        let is_held = self.held().holds(id) || self.held().is_tip(id) || self.holdings.unrooted().contains_key(id);
+        let is_held = self.held().holds(id) || self.held().is_tip(id) || self.unrooted_runs(id).is_some();
         is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(clock, id, watch)
     }
 
@@ -210,10 +235,7 @@ impl LightWallet {
             if !self.wants_proof(clock, id, watch) {
                 return Vec::new();
             }
-            let earlier = held.head(&id.account).filter(|head| head.seq > 0 && head.seq < id.seq);
-            // A run with no base proves nothing, and the blocks before it may be missing too.
-            let known = known.filter(|id| held.holds(id));
-            let mut wants = vec![Want { item: Item::Payment(*id), known: known.or(earlier) }];
+            let mut wants = vec![Want { item: self.proof_item(id, watch), known: self.last_held_up_to(id) }];
             // The leaves have come and have not settled it, since the owner cannot tell whether she has claimed it.
             // That takes the blocks from the send to its payer's leaf, which may exceed the cap on a payment's proof.
             if held.is_unlisted(&self.me, id) && id.account != self.me {
@@ -222,6 +244,25 @@ impl LightWallet {
             return wants;
         }
         if self.wants_leaf(id, watch) { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() }
+    }
+
+    /// The block of its payer's at which the proof of a send can start. A run with no base proves nothing, so it does not count.
+    pub(super) fn last_held_up_to(&self, send: &BlockId) -> Option<BlockId> {
+        if self.held().holds(send) {
+            return Some(*send);
+        }
+        self.held().head(&send.account).filter(|head| self.held().holds(head) && head.seq < send.seq)
+    }
+
+    /// A certified node's verdict will do for a new payment whose proof is not small, so that is tried first.
+    fn proof_item(&self, send: &BlockId, watch: &Watch) -> Item {
+        let is_new = self.payments.get(send).is_none_or(|it| it.judgement == Judgement::WAITING && it.claim.is_none());
+        let is_first_try = watch.theirs().is_none_or(|theirs| theirs.verdict == Verdict::Applied && !theirs.is_final);
+        if is_new && is_first_try && watch.repeats == 0 && send.account != self.me && self.reach.claimed.is_some() {
+            Item::Proof(*send, SMALL_PROOF_KB)
+        } else {
+            Item::Payment(*send)
+        }
     }
 
     /// Whether it wants something about a watched block, and has yet to hear that the node cannot give it.
@@ -274,7 +315,7 @@ impl LightWallet {
         let ours = entry.map_or(Judgement::WAITING, |entry| entry.judgement);
         // A payer can sign any number of payments whose proofs do not fit. Bad news and finality are always fetched.
         let is_metered = ours == Judgement::WAITING && !watch.theirs().is_some_and(|theirs| theirs.is_final);
-        if is_metered && self.wasted.left(clock.now(), &send.account) == 0 {
+        if is_metered && (self.wasted.left(clock.now(), &send.account) == 0 || self.can_do_without_proof(send)) {
             return false;
         }
         let Some(standing) = watch.standing else { return ours == Judgement::WAITING };

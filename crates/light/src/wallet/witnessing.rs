@@ -79,21 +79,28 @@ impl LightWallet {
         }
     }
 
-    /// The signed runs of each witnessed chain that has lost its base.
+    /// The signed runs of each witnessed chain that has lost its base, and of each confirmed send.
     pub fn unrooted(&self) -> impl Iterator<Item = &Evidence> {
-        self.holdings.unrooted().values()
+        self.holdings.unrooted().values().chain(self.confirmations.signed_sends().values())
     }
 
-    /// An account's highest witnessed block whose chain has lost its base, with as many of its last runs as fit in a message.
+    /// Those of one block, if they are all that the wallet can deliver of it.
+    pub(super) fn unrooted_runs(&self, id: &BlockId) -> Option<&Evidence> {
+        let confirmed = if self.held().holds(id) { None } else { self.confirmations.signed_sends().get(id) };
+        self.holdings.unrooted().get(id).or(confirmed)
+    }
+
+    /// An account's highest such block, with as many of its last runs as fit in a message.
     pub fn unrooted_tip(&self, account: Address) -> Option<(BlockId, Evidence)> {
-        let (id, runs) = self.holdings.unrooted().iter().rfind(|(id, _)| id.account == account)?;
+        let all = self.holdings.unrooted().iter().chain(self.confirmations.signed_sends());
+        let (id, runs) = all.filter(|(id, _)| id.account == account).max_by_key(|(id, _)| **id)?;
         let evidence = if runs.fits_message() { runs.clone() } else { runs.page(runs.runs.last()?) };
         Some((*id, evidence))
     }
 
     /// If a witnessed block's chain has lost its base: the page of it that follows the one delivered last, and its end.
     pub(super) fn unrooted_page(&self, id: &BlockId, delivered: Option<BlockId>) -> Option<(BlockId, Evidence)> {
-        let runs = self.holdings.unrooted().get(id)?;
+        let runs = self.unrooted_runs(id)?;
         let run = runs.runs.iter().find(|run| delivered.is_none_or(|end| run.seq > end.seq))?;
         let last = run.last_id(self.held().network()).ok()?;
         // The last run goes on to the block that has its proof.

@@ -14,6 +14,8 @@ use crate::{Error, Phone};
 pub struct Account {
     /// In cents, after all its winners.
     pub balance: u64,
+    /// What its owner is shown and can spend. On a light wallet that includes what a certified node has confirmed.
+    pub shown: u64,
     /// In cents, after its anchored blocks, and without the money of a receive whose send is not anchored yet.
     pub final_balance: u64,
     /// Whether it has signed two blocks with one sequence number.
@@ -51,7 +53,7 @@ impl Phone {
             }?;
             // The heir has the money of a closed account, even if this device lacks the blocks that say so.
             if device.is_closed(&address) && !device.lattice_if_full().is_some_and(|it| it.is_closed(&address)) {
-                return Ok(account.map(|account| Account { balance: 0, final_balance: 0, ..account }));
+                return Ok(account.map(|account| Account { balance: 0, shown: 0, final_balance: 0, ..account }));
             }
             Ok(account)
         });
@@ -60,7 +62,7 @@ impl Phone {
 }
 
 fn own_account(view: &dyn View, is_owners: bool) -> Result<Option<Account>, Error> {
-    if !view.is_balance_known() {
+    if !view.is_proved_balance_known() {
         return Err(Error::NotCaughtUp);
     }
     if !is_owners {
@@ -68,7 +70,14 @@ fn own_account(view: &dyn View, is_owners: bool) -> Result<Option<Account>, Erro
     }
     let (balance, forked, flag) = (view.balance(), view.is_forked(), view.own_flag());
     let (cheat, standing) = (flag == Some(Flag::Cheat), Flag::name_or_good(flag));
-    Ok(Some(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat, standing }))
+    Ok(Some(Account {
+        balance: balance.proved,
+        shown: balance.cents,
+        final_balance: balance.settled,
+        forked,
+        cheat,
+        standing,
+    }))
 }
 
 fn any_account(
@@ -82,6 +91,7 @@ fn any_account(
     let Some(account) = lattice.enrolled(address) else { return Ok(None) };
     Ok(Some(Account {
         balance: lattice.balance(account),
+        shown: lattice.balance(account),
         final_balance: lattice.final_balance(account),
         forked: lattice.is_forked(account),
         cheat: lattice.has_claimed_twice(account),

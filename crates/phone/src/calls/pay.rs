@@ -62,7 +62,7 @@ pub struct Payment {
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub verdict: Verdict,
-    /// The verdict that the owner's page shows.
+    /// The verdict that the owner's page shows. Where `verdict` is `waiting` on a light wallet, it may be a certified node's.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
     pub shown: Verdict,
@@ -225,7 +225,11 @@ pub(super) fn describe(device: &mut Device<Folder>, id: &BlockId, judgement: Jud
         id: *id,
         saved: device.is_saved(id),
         verdict,
-        shown: verdict,
+        shown: device
+            .owners_wallet()
+            .and_then(|wallet| wallet.confirmed_verdict(id))
+            .filter(|_| !is_final)
+            .map_or(verdict, |it| it.verdict),
         is_final,
         disputed: !is_final && device.is_in_dispute(id),
         moved,

@@ -174,6 +174,7 @@ impl<'a, S: BlockStore> FullView<'a, S> {
             minute,
             repays: Repayment::of(lattice.purpose(at)),
             judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
+            confirmed: None,
             claimed_at: claim.map(|claim| lattice.fields(claim).seq),
         })
     }
@@ -225,6 +226,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
         let (lattice, account) = (self.lattice, self.account.account);
         Balance {
             cents: lattice.balance(account),
+            proved: lattice.balance(account),
             settled: lattice.final_balance(account),
             mintable: Amount::MOST - lattice.minted(),
             has_waiting_send: lattice.has_waiting_send(account),

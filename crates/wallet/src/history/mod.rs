@@ -44,8 +44,10 @@ pub enum Stage {
 /// All that can change about a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct State {
-    /// The rule's word on the send.
+    /// The verdict on the send.
     pub status: BlockStatus,
+    /// Whether that and `moved` rest on a certified node's word. The rule itself then says `waiting`.
+    pub is_confirmed: bool,
     /// The cents that it took from its payer. Of a rejected payment, that is what was recovered for the payee.
     pub moved: u64,
     /// If it is rejected, how far it has been made good.
@@ -115,13 +117,15 @@ pub struct Money {
     pub balance: u64,
     /// The part of it that flips could take: by rejecting payments to the owner, or by reviving her rejected ones.
     pub provisional: u64,
+    /// What she has claimed on a certified node's word and has not proved, whether or not she has spent it.
+    pub confirmed: u64,
     /// Paid to the owner, and about to be claimed. Risky provisional money is not.
     pub unclaimed: u64,
     /// What she has counted on and flips have taken, less what was recovered or repaid.
     pub lost: u64,
     /// The part of `lost` that is final.
     pub lost_for_good: u64,
-    /// `provisional`, what she counts on that is unclaimed and can flip, and `lost`. This is what a limit is set on.
+    /// What a limit is set on: `confirmed`, the proved part of `provisional`, what she counts on that is unclaimed and can flip, and `lost`.
     pub at_risk: u64,
 }
 
@@ -172,9 +176,10 @@ impl History {
                 Some(_) if payment.payer == owner => Direction::Out,
                 Some(_) => Direction::In,
             };
-            let status = BlockStatus { verdict: payment.judgement.verdict, is_final: payment.judgement.is_final };
+            let status = BlockStatus { verdict: payment.shown().verdict, is_final: payment.judgement.is_final };
             let state = State {
                 status,
+                is_confirmed: payment.confirmed.is_some(),
                 moved: 0,
                 owing: Owing::default(),
                 saved: Some(false),
@@ -301,10 +306,12 @@ fn purchase(payment: &Payment) -> Purchase {
 impl Money {
     /// Adds a payment that can still change. `is_due` says whether the wallet is about to claim it.
     fn count(&mut self, entry: &Entry, is_due: bool) {
-        let State { status, moved, claimed, .. } = entry.state;
+        let State { status, is_confirmed, moved, claimed, .. } = entry.state;
         let is_provisional = !status.is_final;
         if is_provisional && entry.direction == Direction::Out {
             self.provisional = self.provisional.saturating_add(entry.cents - moved);
+        } else if is_confirmed && claimed {
+            self.confirmed = self.confirmed.saturating_add(moved);
         } else if is_provisional && claimed {
             self.provisional = self.provisional.saturating_add(moved);
         }
@@ -328,8 +335,9 @@ impl Money {
     }
 
     fn complete(self, balance: u64, lost_in_closed: u64) -> Self {
-        let (provisional, lost) = (self.provisional.min(balance), self.lost.saturating_add(lost_in_closed));
-        let at_risk = self.at_risk.saturating_add(provisional).saturating_add(lost);
+        let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(lost_in_closed));
+        let provisional = proved.saturating_add(self.confirmed).min(balance);
+        let at_risk = [proved, self.confirmed, lost].into_iter().fold(self.at_risk, u64::saturating_add);
         let lost_for_good = self.lost_for_good.saturating_add(lost_in_closed);
         Self { balance, provisional, lost, lost_for_good, at_risk, ..self }
     }

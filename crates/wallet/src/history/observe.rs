@@ -10,7 +10,7 @@ use crate::{Owner, Payment, View};
 /// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
 pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, is_durable: bool) -> Observation {
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
-    let Payment { judgement: Judgement { verdict, moved, is_final }, claimed_at, .. } = payment;
+    let (Judgement { verdict, moved, is_final }, Payment { claimed_at, confirmed, .. }) = (payment.shown(), payment);
     let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
     let saved = if entry.direction == Direction::In {
         // A block is on its payer's disk before it leaves there.
@@ -35,7 +35,8 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
     let is_rejected = matches!(verdict, Verdict::Lost | Verdict::Unfunded);
     let owing = if is_rejected { view.owing(&view.id_of(number)) } else { Owing::default() };
     let payer_flag = view.payer_flag(&payment.payer);
-    let state = State { status: BlockStatus { verdict, is_final }, moved, owing, saved, claimed, payer_flag };
+    let (status, is_confirmed) = (BlockStatus { verdict, is_final }, confirmed.is_some());
+    let state = State { status, is_confirmed, moved, owing, saved, claimed, payer_flag };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
     if entry.direction != Direction::In {
         return observation;

@@ -116,7 +116,7 @@ impl Owner {
     }
 
     fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
-        let judgement = view.payment(&source)?.judgement;
+        let judgement = view.payment(&source)?.shown();
         let recovered = if judgement.verdict == Verdict::Applied { None } else { Some(judgement.moved) };
         Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))
     }

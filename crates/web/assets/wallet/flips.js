@@ -7,7 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { ignoreDoubleTap, nameOf, rejectionInBrief, to } from "./parts.js";
+import { ignoreDoubleTap, movedBy, nameOf, rejectionInBrief, to } from "./parts.js";
 import { oneAtATime, recall, remember, watch } from "./state.js";
 
 const PAGE = 500;
@@ -21,7 +21,7 @@ export function announceFlips(place) {
       const told = new Set(recall("rejected", []));
       told[first.stage === "rejected" ? "add" : "delete"](first.id);
       remember("rejected", [...told]);
-      remember("recovered", { ...recall("recovered", {}), [first.id]: first.stage === "rejected" ? first.moved : undefined });
+      remember("recovered", { ...recall("recovered", {}), [first.id]: first.stage === "rejected" ? movedBy(first) : undefined });
       refresh();
     };
     if (first && first.id !== buzzedFor) ignoreDoubleTap(place);
@@ -45,17 +45,17 @@ async function untold() {
   }
   // The most that she has had reason to think was recovered of each. A fall from that is a flip too.
   const [told, recovered] = [new Set(recall("rejected", [])), recall("recovered", {})];
-  for (const { id, moved } of rejected) {
-    if (told.has(id)) recovered[id] = Math.max(moved, recovered[id] ?? 0);
+  for (const payment of rejected.filter(({ id }) => told.has(id))) {
+    recovered[payment.id] = Math.max(movedBy(payment), recovered[payment.id] ?? 0);
   }
   remember("recovered", recovered);
-  const news = rejected.filter(({ id, moved }) => !told.has(id) || moved < recovered[id]);
+  const news = rejected.filter((payment) => !told.has(payment.id) || movedBy(payment) < recovered[payment.id]);
   for (const id of [...rejected.map(({ id }) => id), ...unknown]) told.delete(id);
   // Only a final payment leaves a light wallet's history, and that cannot have flipped.
   const isGone = (error) => error.status === 404 || ["left-history", "looking-up"].includes(error.code);
   const lookUp = (id) => call(`history/${id}`).catch((error) => (isGone(error) ? null : Promise.reject(error)));
   const gone = await Promise.all([...told].map(lookUp));
-  return [...news, ...gone.filter((payment) => payment?.verdict === "applied")];
+  return [...news, ...gone.filter((payment) => payment?.shown === "applied")];
 }
 
 function announcement(payment, more, acknowledge) {

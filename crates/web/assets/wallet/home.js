@@ -5,7 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
 import { debtNotices } from "./debts.js";
-import { faceOf, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
+import { faceOf, movedBy, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
 import { unansweredNotices } from "./pay.js";
 import { isEarlierIncome } from "./payment.js";
 import { gauge } from "./request.js";
@@ -51,8 +51,9 @@ function balanceOf({ money: has, last_known_balance: last, limit }) {
   if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
   const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
   return [
-    h("div", {}, h("h1", {}, t("balance")), h("p.total", {}, money(has.balance))),
-    h("div.parts", {}, part("final", has.final), part("provisional", has.provisional)),
+    h("div", {}, h("h1", {}, t("balance")), h("p.total", {}, money(has.shown))),
+    h("div.parts", {}, part("final", has.final), part("provisional", has.shown - has.final)),
+    has.shown > has.balance && note("plain", "provisional", t("balance-confirmed", { amount: money(has.shown - has.balance) })),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
     has.at_risk > 0 && gauge(has, limit),
     limit === 0 && [note("plain", "warning", t("limit-zero")), h("a.button", { href: to("limit") }, t("limit-is", { limit: money(limit) }))],
@@ -111,7 +112,7 @@ function history(watch, left) {
 }
 
 function row(payment) {
-  const { id, direction, amount, moved, time, stage: name } = payment;
+  const [{ id, direction, amount, time, stage: name }, moved] = [payment, movedBy(payment)];
   const isOriginFlagged = !["clean", "untraced", null].includes(payment.origin);
   const flag = payment.payer_forked ? `check-payer-${payment.payer_standing}` : isOriginFlagged && `check-origin-${payment.origin}`;
   const doubt = direction === "in" && payment.can_flip && flag;

@@ -38,10 +38,17 @@ export const faceOf = (address) => (address === state.wallet.agency ? h("span.fa
 export const person = (address) => h("p.row.person", {}, faceOf(address), h("bdi", {}, nameOf(address)));
 
 /** Why a payment was rejected. */
-export const reason = (payment) => t(`why-${payment.verdict}-${payment.direction}`);
+export const reason = (payment) => t(`why-${payment.shown}-${payment.direction}`);
+
+/**
+ * The cents that a payment has moved, by its proof or else by a certified node's word.
+ * @param {{moved: number, confirmed: ?number}} payment
+ */
+export const movedBy = ({ moved, confirmed }) => confirmed ?? moved;
 
 /** How much of a rejected payment reached its payee all the same. */
-export function recovery({ direction, amount, moved, owed, repaid }) {
+export function recovery(payment) {
+  const [{ direction, amount, owed, repaid }, moved] = [payment, movedBy(payment)];
   if (repaid > 0) return t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
   return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");
 }

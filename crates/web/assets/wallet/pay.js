@@ -46,7 +46,7 @@ const ownCode = () => new Problem({ status: 422, code: "own-code" });
 export function amount({ to: payee = "", request }) {
   const done = (cents) => {
     const has = state.wallet.money;
-    if (has && cents > has.balance) return t("too-much", { balance: money(has.balance) });
+    if (has && cents > has.shown) return t("too-much", { balance: money(has.shown) });
     location.replace(toConfirm(payee, cents, request));
   };
   return [heading(t("pay"), to("pay")), person(payee), amountForm({ label: t("how-much"), action: t("next"), done })];
@@ -105,9 +105,9 @@ export function confirm({ key }, { watch, left }) {
     wasDenied = isDenied;
     // An order that may have been paid already is not held against the balance, which that payment has lowered.
     const has = state.wallet.money;
-    const isTooMuch = Boolean(has) && order.amount > has.balance && !known;
+    const isTooMuch = Boolean(has) && order.amount > has.shown && !known;
     wait("money", isTooMuch);
-    if (isTooMuch) show(advice, note("bad", "warning", t("too-much", { balance: money(has.balance) })), notes);
+    if (isTooMuch) show(advice, note("bad", "warning", t("too-much", { balance: money(has.shown) })), notes);
     else if (known.id) show(advice, note("care", "warning", t("warn-already-paid", values(order))));
     else if (known) show(advice, note("care", "unknown", t("try-again-safely")), known.isUnpaid && notes);
     else show(advice, paidLongAgo.map((other) => note("care", "warning", t("warn-paid-unanswered", values(other)))), notes);

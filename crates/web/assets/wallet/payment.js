@@ -6,7 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { ago, explain, money, t, when } from "../common/text.js";
 import { debtNotices, nextStep } from "./debts.js";
 import { orderOf, update } from "./orders.js";
-import { heading, ignoreDoubleTap, person, reason, recovery, stage, to } from "./parts.js";
+import { heading, ignoreDoubleTap, movedBy, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { gauge, noteShown } from "./request.js";
 import { oneAtATime, recall, remember, SILENCE_MS, state } from "./state.js";
@@ -90,16 +90,26 @@ export function reasons(payment) {
   const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
   const checks = [
     check(payment.saved, "check-saved", "check-unsaved"),
-    payment.verdict === "waiting" && h("li.care", {}, icon("wait"), t("check-waiting")),
+    funds(payment),
     origin(payment, has),
     replay(payment),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
-    payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, payment.moved) }, limit)),
+    payment.can_flip && has && h("li.bare", {}, gauge({ ...has, at_risk: Math.max(has.at_risk, movedBy(payment)) }, limit)),
   ];
   return [
     wordsOf(payment),
     payment.stage === "rejected" ? rejection(payment) : [h("ul.checks", {}, checks), meaning(payment)],
   ];
+}
+
+/**
+ * Whether the payer's money is proved, is only confirmed by a certified node, or is still waited for.
+ * @param {{shown: string, confirmed: ?number, can_flip: boolean}} payment
+ */
+function funds({ shown, confirmed, can_flip }) {
+  if (shown === "waiting") return h("li.care.waiting", {}, icon("wait"), t("check-waiting"));
+  if (confirmed !== null) return h("li.plain.confirmed", {}, icon("provisional"), t("check-confirmed"));
+  return can_flip && state.wallet.light && h("li.good.proved", {}, icon("yes"), t("check-proved"));
 }
 
 /** What is known against the payer, or against those whose money she is spending. */
@@ -165,7 +175,7 @@ function sent(payment, isRepeat, request) {
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
   const headline = { sending: ["wait", "sending", t("stage-sending")], rejected: ["refuse", "no", t("stage-rejected")] };
-  const isWaiting = payment.verdict === "waiting";
+  const isWaiting = payment.shown === "waiting";
   // A light wallet seldom learns whether the payee has collected it.
   const whyUnsaved = ["alone", "no-room"].includes(state.wallet.unsaved) ? `sending-${state.wallet.unsaved}` : "sending";
   const meanings = { sending: whyUnsaved, saved: state.wallet.light ? "saved-light" : "saved" };
@@ -218,7 +228,7 @@ const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.so
 
 const rejection = (payment) => [
   h("p.meaning", {}, payment.direction === "in" && stage("rejected"), h("b", {}, reason(payment))),
-  note(...(payment.moved + payment.repaid > 0 ? ["good", "in"] : ["plain", "no"]), recovery(payment)),
+  note(...(movedBy(payment) + payment.repaid > 0 ? ["good", "in"] : ["plain", "no"]), recovery(payment)),
   nextStep(payment),
   payment.can_flip ? note("care", "provisional", t(`rejected-can-flip-${payment.direction}`)) : note("plain", "final", t("cannot-flip")),
 ];

@@ -83,8 +83,8 @@ impl World {
         let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
         for (send, entry) in wallet.entries().filter(|(send, it)| send.account != owner && !it.judgement.is_final) {
             let standings = self.oracle.confirmations.standings(owner, send);
-            let agrees =
-                |it: &Standing| !it.is_risky && it.judgement.is_some_and(|it| it.verdict == entry.judgement.verdict);
+            let shown = wallet.confirmed_verdict(send).unwrap_or(entry.judgement);
+            let agrees = |it: &Standing| !it.is_risky && it.judgement.is_some_and(|it| it.verdict == shown.verdict);
             match wallet.view().trace(send).check {
                 Check::Passed => {
                     ensure!(standings.iter().any(agrees), "{send:?} has passed its check on no certified node's word");

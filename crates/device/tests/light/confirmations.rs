@@ -1,0 +1,352 @@
+//! A certified node's confirmation stands in for a proof of funds that is too large, and for nothing else.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_lattice::{BlockId, Body, Verdict};
+use kestrel_light::{Confirmation, Message as Light, Report};
+use kestrel_proof::{Evidence, Judgement};
+use kestrel_wallet::history::{Advice, Money};
+use kestrel_wallet::page::Limit;
+use kestrel_wallet::{Check, Payment};
+
+use super::reports::{FORGERIES, forge, only_when_true};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
+
+const KIOSK: usize = 1;
+const NEIGHBOUR: usize = 2;
+const STALL: usize = 3;
+const OTHER_KIOSK: usize = 4;
+/// These two have no device.
+const PAYER: usize = 5;
+const TRADER: usize = 6;
+/// More than the payer's settled money.
+const PRICE: u64 = BALANCE + 1;
+/// A proof that has so many of the trader's blocks is fetched in the background, or is too large even for that.
+const LARGE: usize = 500;
+const HUGE: usize = 3000;
+
+/// The cut-off kiosk holds a payment to the stall, whose money has come from a trader with a chain of so many blocks.
+fn village(blocks: usize) -> (Mesh, BlockId) {
+    let mut mesh = Mesh::new("LGllG");
+    (0..blocks).for_each(|_| _ = mesh.town.send(TRADER, 0, 1));
+    mesh.town.pay(TRADER, PAYER, 100);
+    let send = mesh.town.send(PAYER, STALL, PRICE);
+    mesh.publish_to(KIOSK);
+    (mesh, send)
+}
+
+/// The same once the stall has claimed it.
+fn village_after_sale(blocks: usize) -> (Mesh, BlockId) {
+    let (mut mesh, send) = village(blocks);
+    mesh.join(KIOSK, STALL);
+    mesh.within(2, |mesh| mesh.is_claimed(STALL, &send));
+    (mesh, send)
+}
+
+fn payment(mesh: &Mesh, node: usize, send: &BlockId) -> Option<Payment> {
+    mesh[node].view().unwrap().payment(send)
+}
+
+fn confirmed(mesh: &Mesh, node: usize, send: &BlockId) -> Option<Verdict> {
+    Some(payment(mesh, node, send)?.confirmed?.verdict)
+}
+
+fn spendable(mesh: &Mesh) -> u64 {
+    mesh[STALL].view().unwrap().balance().cents
+}
+
+fn advice(mesh: &mut Mesh, send: &BlockId, limit: u64) -> Option<Advice> {
+    while !mesh[STALL].review_history() {}
+    let page = mesh[STALL].page(Limit { cents: limit, written_off: 0 });
+    Some(page.row(page.number_of(send)?).advice?.1)
+}
+
+fn money(mesh: &mut Mesh) -> Money {
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].page(Limit { cents: 0, written_off: 0 }).summary().money.unwrap()
+}
+
+/// The kiosk signs what `lie` makes of each of its reports to the stall, and supplies nothing else.
+fn make_kiosk_lie(mesh: &mut Mesh, lie: impl Fn(&mut Confirmation, &mut Evidence) + 'static) {
+    let (network, key) = (mesh.town.fixture.network.clone(), mesh.town.keys[KIOSK].clone());
+    let certificate = Some(mesh.certificate(KIOSK, MINUTE + 1));
+    mesh.meddle(move |_, to, mut message| {
+        match &mut message {
+            Message::Light(Light::Report(_, report) | Light::FloodedReport(_, report)) if to == STALL => {
+                let Report { mut signed, mut evidence, statement, .. } = (**report).clone();
+                lie(&mut signed.confirmation, &mut evidence);
+                **report =
+                    Report::sign_with_statement(&network, &key, certificate, signed.confirmation, evidence, statement);
+            }
+            Message::Light(Light::Supply(..)) => return Vec::new(),
+            _ => {}
+        }
+        vec![message]
+    });
+}
+
+/// The kiosk gives this verdict to the send.
+fn make_kiosk_say(mesh: &mut Mesh, send: BlockId, judgement: Judgement) {
+    make_kiosk_lie(mesh, move |confirmation, _| {
+        for standing in confirmation.blocks.iter_mut().filter(|standing| standing.id == send) {
+            (standing.judgement, standing.is_risky, standing.head) = (Some(judgement), false, None);
+        }
+    });
+}
+
+#[track_caller]
+fn assert_nothing_changes(mesh: &mut Mesh, send: &BlockId) {
+    mesh.throughout(100, |mesh| {
+        let is_accepted = advice(mesh, send, u64::MAX) == Some(Advice::Accept);
+        confirmed(mesh, STALL, send).is_none() && !mesh.is_claimed(STALL, send) && !is_accepted
+    });
+    assert_eq!(spendable(mesh), BALANCE);
+}
+
+#[test]
+fn a_confirmed_payment_is_accepted_and_the_rule_does_not_read_the_confirmation() {
+    let (mut mesh, send) = village_after_sale(HUGE);
+    for restarts in [false, true] {
+        if restarts {
+            assert!(mesh[STALL].keep_all());
+            mesh.cut_power(STALL);
+            mesh.join(STALL, NEIGHBOUR);
+        }
+        mesh.wait(30);
+        assert_eq!(advice(&mut mesh, &send, PRICE), Some(Advice::Accept));
+        assert_eq!((confirmed(&mesh, STALL, &send), spendable(&mesh)), (Some(Verdict::Applied), BALANCE + PRICE));
+        assert_eq!((mesh.verdict(STALL, &send), mesh.balance(STALL)), (Some(Verdict::Waiting), BALANCE));
+    }
+}
+
+#[test]
+fn a_proof_or_a_leaf_replaces_a_confirmation() {
+    let (mut mesh, send) = village_after_sale(LARGE);
+    assert_eq!(confirmed(&mesh, STALL, &send), Some(Verdict::Applied));
+    mesh.within(30, |mesh| mesh.is_applied(STALL, &send));
+    assert_eq!((confirmed(&mesh, STALL, &send), money(&mut mesh).confirmed), (None, 0));
+
+    let (mut mesh, send) = village_after_sale(HUGE);
+    mesh.join(KIOSK, LEDGER);
+    mesh.within(60, |mesh| mesh.is_final(STALL, &send));
+    assert_eq!((mesh.balance(STALL), money(&mut mesh).at_risk), (BALANCE + PRICE, 0));
+}
+
+#[test]
+fn confirmed_money_counts_against_the_limit_even_when_it_is_spent() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.pay(STALL, TRADER, BALANCE + PRICE);
+    mesh.join(NEIGHBOUR, STALL);
+    let next = mesh.pay(NEIGHBOUR, STALL, 1);
+    mesh.within(5, |mesh| mesh.is_claimed(STALL, &next));
+    mesh.wait(1);
+    assert_eq!((spendable(&mesh), money(&mut mesh).at_risk), (1, PRICE + 1));
+    assert_eq!(advice(&mut mesh, &next, PRICE), Some(Advice::Risky));
+    assert_eq!(advice(&mut mesh, &next, PRICE + 1), Some(Advice::Accept));
+}
+
+#[test]
+fn the_next_payee_gets_no_confirmation_until_she_asks_for_herself() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.cut_off(KIOSK);
+    mesh.join(STALL, NEIGHBOUR);
+    let next = mesh.pay(STALL, NEIGHBOUR, BALANCE + 1);
+    mesh.within(2, |mesh| mesh.verdict(NEIGHBOUR, &next) == Some(Verdict::Waiting));
+    mesh.throughout(100, |mesh| payment(mesh, NEIGHBOUR, &next).unwrap().shown() == Judgement::WAITING);
+    mesh.join(KIOSK, STALL);
+    mesh.within(10, |mesh| confirmed(mesh, NEIGHBOUR, &next) == Some(Verdict::Applied));
+}
+
+#[test]
+fn no_forged_or_replayed_report_confirms_a_payment() {
+    for forgery in FORGERIES {
+        let (mut mesh, send) = village(HUGE);
+        forge(&mut mesh, forgery, true);
+        only_when_true(&mut mesh, forgery, |mesh| {
+            confirmed(mesh, STALL, &send).is_some() || mesh.check(STALL, &send) == Check::Passed
+        });
+    }
+}
+
+#[test]
+fn a_replayed_confirmation_does_not_bring_back_a_payment_that_has_lost() {
+    let (mut mesh, send) = village(HUGE);
+    let reports = Rc::new(RefCell::new(Vec::new()));
+    mesh.meddle(move |_, to, message| {
+        if to != STALL || !matches!(message, Message::Light(Light::Report(..))) {
+            return vec![message];
+        }
+        reports.borrow_mut().insert(0, message);
+        reports.borrow().clone()
+    });
+    mesh.join(KIOSK, STALL);
+    mesh.within(2, |mesh| mesh.is_claimed(STALL, &send));
+    mesh.wait(5);
+    mesh.town.fork(PAYER, &send, true);
+    mesh.publish_to(KIOSK);
+    let has_lost = |mesh: &mut Mesh| advice(mesh, &send, PRICE) == Some(Advice::Refuse) && spendable(mesh) == BALANCE;
+    mesh.within(10, has_lost);
+    mesh.throughout(100, has_lost);
+    assert_eq!(money(&mut mesh).lost, PRICE);
+}
+
+#[test]
+fn a_confirmation_of_another_send_or_amount_changes_nothing() {
+    let (mut mesh, send) = village(HUGE);
+    make_kiosk_lie(&mut mesh, move |confirmation, _| {
+        confirmation.blocks.iter_mut().filter(|it| it.id == send).for_each(|it| it.id.hash.0[0] ^= 1);
+    });
+    mesh.join(KIOSK, STALL);
+    assert_nothing_changes(&mut mesh, &send);
+
+    let (mut mesh, send) = village(HUGE);
+    make_kiosk_say(&mut mesh, send, Judgement { verdict: Verdict::Applied, moved: PRICE + 1, is_final: false });
+    mesh.join(KIOSK, STALL);
+    assert_nothing_changes(&mut mesh, &send);
+}
+
+/// A claim of an invented send would wait for ever, and so would each later payment that needed its money.
+#[test]
+fn a_confirmation_without_the_payer_s_signature_changes_nothing() {
+    let (mut mesh, send) = village(HUGE);
+    make_kiosk_lie(&mut mesh, |_, evidence| evidence.runs.iter_mut().for_each(|run| run.proof = None));
+    mesh.join(KIOSK, STALL);
+    assert_nothing_changes(&mut mesh, &send);
+}
+
+#[test]
+fn a_node_cannot_confirm_its_own_payment() {
+    let mut mesh = Mesh::new("LGllG");
+    (0..HUGE).for_each(|_| _ = mesh.town.send(TRADER, 0, 1));
+    mesh.town.send(TRADER, KIOSK, 100);
+    mesh.publish_to(KIOSK);
+    make_kiosk_lie(&mut mesh, |_, _| {});
+    mesh.join(KIOSK, STALL);
+    mesh.wait(2);
+    let send = mesh.pay(KIOSK, STALL, PRICE);
+    assert_nothing_changes(&mut mesh, &send);
+    assert_eq!(mesh.verdict(STALL, &send), Some(Verdict::Waiting));
+}
+
+/// The ledger has anchored a rival since the kiosk was cut off, and the stall has seen the payer's leaf.
+#[test]
+fn a_stale_confirmation_changes_nothing() {
+    let (mut mesh, send) = village(HUGE);
+    make_kiosk_say(&mut mesh, send, Judgement::WAITING);
+    mesh.join(KIOSK, STALL);
+    mesh.within(30, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Waiting));
+    mesh.cut_off(KIOSK);
+    mesh.stop_meddling();
+
+    mesh.town.fork(PAYER, &send, true);
+    (0..HUGE).for_each(|_| _ = mesh.town.send(PAYER, 0, 1));
+    mesh.town.anchor();
+    let other = mesh.town.send(PAYER, NEIGHBOUR, 1);
+    mesh.is_settling = false;
+    mesh.publish_to(LEDGER);
+    mesh.join(LEDGER, NEIGHBOUR);
+    mesh.within(30, |mesh| mesh.is_applied(NEIGHBOUR, &other));
+    mesh.cut_off(LEDGER);
+    mesh.join(NEIGHBOUR, STALL);
+    mesh.within(60, |mesh| mesh[STALL].light_wallet().unwrap().held().covered_since(&send).is_some());
+
+    make_kiosk_lie(&mut mesh, |_, _| {});
+    mesh.join(KIOSK, STALL);
+    assert!(mesh.is_applied(KIOSK, &send));
+    assert_nothing_changes(&mut mesh, &send);
+}
+
+#[test]
+fn a_node_s_word_makes_nothing_final() {
+    let (mut mesh, send) = village(HUGE);
+    make_kiosk_say(&mut mesh, send, Judgement { verdict: Verdict::Applied, moved: PRICE, is_final: true });
+    mesh.join(KIOSK, STALL);
+    mesh.within(30, |mesh| mesh.is_claimed(STALL, &send));
+    mesh.wait(30);
+    assert!(!payment(&mesh, STALL, &send).unwrap().shown().is_final);
+    assert_eq!(advice(&mut mesh, &send, PRICE - 1), Some(Advice::Risky));
+}
+
+/// The kiosk has never heard of her claim, which the ledger has anchored, and offers the payment again.
+#[test]
+fn a_restored_wallet_does_not_claim_again_what_a_node_calls_unclaimed() {
+    let (mut mesh, send) = village(HUGE);
+    mesh.publish_to(OTHER_KIOSK);
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(2, |mesh| mesh.is_claimed(STALL, &send));
+    let later = Vec::from_iter((0..100).map(|_| mesh.pay(STALL, TRADER, 1)));
+    mesh.join(LEDGER, OTHER_KIOSK);
+    mesh.within(60, |mesh| mesh.is_final(STALL, &later[99]));
+
+    mesh.lose_disk(STALL);
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(30, |mesh| mesh[STALL].may_sign());
+    let head = mesh[STALL].view().unwrap().head();
+    mesh.cut_off(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.throughout(100, |mesh| advice(mesh, &send, u64::MAX) != Some(Advice::Accept));
+    assert_eq!((mesh[STALL].view().unwrap().head(), spendable(&mesh)), (head, BALANCE + PRICE - 100));
+}
+
+#[test]
+fn a_restored_wallet_spends_its_claims_without_proving_them() {
+    let (mut mesh, send) = village_after_sale(HUGE);
+    mesh.pay(STALL, TRADER, BALANCE + 1);
+    mesh.wait(2);
+    mesh.lose_disk(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh[STALL].overrule_wait().unwrap();
+    mesh.within(15, |mesh| mesh[STALL].may_sign() && mesh[STALL].view().unwrap().is_balance_known());
+    assert_eq!((spendable(&mesh), mesh.check(STALL, &send)), (PRICE - 1, Check::MaybeClaimed));
+    let next = mesh.pay(STALL, KIOSK, PRICE - 1);
+    mesh.within(2, |mesh| mesh.is_applied(KIOSK, &next));
+    assert_eq!((mesh.verdict(STALL, &next), money(&mut mesh).at_risk), (Some(Verdict::Waiting), PRICE));
+}
+
+#[test]
+fn silence_confirms_nothing() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.chain(&[STALL, NEIGHBOUR, KIOSK]);
+    mesh.wait(5);
+    mesh.meddle(|_, to, message| match message {
+        Message::Light(Light::Report(..) | Light::FloodedReport(..) | Light::Supply(..)) if to == NEIGHBOUR => vec![],
+        _ => vec![message],
+    });
+    let next = mesh.pay(STALL, NEIGHBOUR, BALANCE + 1);
+    mesh.within(2, |mesh| mesh.verdict(NEIGHBOUR, &next).is_some() && mesh.is_applied(KIOSK, &next));
+    mesh.throughout(300, |mesh| payment(mesh, NEIGHBOUR, &next).unwrap().shown() == Judgement::WAITING);
+    assert!(mesh.check(NEIGHBOUR, &next) != Check::Passed && !mesh.is_claimed(NEIGHBOUR, &next));
+}
+
+/// The payer has nothing left for her second payment.
+#[test]
+fn an_honest_node_corrects_a_lie() {
+    let (mut mesh, _) = village(HUGE);
+    let unfunded = mesh.town.send(PAYER, STALL, 500);
+    [KIOSK, OTHER_KIOSK].into_iter().for_each(|node| mesh.publish_to(node));
+    make_kiosk_say(&mut mesh, unfunded, Judgement { verdict: Verdict::Applied, moved: 500, is_final: false });
+    mesh.join(KIOSK, STALL);
+    mesh.within(5, |mesh| spendable(mesh) == BALANCE + PRICE + 500);
+    mesh.cut_off(KIOSK);
+    mesh.stop_meddling();
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(60, |mesh| advice(mesh, &unfunded, u64::MAX) == Some(Advice::Refuse));
+    assert_eq!((spendable(&mesh), money(&mut mesh).lost), (BALANCE + PRICE + 99, 401));
+}
+
+#[test]
+fn a_busy_stall_soon_hears_of_a_loser_that_it_claimed_long_ago() {
+    let (mut mesh, send) = village(HUGE);
+    mesh.town.sign(STALL, Body::Receive { source: send });
+    (0..1500).for_each(|_| _ = mesh.town.pay(TRADER, STALL, 1));
+    mesh.publish_to(KIOSK);
+    mesh.lose_disk(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.wait(30);
+    assert_eq!(confirmed(&mesh, STALL, &send), Some(Verdict::Applied));
+    mesh.town.fork(PAYER, &send, true);
+    mesh.publish_to(KIOSK);
+    mesh.within(2, |mesh| payment(mesh, STALL, &send).unwrap().shown().verdict == Verdict::Lost);
+}

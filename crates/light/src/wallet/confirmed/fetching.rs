@@ -1,0 +1,127 @@
+//! Fetches the proofs of confirmed payments in the background, so that the owner can pay with that money where no certified
+//! node is in reach. The cheap ones come first, and a budget bounds the radio and the heap that they take.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::{Clock, Meter};
+
+use crate::query::MOST_WANTS;
+use crate::relay::kilobytes;
+use crate::wallet::LightWallet;
+use crate::{Item, Want};
+
+/// A proof of up to so many kilobytes takes a link a fraction of a second, so it is asked for with the verdict.
+pub(in crate::wallet) const SMALL_PROOF_KB: u8 = 8;
+/// One that has not fitted in that is asked for alone, once there is budget for this much.
+const LARGE_PROOF_KB: u8 = 128;
+/// The kilobytes that are fetched: at once, and then in a day.
+const FETCHED_KB: (u32, u32) = (512, 4 << 10);
+/// A query that brings less counts as so many kilobytes, since the node may have worked in vain.
+const LEAST_KB: u64 = 4;
+/// Nothing is fetched while the evidence takes more heap than this.
+const MOST_HEAP: usize = 6 << 20;
+
+/// The confirmed payments whose proofs are still to be asked for, those that bring most first.
+pub(super) struct ProofQueue {
+    small: BTreeSet<(Reverse<u64>, BlockId)>,
+    large: BTreeSet<(Reverse<u64>, BlockId)>,
+    /// The last send of the owner's whose proof has been asked for.
+    own_send: Option<BlockId>,
+    fetched: Meter<()>,
+    /// Whether claims have come back in this run, and the budget has yet to be used on their proofs.
+    pub is_first_pass: bool,
+}
+
+impl Default for ProofQueue {
+    fn default() -> Self {
+        let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
+        Self { small: BTreeSet::new(), large: BTreeSet::new(), own_send: None, fetched, is_first_pass: false }
+    }
+}
+
+impl ProofQueue {
+    pub fn add(&mut self, send: BlockId, cents: u64) {
+        self.small.insert((Reverse(cents), send));
+    }
+
+    pub fn remove(&mut self, send: &BlockId, cents: u64) {
+        self.small.remove(&(Reverse(cents), *send));
+        self.large.remove(&(Reverse(cents), *send));
+    }
+}
+
+impl LightWallet {
+    /// The proofs to ask for when nobody is waiting for anything else.
+    pub(in crate::wallet) fn proof_wants(&self, clock: &Clock) -> Vec<Want> {
+        let queue = &self.confirmations.proofs;
+        if self.confirmations.verdicts.is_empty() || self.held().heap() > MOST_HEAP {
+            return Vec::new();
+        }
+        let want = |send, kilobytes| Want { item: Item::Proof(send, kilobytes), known: self.last_held_up_to(&send) };
+        let left = queue.fetched.left(clock.now(), &());
+        // Until the owner's last send is proved, none that follows it can be.
+        if let Some((send, _)) = self.payments.last_sent()
+            && queue.own_send != Some(*send)
+            && self.confirmed_verdict(send).is_some()
+            && left >= LARGE_PROOF_KB.into()
+        {
+            return vec![want(*send, LARGE_PROOF_KB)];
+        }
+        if left >= SMALL_PROOF_KB.into() && !queue.small.is_empty() {
+            return queue.small.iter().take(MOST_WANTS).map(|(_, send)| want(*send, SMALL_PROOF_KB)).collect();
+        }
+        match queue.large.first() {
+            Some((_, send)) if left >= LARGE_PROOF_KB.into() => vec![want(*send, LARGE_PROOF_KB)],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Takes note of the answer to those, whose evidence has been admitted.
+    pub(in crate::wallet) fn note_fetched_proofs(&mut self, clock: &Clock, wants: &[Want], bytes: usize) {
+        let queue = &mut self.confirmations.proofs;
+        let mut unproved = Vec::new();
+        for want in wants {
+            let Item::Proof(send, _) = want.item else { return };
+            match self.confirmations.verdicts.get(&send) {
+                Some(verdict) => unproved.push((Reverse(verdict.moved), send)),
+                None if send.account == self.me => queue.own_send = Some(send),
+                // A report has room for only the first few proofs, so only those before this one are known to be larger.
+                None => queue.note_too_large(unproved.drain(..)),
+            }
+        }
+        if unproved.len() == wants.len() {
+            queue.note_too_large(unproved.into_iter());
+        }
+        if !wants.is_empty() {
+            queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB));
+        }
+    }
+
+    /// Ends the first pass once nothing more can be asked for at once.
+    pub(in crate::wallet) fn poll_first_proofs(&mut self, clock: &Clock) {
+        if self.confirmations.proofs.is_first_pass {
+            let has_more = self.claims_want().is_some() || !self.proof_wants(clock).is_empty();
+            self.confirmations.proofs.is_first_pass = has_more && self.reach.is_working;
+        }
+    }
+
+    /// Whether the proved balance is about to rise, since claims have just come back.
+    pub(in crate::wallet) fn is_proving_claims(&self) -> bool {
+        self.confirmations.proofs.is_first_pass
+    }
+}
+
+impl ProofQueue {
+    fn note_too_large(&mut self, sends: impl Iterator<Item = (Reverse<u64>, BlockId)>) {
+        for key in sends {
+            if self.small.remove(&key) {
+                self.large.insert(key);
+            } else {
+                self.large.remove(&key);
+            }
+        }
+    }
+}

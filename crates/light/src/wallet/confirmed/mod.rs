@@ -1,0 +1,220 @@
+//! Money that a certified node has confirmed, and that the wallet has not proved.
+//!
+//! Where money moves fast, a proof of funds takes in the whole village. So the owner may see, claim and spend a payment on a
+//! certified node's signed verdict, once she also has the send that its payer signed. Nothing here is evidence: the rule never
+//! reads it, no proof includes it, and it does not say whether a send is unclaimed. A proved verdict replaces it.
+
+mod fetching;
+mod old_claims;
+mod replay;
+
+use std::cell::{Ref, RefCell};
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{BlockId, Body, Keyring, Verdict};
+use kestrel_proof::{Builder, Evidence, Judgement, Prover, Terms, Verified};
+use kestrel_sync::Clock;
+use kestrel_wallet::Repayment;
+
+use self::fetching::ProofQueue;
+pub(super) use self::fetching::SMALL_PROOF_KB;
+use self::replay::Replay;
+use super::holdings::Charges;
+use super::{Entry, LightWallet, Record};
+use crate::{Item, SignedConfirmation, Want};
+
+/// The verdicts that certified nodes have given to the payments that are `waiting` by the wallet's own evidence.
+#[derive(Default)]
+pub(super) struct Confirmations {
+    verdicts: BTreeMap<BlockId, Judgement>,
+    /// Those sends under their payers' signatures, unless she had claimed them on a lost disk. Their chains need not be held.
+    signed_sends: BTreeMap<BlockId, Evidence>,
+    signed_bytes: Charges,
+    /// The owner's provisional receives that have come back without their sends, and that no node has been asked about.
+    unasked_claims: BTreeMap<u32, BlockId>,
+    proofs: ProofQueue,
+    /// Her chain with those verdicts, and the wallet's revision when that was worked out.
+    replay: RefCell<Option<(u64, Replay)>>,
+}
+
+impl Confirmations {
+    /// Takes a verdict, whether it is new or is read back from the log.
+    pub fn insert(&mut self, send: BlockId, verdict: Judgement) {
+        if let Some(earlier) = self.verdicts.insert(send, verdict) {
+            self.proofs.remove(&send, earlier.moved);
+        }
+        self.proofs.add(send, verdict.moved);
+    }
+
+    /// The same for a signed send.
+    pub fn insert_signed(&mut self, send: BlockId, signed_send: Evidence) {
+        self.signed_bytes.add(send, signed_send.bytes());
+        self.signed_sends.insert(send, signed_send);
+    }
+
+    /// Forgets a payment that is proved or over, so that its verdict cannot count again if that proof is undone.
+    pub fn note_entry(&mut self, send: &BlockId, entry: &Entry) {
+        if is_unproved(entry) {
+            return;
+        }
+        if let Some(verdict) = self.verdicts.remove(send) {
+            self.proofs.remove(send, verdict.moved);
+        }
+        self.signed_bytes.remove(send);
+        self.signed_sends.remove(send);
+    }
+
+    pub fn signed_sends(&self) -> &BTreeMap<BlockId, Evidence> {
+        &self.signed_sends
+    }
+
+    /// What a compacted log must say, after the entries.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let signed = self.signed_sends.iter().map(|(send, evidence)| Record::SignedSend(*send, evidence.clone()));
+        signed.chain(self.verdicts.iter().map(|(send, verdict)| Record::Confirmed(*send, *verdict)))
+    }
+}
+
+fn is_unproved(entry: &Entry) -> bool {
+    entry.judgement == Judgement::WAITING && entry.closed_at.is_none()
+}
+
+/// What the owner is shown.
+impl LightWallet {
+    /// The verdict on a payment from or to the owner that rests on certified nodes' words. None if it is proved, or still waits.
+    pub fn confirmed_verdict(&self, send: &BlockId) -> Option<Judgement> {
+        if self.confirmations.verdicts.is_empty() {
+            return None;
+        }
+        let entry = self.payments.get(send).filter(|entry| is_unproved(entry))?;
+        if send.account == self.me {
+            return self.replayed_chain().sends.get(send).copied();
+        }
+        // Her claim may have been on a branch that has lost since. She then needs the payer's signature again.
+        if entry.claim.is_none() && !self.confirmations.signed_sends.contains_key(send) {
+            return None;
+        }
+        self.confirmations.verdicts.get(send).copied()
+    }
+
+    /// A payment's proved verdict, or else its confirmed one.
+    pub(super) fn shown_verdict(&self, send: &BlockId, entry: &Entry) -> Judgement {
+        self.confirmed_verdict(send).unwrap_or(entry.judgement)
+    }
+
+    /// The owner's money with the confirmed payments, unless there are none.
+    pub(super) fn confirmed_balance(&self) -> Option<kestrel_proof::ProvedBalance> {
+        if self.confirmations.verdicts.is_empty() { None } else { Some(self.replayed_chain().balance) }
+    }
+
+    fn replayed_chain(&self) -> Ref<'_, Replay> {
+        let Confirmations { replay, verdicts, .. } = &self.confirmations;
+        if replay.borrow().as_ref().is_none_or(|(revision, _)| *revision != self.revision) {
+            replay.replace(Some((self.revision, Replay::of(self.held(), &self.payments, self.me, verdicts))));
+        }
+        Ref::map(replay.borrow(), |replay| &replay.as_ref().expect("it was just worked out").1)
+    }
+}
+
+/// New payments.
+impl LightWallet {
+    /// Lists the sends to the owner that a report has brought with their payers' signatures and without their chains.
+    pub(super) fn list_signed_sends(&mut self, clock: &Clock, evidence: &Verified, wants: &[Want]) {
+        for want in wants {
+            if let Item::Proof(send, _) = want.item
+                && self.is_unheard_of(&send)
+                && let Some((body @ Body::Send { to, amount, minute, .. }, signed_send)) =
+                    self.find_signed(evidence, &send)
+                && to == self.me
+                && Repayment::of(body.purpose()).is_none()
+                && let Some(record) = self.payments.list_signed(send, Terms { to, amount, minute })
+            {
+                self.records.push(record);
+                self.keep_signed(send, signed_send);
+                self.review(clock, false);
+                self.paging.add(clock, send);
+            }
+        }
+    }
+
+    /// Takes a certified node's verdicts on the unproved payments, where its word is the one that counts for their checks.
+    /// A node that lacks a payment, or calls it `waiting`, takes back no verdict.
+    pub(super) fn hear_confirmations(&mut self, clock: &Clock, signed: &SignedConfirmation) {
+        for standing in &signed.confirmation.blocks {
+            let (send, Some(verdict)) = (standing.id, standing.judgement) else { continue };
+            let Some(entry) = self.payments.get(&send).filter(|entry| is_unproved(entry)) else { continue };
+            let is_claimed = entry.claim.is_some();
+            // Nobody waits at a stall for a repayment, and whether it may be claimed depends on its held block.
+            if !self.checks.counts(standing) || !is_claimed && self.debts.repays(&send).is_some() {
+                continue;
+            }
+            if !is_claimed && let Some(signed_send) = self.held_signed(&send) {
+                self.keep_signed(send, signed_send);
+            }
+            if is_claimed || self.confirmations.signed_sends.contains_key(&send) {
+                self.confirm(clock, send, verdict, signed);
+            }
+        }
+    }
+
+    /// Keeps a signed send apart from the evidence, which compaction may drop, if there is room. A payer can sign any number.
+    fn keep_signed(&mut self, send: BlockId, signed_send: Evidence) {
+        let confirmations = &mut self.confirmations;
+        let room = confirmations.signed_bytes.room(&send.account, self.config.light_proved_bytes / 2);
+        if !confirmations.signed_sends.contains_key(&send) && signed_send.bytes() <= room {
+            confirmations.insert_signed(send, signed_send.clone());
+            self.records.push(Record::SignedSend(send, signed_send));
+            self.claimable.insert(send);
+            self.revision += 1;
+        }
+    }
+
+    /// A held block, and those after it up to a signature.
+    fn held_signed(&self, id: &BlockId) -> Option<Evidence> {
+        let last = self.held().proved_descendant(id)?;
+        let mut builder = Builder::new(self.held(), usize::MAX);
+        builder.add_tail(&last, last.seq + 1 - id.seq).ok()?;
+        Some(builder.finish())
+    }
+
+    /// A block's body, and the signed run that has it.
+    fn find_signed(&self, evidence: &Verified, id: &BlockId) -> Option<(Body, Evidence)> {
+        let runs = evidence.runs().iter().map(|run| run.run());
+        runs.filter(|run| run.account == id.account && run.proof.is_some()).find_map(|run| {
+            let (_, block) = run.blocks(self.held().network()).find(|(other, _)| other == id)?;
+            Some((block.body, evidence.to_evidence().page(run).for_full_node()))
+        })
+    }
+
+    fn confirm(&mut self, clock: &Clock, send: BlockId, verdict: Judgement, by: &SignedConfirmation) {
+        let Some(entry) = self.payments.get(&send).copied().filter(is_unproved) else { return };
+        let Some(terms) = entry.terms.filter(|terms| terms.to == self.me) else { return };
+        // Only a leaf makes anything final.
+        let verdict = Judgement { is_final: false, ..verdict };
+        let is_own_word = [self.me, by.key.address()].contains(&send.account);
+        let is_news = self.confirmations.verdicts.get(&send) != Some(&verdict);
+        // The ledger has anchored something at this sequence number since the node's last checkpoint, and that may be a rival.
+        let is_stale = self.held().covered_since(&send).is_some_and(|root| root > by.confirmation.root);
+        if !fits(verdict, &terms) || is_own_word || is_stale && verdict.verdict == Verdict::Applied || !is_news {
+            return;
+        }
+        self.confirmations.insert(send, verdict);
+        self.records.push(Record::Confirmed(send, verdict));
+        self.paging.remove(&send);
+        self.revision += 1;
+        if entry.claim.is_none() && verdict.verdict == Verdict::Applied {
+            self.begin_check(clock, send);
+            self.claimable.insert(send);
+        }
+    }
+}
+
+/// Whether the rule could say this of a send with these terms.
+fn fits(verdict: Judgement, terms: &Terms) -> bool {
+    match verdict.verdict {
+        Verdict::Applied => verdict.moved == terms.amount.cents(),
+        Verdict::Unfunded => verdict.moved < terms.amount.cents(),
+        Verdict::Lost => verdict.moved == 0,
+        Verdict::Waiting | Verdict::BadSource => false,
+    }
+}
