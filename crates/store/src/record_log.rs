@@ -103,20 +103,8 @@ impl<F: File> RecordLog<F> {
     /// Puts these records in the place of all, durably. After an error or a crash it has the old ones or the new.
     pub fn replace(&mut self, disk: &mut impl Disk<File = F>, records: &[impl Serialize]) -> Result<(), ReplaceError> {
         self.base_len = self.file.bytes().len();
-        let draft = format!("{}.tmp", self.name);
-        if let Err(error) = write_draft(disk, &draft, records) {
-            disk.remove(&draft);
-            return Err(ReplaceError::Harmless(error));
-        }
-        if let Err(error) = disk.rename(&draft, &self.name) {
-            // The error may be that of the folder's sync, after the rename itself.
-            if !disk.names().is_ok_and(|names| names.contains(&draft)) {
-                return Err(ReplaceError::Fatal(error));
-            }
-            disk.remove(&draft);
-            return Err(ReplaceError::Harmless(error));
-        }
-        let old = std::mem::replace(&mut self.file, disk.open(&self.name).map_err(ReplaceError::Fatal)?);
+        let new = replace_file(disk, &self.name, &[&frames(true, records)[..], SYNC_MARK].concat())?;
+        let old = std::mem::replace(&mut self.file, new);
         if self.is_damaged {
             set_aside::copy(disk, &self.name, old.bytes());
             self.is_damaged = false;
@@ -126,13 +114,31 @@ impl<F: File> RecordLog<F> {
     }
 }
 
-fn write_draft(disk: &mut impl Disk, name: &str, records: &[impl Serialize]) -> io::Result<()> {
+/// Gives a file these bytes, durably, and opens it again. After an error or a crash it has the old bytes or the new.
+pub(crate) fn replace_file<D: Disk>(disk: &mut D, name: &str, bytes: &[u8]) -> Result<D::File, ReplaceError> {
+    let draft = format!("{name}.tmp");
+    if let Err(error) = write_draft(disk, &draft, bytes) {
+        disk.remove(&draft);
+        return Err(ReplaceError::Harmless(error));
+    }
+    if let Err(error) = disk.rename(&draft, name) {
+        // The error may be that of the folder's sync, after the rename itself.
+        if !disk.names().is_ok_and(|names| names.contains(&draft)) {
+            return Err(ReplaceError::Fatal(error));
+        }
+        disk.remove(&draft);
+        return Err(ReplaceError::Harmless(error));
+    }
+    disk.open(name).map_err(ReplaceError::Fatal)
+}
+
+fn write_draft(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     disk.remove(name);
     let mut file = disk.open(name)?;
     if !file.bytes().is_empty() {
         file.truncate(0)?;
     }
-    file.append(&[&frames(true, records)[..], SYNC_MARK].concat())?;
+    file.append(bytes)?;
     file.sync()
 }
 

@@ -5,7 +5,7 @@
 //! many were synced when it was written, and a gap among those that nothing says were synced ends the log.
 //!
 //! The three copies are adjacent, and a disk loses whole pages. So each sync first adds a page of zeros, and then a fourth
-//! copy of the records that are new.
+//! copy of the records that are new. [`WalletLog::compact`] wins that room back: it writes all the records three times over.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +16,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{UPGRADE_MARKER, is_readable};
-use crate::{Disk, Error, FORMAT, File};
+use crate::record_log::replace_file;
+use crate::{Disk, Error, FORMAT, File, ReplaceError};
 
 const PREFIX: &str = "wallet-";
 const MARK: [u8; 2] = [0xd1, 0x58];
@@ -34,6 +35,8 @@ pub struct WalletLog<F> {
     synced: u32,
     /// Where the first copy is of each record whose copies one bad page could all take.
     on_one_page: Vec<Range<usize>>,
+    /// The length that the last compaction left, or failed to shorten. After a start, about what one would leave.
+    compacted_len: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +50,7 @@ struct Numbered<T> {
 impl<F: File> WalletLog<F> {
     /// Opens or starts an account's log, and reads it. Each account has its own, so a folder can change hands.
     pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, owner: &Address) -> io::Result<(Self, Vec<T>)> {
-        let mut file = disk.open(&format!("{PREFIX}{owner}.log"))?;
+        let mut file = disk.open(&name_of(owner))?;
         let (mut at, mut records) = (0, BTreeMap::new());
         while at < file.bytes().len() {
             let Some((record, after)) = unframe(&file.bytes()[at..], MARK) else {
@@ -72,6 +75,7 @@ impl<F: File> WalletLog<F> {
         let len = after_gap.values().map(|(_, copies)| copies[0].start).min().unwrap_or(file.bytes().len());
 
         let (mut entries, mut spares, mut on_one_page) = (Vec::new(), Vec::new(), Vec::new());
+        let compacted_len = records.values().map(|(_, copies)| COPIES * copies[0].len()).sum();
         for (record, mut copies) in records.into_values() {
             let frame = &file.bytes()[copies[0].clone()];
             copies.retain(|copy| copy.end <= len);
@@ -91,7 +95,7 @@ impl<F: File> WalletLog<F> {
             on_one_page.retain(|copy| copy.end <= len);
         }
         // What a killed process wrote may still be only in the page cache.
-        let mut log = Self { file, written, synced: 0, on_one_page };
+        let mut log = Self { file, written, synced: 0, on_one_page, compacted_len };
         log.sync()?;
         Ok((log, entries))
     }
@@ -99,11 +103,7 @@ impl<F: File> WalletLog<F> {
     /// Adds an entry. After an error it was not added, and never will be.
     pub fn write(&mut self, entry: &impl Serialize) -> io::Result<()> {
         let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, entry };
-        let frame = frame(&record)?;
-        // A payee chooses the bytes of its address. After damage, reading would take a record among those for one of ours.
-        if (1..frame.len()).any(|at| unframe(&frame[at..], MARK).is_some()) {
-            return Err(io::ErrorKind::InvalidInput.into());
-        }
+        let frame = frame_alone(&record)?;
         let start = self.file.bytes().len();
         self.file.append(&frame.repeat(COPIES))?;
         self.on_one_page.push(start..start + frame.len());
@@ -124,6 +124,50 @@ impl<F: File> WalletLog<F> {
     pub fn sync_without_copies(&mut self) -> io::Result<()> {
         self.synced = self.written;
         self.file.sync()
+    }
+
+    /// Whether it has grown by a quarter since the last compaction, and by so many bytes.
+    pub fn is_overgrown(&self, least_bytes: usize) -> bool {
+        self.file.bytes().len().saturating_sub(self.compacted_len) > least_bytes.max(self.compacted_len / 4)
+    }
+
+    /// Rewrites it with no padding. `thin` is given all the entries, and returns those that are to stand for them.
+    ///
+    /// After an error or a crash it has the old entries or the new. A log that has lost an entry is left as it is, since its
+    /// damaged copies may still be of use to a person.
+    pub fn compact<T: Serialize + DeserializeOwned>(
+        &mut self,
+        disk: &mut impl Disk<File = F>,
+        owner: &Address,
+        thin: impl FnOnce(Vec<T>) -> Vec<T>,
+    ) -> Result<(), ReplaceError> {
+        self.sync().map_err(ReplaceError::Fatal)?;
+        let (written, entries) = (self.written, self.read_again(disk, owner).map_err(ReplaceError::Fatal)?);
+        self.compacted_len = self.file.bytes().len();
+        if entries.len() != written as usize {
+            return Err(ReplaceError::Harmless(io::ErrorKind::InvalidData.into()));
+        }
+        let (entries, mut copy) = (thin(entries), Vec::new());
+        let count = entries.len() as u32;
+        for (number, entry) in (0..).zip(&entries) {
+            let record = Numbered { format: FORMAT, number, synced: count, entry };
+            copy.extend(frame_alone(&record).map_err(ReplaceError::Harmless)?);
+        }
+        let padding = vec![0; self.file.page_size()];
+        self.file = replace_file(disk, &name_of(owner), &[&copy[..]; COPIES].join(&padding[..]))?;
+        (self.written, self.synced, self.compacted_len) = (count, count, self.file.bytes().len());
+        self.on_one_page.clear();
+        Ok(())
+    }
+
+    fn read_again<T: DeserializeOwned>(
+        &mut self,
+        disk: &mut impl Disk<File = F>,
+        owner: &Address,
+    ) -> io::Result<Vec<T>> {
+        let entries;
+        (*self, entries) = Self::open(disk, owner)?;
+        Ok(entries)
     }
 
     /// If the disk has no room for these copies, the next sync tries again.
@@ -171,6 +215,10 @@ pub fn mark_upgraded(disk: &mut impl Disk, log_format: u32) -> io::Result<()> {
     marker.sync()
 }
 
+fn name_of(owner: &Address) -> String {
+    format!("{PREFIX}{owner}.log")
+}
+
 fn is_wallet_log(name: &str) -> bool {
     name.starts_with(PREFIX) && name.ends_with(".log")
 }
@@ -187,6 +235,15 @@ fn frame(record: &impl Serialize) -> io::Result<Vec<u8>> {
     let bytes = postcard::to_stdvec(record).map_err(io::Error::other)?;
     let len = u16::try_from(bytes.len()).map_err(io::Error::other)?;
     Ok([&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat())
+}
+
+/// A payee chooses the bytes of its address. After damage, reading would take a record among those for one of ours.
+fn frame_alone(record: &impl Serialize) -> io::Result<Vec<u8>> {
+    let frame = frame(record)?;
+    if (1..frame.len()).any(|at| unframe(&frame[at..], MARK).is_some()) {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    Ok(frame)
 }
 
 fn unframe(bytes: &[u8], mark: [u8; 2]) -> Option<(&[u8], &[u8])> {

@@ -1,8 +1,8 @@
 //! A crash at any byte, a flip of any bit, and a full disk.
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};
-use kestrel_store::{Disk, Error, File, Folder, Log, MemoryDisk, RecordLog, WalletLog};
+use kestrel_lattice::{Address, Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};
+use kestrel_store::{Disk, Error, File, Folder, Log, MemoryDisk, RecordLog, ReplaceError, WalletLog};
 
 fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
     Lattice::new(fixture.network.clone(), Log::open(disk, &fixture.network).unwrap())
@@ -156,6 +156,64 @@ fn a_wallet_log_loses_nothing_to_any_two_damaged_bytes() {
         let mut damaged = disk.copy();
         damaged.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
         assert_eq!(WalletLog::open::<u64>(&mut damaged, &owner).unwrap().1, [1, 300]);
+    }
+}
+
+/// A log whose entries 0 to 19 were each synced alone.
+fn padded_wallet_log() -> (Address, MemoryDisk, WalletLog<<MemoryDisk as Disk>::File>) {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
+    for entry in 0..20u64 {
+        log.write(&entry).unwrap();
+        log.sync().unwrap();
+    }
+    (owner, disk, log)
+}
+
+fn even(entries: Vec<u64>) -> Vec<u64> {
+    entries.into_iter().filter(|entry| entry % 2 == 0).collect()
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_wallet_log_s_compaction_leaves_the_old_entries_or_the_new() {
+    let old = Vec::from_iter(0..20);
+    for steps in 0.. {
+        let (owner, mut disk, mut log) = padded_wallet_log();
+        disk.set_fuse(Some(steps));
+        let is_done = log.compact(&mut disk, &owner, even).is_ok();
+        disk.set_fuse(None);
+        disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+        let entries = WalletLog::open::<u64>(&mut disk, &owner).unwrap().1;
+        assert!(entries == even(old.clone()) || !is_done && entries == old, "after {steps} steps: {entries:?}");
+        if is_done {
+            return assert!(steps > 0);
+        }
+    }
+}
+
+#[test]
+fn a_wallet_log_with_no_room_to_be_compacted_stays_in_use() {
+    let (owner, mut disk, mut log) = padded_wallet_log();
+    disk.set_room(Some(1000));
+    assert!(matches!(log.compact(&mut disk, &owner, even), Err(ReplaceError::Harmless(_))));
+    assert!(!log.is_overgrown(0));
+    log.write(&20u64).unwrap();
+    log.sync().unwrap();
+    assert_eq!(WalletLog::open::<u64>(&mut disk, &owner).unwrap().1, Vec::from_iter(0..=20));
+}
+
+#[test]
+fn a_compacted_wallet_log_loses_nothing_to_any_two_bad_pages() {
+    let (owner, mut disk, mut log) = padded_wallet_log();
+    log.compact(&mut disk, &owner, even).unwrap();
+    for pages in [[0, 1], [0, 2], [1, 2]] {
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| {
+            assert_eq!(bytes.len().div_ceil(4096), 3);
+            pages.iter().for_each(|page| bytes.chunks_mut(4096).nth(*page).unwrap().fill(0));
+        });
+        WalletLog::open::<u64>(&mut damaged, &owner).unwrap().0.write(&20u64).unwrap();
+        assert_eq!(WalletLog::open::<u64>(&mut damaged, &owner).unwrap().1, even(Vec::from_iter(0..=20)));
     }
 }
 
