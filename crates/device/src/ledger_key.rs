@@ -77,15 +77,12 @@ impl<D: Disk> Device<D> {
         if let Some(account) = &mut self.account {
             account.earlier_finality.follow_key_rotation();
         }
-        // A full node may have dropped blocks, which the owner's history must then forget.
-        let mut has_dropped_blocks = self.full_mut().is_some_and(|full| full.forget_void_blocks());
-        if let Some(light) = self.role.owners_light() {
-            let mut seed = [0; 32];
-            self.challenges.fill(&mut seed);
-            light.reopen(&mut self.cx, seed).map_err(io::Error::other)?;
-            // Only her wallet log has the blocks that its void leaves stood for.
-            has_dropped_blocks = true;
-        }
+        // A light wallet has dropped the blocks that its void leaves stood for. Only her wallet log has those.
+        // A full node may have dropped blocks too, which the owner's history must then forget.
+        let has_dropped_blocks = match &mut self.role {
+            AnyRole::Light(_) => true,
+            AnyRole::Full(full) => full.forget_void_blocks() || full.serving_stand_in().is_some(),
+        };
         if has_dropped_blocks {
             self.open_account()?;
         }

@@ -194,14 +194,9 @@ impl<D: Disk> AnyRole<D> {
     }
 
     pub fn wallet_mut(&mut self) -> Option<&mut LightWallet> {
-        Some(&mut self.owners_light()?.wallet)
-    }
-
-    /// The same wallet, with its log.
-    pub fn owners_light(&mut self) -> Option<&mut Light<D>> {
         match self {
-            Self::Full(full) => full.serving_stand_in_mut(),
-            Self::Light(light) => Some(light),
+            Self::Full(full) => Some(&mut full.serving_stand_in_mut()?.wallet),
+            Self::Light(light) => Some(&mut light.wallet),
         }
     }
 

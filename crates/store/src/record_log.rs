@@ -74,11 +74,6 @@ impl<F: File> RecordLog<F> {
         self.is_damaged
     }
 
-    /// The name of its file.
-    pub fn name(&self) -> &str {
-        &self.name
-    }
-
     /// The version that began the file.
     pub fn format(&self) -> u32 {
         unframe(self.file.bytes()).map_or(FORMAT, |(format, _)| format)

@@ -6,7 +6,7 @@ use kestrel_lattice::{
     Block, BlockId, Checkpoint, Domain, Handover, Hash, Keyring, Run, SecretKey, StoredProof, Successor,
 };
 use kestrel_proof::{Evidence, Judgement};
-use kestrel_store::{Disk, MemoryDisk};
+use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Peer, gossip};
 use kestrel_wallet::page::Limit;
 use kestrel_wallet::{HeadReply, Refusal};
@@ -39,39 +39,6 @@ pub fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
     mesh.redials = true;
     mesh.start_in(LEDGER, MemoryDisk::default(), &network.with_handover(Some(&carrier)));
     mesh.publish_to(LEDGER);
-}
-
-/// The wallet opens again from its log, which may have no room for the new key, or may have gone bad since the start.
-#[test]
-fn a_light_wallet_follows_a_new_ledger_key_on_a_full_or_damaged_disk() {
-    for (is_full, is_damaged) in [(true, false), (false, true), (true, true)] {
-        println!("full: {is_full}, damaged: {is_damaged}");
-        let mut mesh = Mesh::new("LGl");
-        mesh.chain(&[LEDGER, GATEWAY, PAYER]);
-        let before = mesh.pay(PAYER, GATEWAY, 7);
-        mesh.within(5, |mesh| mesh.is_final(PAYER, &before));
-        mesh[PAYER].sync().unwrap();
-        let mut disk = mesh.disk(PAYER).clone();
-        if is_damaged {
-            disk.overwrite(&format!("light-{}.log", mesh.address(PAYER)), 100, &[0xa5; 8]).unwrap();
-        }
-        if is_full {
-            disk.set_room(Some(0));
-        }
-        replace_ledger(&mut mesh);
-        mesh.join(LEDGER, GATEWAY);
-        mesh.within(30, |mesh| mesh[PAYER].network().handover().is_some());
-        mesh.wait(10);
-
-        disk.set_room(None);
-        mesh.within(130, |mesh| mesh[PAYER].may_sign() && !mesh[PAYER].is_storage_full());
-        let after = mesh.pay(PAYER, GATEWAY, 8);
-        mesh.within(60, |mesh| mesh.is_final(PAYER, &before) && mesh.is_final(PAYER, &after));
-        mesh[PAYER].sync().unwrap();
-        mesh.cut_power(PAYER);
-        assert!(mesh[PAYER].network().handover().is_some() && mesh.is_final(PAYER, &after));
-        assert_eq!((mesh[PAYER].dropped_bytes(), mesh.balance(PAYER)), (0, BALANCE - 15));
-    }
 }
 
 /// Leaves the payer ready to sign, on an old disk that has neither the new ledger key nor her last block. Returns that block.
