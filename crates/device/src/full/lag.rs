@@ -135,6 +135,8 @@ impl<D: Disk> Full<D> {
         let signed = self.roots.newest().map_or(0, |root| root.number);
         let is_merging = self.is_merging(cx) || self.sessions.awaits_described_answer();
         let is_offered = cx.best_node_in_reach() == Some(Destination::Ledger) || self.peers_ahead(cx).next().is_some();
+        // The gateway may only be restarting, or another road may be about to take over.
+        let is_offered = is_offered || signed > counted && cx.router.reach(clock).is_changing;
         let is_described = is_merging && self.is_backlog_described(cx);
         let watch = &mut self.lag_watch;
         watch.follow(clock, counted, signed);

@@ -123,6 +123,37 @@ fn a_stall_that_is_taking_in_a_backlog_does_not_accept_spent_money() {
     mesh.within(90, |mesh| advice(mesh, NODE, &send) == Some(Advice::Refuse));
 }
 
+/// She knows of a newer root, and her road has just healed. The gateway restarts before its checkpoints have come.
+#[test]
+fn a_stall_that_is_behind_does_not_accept_spent_money_while_its_gateway_restarts() {
+    for kind in ['F', 'G'] {
+        let mut mesh = village(kind, spend_all);
+        mesh.cut_off(PAYER);
+        let order = mesh.order(NODE, 500);
+        let send = mesh.submit_within(70, PAYER, &order).unwrap();
+        meet_without_blocks(&mut mesh);
+        mesh.cut(TOWN, NODE);
+        mesh.join(LEDGER, TOWN);
+        mesh.meddle(|_, _, message| match message {
+            Message::Light(Light::Circuit(..)) | Message::Session(_) => Vec::new(),
+            _ => vec![message],
+        });
+        mesh.join(TOWN, LIGHT_STALL);
+        mesh.within(30, |mesh| mesh.route(NODE).is_some_and(|(to, _)| to == kestrel_light::Destination::Ledger));
+        assert!(mesh[NODE].is_behind());
+        mesh.cut_off(TOWN);
+        mesh.wait(1);
+        mesh.join(PAYER, NODE);
+        mesh.throughout(3, |mesh| !is_accepted(mesh, NODE, &send));
+        assert!(mesh.is_applied(NODE, &send));
+
+        mesh.stop_meddling();
+        mesh.chain(&[LEDGER, TOWN, LIGHT_STALL]);
+        mesh.throughout(60, |mesh| !is_accepted(mesh, NODE, &send));
+        assert!(!mesh.is_applied(NODE, &send));
+    }
+}
+
 #[test]
 fn nor_does_it_after_a_restart() {
     let mut mesh = village_with_backlog('F', spend_all);
