@@ -41,6 +41,30 @@ pub fn replace_ledger_with_repeats(mesh: &mut Mesh, repeats: u64) {
     mesh.publish_to(LEDGER);
 }
 
+#[test]
+fn a_light_wallet_follows_a_new_ledger_key_on_a_full_disk() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let before = mesh.pay(PAYER, GATEWAY, 7);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &before));
+    mesh[PAYER].sync().unwrap();
+    let disk = mesh.disk(PAYER).clone();
+    disk.set_room(Some(0));
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| mesh[PAYER].network().handover().is_some());
+    mesh.wait(10);
+
+    disk.set_room(None);
+    mesh.within(130, |mesh| mesh[PAYER].may_sign() && !mesh[PAYER].is_storage_full());
+    let after = mesh.pay(PAYER, GATEWAY, 8);
+    mesh.within(60, |mesh| mesh.is_final(PAYER, &before) && mesh.is_final(PAYER, &after));
+    mesh[PAYER].sync().unwrap();
+    mesh.cut_power(PAYER);
+    assert!(mesh[PAYER].network().handover().is_some() && mesh.is_final(PAYER, &after));
+    assert_eq!((mesh[PAYER].dropped_bytes(), mesh.balance(PAYER)), (0, BALANCE - 15));
+}
+
 /// Leaves the payer ready to sign, on an old disk that has neither the new ledger key nor her last block. Returns that block.
 fn forget_key_and_block(mesh: &mut Mesh) -> BlockId {
     let old = mesh.backup(PAYER);
