@@ -61,7 +61,7 @@ impl LightWallet {
                 self.review(clock, false);
                 self.watch(clock, send);
             }
-            if self.dead_tips.contains(&send) {
+            if self.losers.dead_tips.contains(&send) {
                 self.records.extend(self.payments.close_as_dead(&self.holdings.held, send));
             }
             if let Some(entry) = self.payments.get(&send) {
@@ -85,7 +85,7 @@ impl LightWallet {
                     return false;
                 }
                 if last.seq == anchored.seq && last != anchored {
-                    self.dead_tips.insert(last);
+                    self.losers.dead_tips.insert(last);
                 }
                 if is_displaced && !held.holds(&last) {
                     self.losers.lost.insert(last, run.clone());
@@ -94,9 +94,9 @@ impl LightWallet {
                 }
                 return true;
             }
-            if self.dead_tips.contains(&prev) {
-                self.dead_tips.remove(&prev);
-                self.dead_tips.insert(last);
+            if self.losers.dead_tips.contains(&prev) {
+                self.losers.dead_tips.remove(&prev);
+                self.losers.dead_tips.insert(last);
                 self.losers.lost.insert(last, run.clone());
                 return true;
             }
@@ -202,7 +202,7 @@ impl LightWallet {
             && self.oldest_own_leaf() > before
         {
             self.payments.reopen_after(number.saturating_sub(1), self.held().network().open_id(self.me));
-            self.dead_tips.clear();
+            self.losers.dead_tips.clear();
             self.debts.start_again();
             (self.lookups, self.pages) = Default::default();
         }

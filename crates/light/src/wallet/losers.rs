@@ -3,7 +3,7 @@
 //! The ledger must get them all the same: a payee may have claimed one, and that receive waits until its send has come. So
 //! the wallet keeps them as a witness keeps a chain that has lost its base, and hands them to the next full node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{BlockId, Run};
 use kestrel_proof::Evidence;
@@ -18,6 +18,8 @@ pub(super) struct Losers {
     pub undecided: BTreeMap<BlockId, Run>,
     /// Those that have lost, until [`LightWallet::keep_losers`].
     pub lost: BTreeMap<BlockId, Run>,
+    /// The last blocks of the branches that a leaf has shown to be dead.
+    pub dead_tips: BTreeSet<BlockId>,
 }
 
 impl Losers {

@@ -59,7 +59,7 @@ impl LightWallet {
             return false;
         }
         for (neighbour, said) in self.errand_lists.leaf_dates() {
-            let counts = neighbour != *payer && (is_claimed || self.neighbours.contains(&neighbour));
+            let counts = neighbour != *payer && (is_claimed || self.contacts.is_neighbour(&neighbour));
             let minute = said.max(self.leaf_date(&neighbour));
             // A neighbour with no leaf may simply be new.
             if counts && minute > 0 && explains_age(minute) {

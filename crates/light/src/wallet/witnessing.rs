@@ -6,7 +6,7 @@ use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Keeping;
 
 use super::{LightWallet, Record};
-use crate::{Route, Router};
+use crate::Router;
 
 impl LightWallet {
     /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
@@ -32,7 +32,7 @@ impl LightWallet {
 
     /// Whether this is a witnessed block whose owner is not a neighbour. She may have lost it, and cannot ask this wallet.
     pub(super) fn is_witnessed_for_absent_owner(&self, id: &BlockId) -> bool {
-        self.holdings.is_witnessed(id) && !self.neighbours.contains(&id.account)
+        self.holdings.is_witnessed(id) && !self.contacts.is_neighbour(&id.account)
     }
 
     /// The witnessed blocks that no gateway has confirmed, although it is time for the wallet to ask about them.
@@ -46,15 +46,15 @@ impl LightWallet {
 
     /// A witnessed block that the node may lack is due as soon as its owner has gone.
     pub(super) fn follow_neighbours(&mut self, clock: &Clock, router: &Router) {
-        if router.neighbours().eq(&self.neighbours) {
+        let gone = self.contacts.follow_neighbours(router);
+        if gone.is_empty() {
             return;
         }
-        let before = std::mem::replace(&mut self.neighbours, router.neighbours().copied().collect());
-        for gone in Vec::from_iter(before.iter().filter(|it| !self.neighbours.contains(it))) {
-            self.forget_supplier(clock, gone);
+        for account in &gone {
+            self.forget_supplier(clock, account);
         }
         for id in self.holdings.witnessed() {
-            let has_gone = before.contains(&id.account) && !self.neighbours.contains(&id.account);
+            let has_gone = gone.contains(&id.account);
             if has_gone && self.watches.get(id).is_some_and(|watch| watch.theirs().is_none() && watch.repeats == 0) {
                 self.watches.add(*id, clock.now(), false);
             }
@@ -63,10 +63,7 @@ impl LightWallet {
 
     /// The last gateway may have failed before it uploaded what it had confirmed, so a new one is asked about that at once.
     pub(super) fn follow_gateway(&mut self, clock: &Clock, router: &Router) {
-        let gateway = router.route().and_then(Route::gateway);
-        let is_new = gateway.is_some() && gateway != self.gateway;
-        self.gateway = gateway;
-        if !is_new {
+        if !self.contacts.follow_gateway(router) {
             return;
         }
         for id in self.holdings.witnessed() {
