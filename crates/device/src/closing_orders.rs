@@ -6,28 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::{Address, BlockStore, ClosingOrder, Lattice, Unclosable};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::Peer;
-use serde::{Deserialize, Serialize};
 
+use crate::message::closing::{ClosingMessage, MOST_A_MESSAGE};
 use crate::role::AnyRole;
 use crate::{Context, Device, Message, Offence};
 
 const FILE: &str = "closing-orders.log";
 /// An order lapses after so many checkpoints, which is a week for a busy ledger.
 const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
-const MOST_A_MESSAGE: usize = 256;
-
-/// What a gateway and the ledger say about closings.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ClosingMessage {
-    /// Close these accounts.
-    Orders(#[serde(deserialize_with = "at_most::<_, _, MOST_A_MESSAGE>")] Vec<(Address, ClosingOrder)>),
-    /// Whether the ledger's daily quota is holding orders up.
-    OverQuota(bool),
-}
 
 /// How far one of the agency's orders has got.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

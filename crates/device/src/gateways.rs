@@ -8,17 +8,13 @@
 mod second_process;
 mod signatures;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, BlockId};
-use kestrel_proof::Evidence;
+use kestrel_lattice::Address;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer, session};
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::signatures::SignatureRequests;
+use crate::message::gateway::{GatewayList, GatewayMessage, MOST_GATEWAYS};
 use crate::rivals::SentRivals;
 use crate::role::AnyRole;
 use crate::{Device, Halt};
@@ -27,48 +23,6 @@ use crate::{Device, Halt};
 pub const GATEWAYS_FILE: &str = "gateways.log";
 /// The file in which it records the last checkpoint that the ledger may have sent through it on a circuit.
 const RELAYED_FILE: &str = "relayed-checkpoint.log";
-/// The most gateways in a message or in that file.
-const MOST_GATEWAYS: usize = 4096;
-
-/// Every key that has linked to the ledger, each with a version. The version is even while the ledger waits for that
-/// gateway at a start, and odd once the operator has given it up. Of two versions, the higher is the later.
-pub type GatewayList = BTreeMap<Address, u32>;
-
-/// What the ledger and a gateway say to each other.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GatewayMessage {
-    /// From the ledger: add these entries to your copy of my list.
-    List(#[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")] Vec<(Address, u32)>),
-    /// From a listening ledger: what do you hold?
-    Ask {
-        /// Whether the answer should include the list.
-        with_list: bool,
-    },
-    /// The answer.
-    Held {
-        /// See [`GatewayAnswer::highest`].
-        highest: u64,
-        /// The gateway's copy of the list, if that was asked for.
-        #[serde(deserialize_with = "at_most::<_, _, MOST_GATEWAYS>")]
-        list: Vec<(Address, u32)>,
-    },
-    /// From the ledger: checkpoints up to this number may cross you on a circuit. Answer for it from now on.
-    Record(u64),
-    /// That is durable.
-    Recorded(u64),
-    /// From the ledger: nothing can become final, for this reason. With none, it signs again.
-    Halt(Option<Halt>),
-    /// From a gateway: this chain has beaten a block that I am about to pass on.
-    Rival(Evidence),
-    /// From the ledger: an owner needs the signature of this block.
-    WantSignature(BlockId),
-    /// Here it is. A gateway that lacks it says nothing.
-    Signature(Evidence),
-    /// From a light gateway: I am linked to another process of the ledger too, so tell me what you do not anchor.
-    WantUnanchored,
-    /// From one process, and then from the gateway to the others: these chains are not anchored.
-    Unanchored(Evidence),
-}
 
 /// What a gateway has told a listening ledger.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -15,7 +15,8 @@ use kestrel_wallet::full::{FullAccount, Warnings};
 use kestrel_wallet::{Identity, LogEntry, Loss, View};
 
 use crate::role::AnyRole;
-use crate::{Device, ROOTS_FILE, light, stand_in_log, warnings};
+use crate::role_files::{ROOTS_FILE, log_name, read_log, stand_in_log};
+use crate::{Device, warnings};
 
 /// What the other role's log shows that the device may have said.
 #[derive(Default)]
@@ -136,7 +137,7 @@ pub(crate) fn check_light_log(
     lattice: &Lattice<impl BlockStore>,
     identity: &Identity,
 ) -> Result<OtherRole, Error> {
-    let Some(wallet) = open_wallet(disk, lattice.network(), identity, &light::log_name(&identity.address()))? else {
+    let Some(wallet) = open_wallet(disk, lattice.network(), identity, &log_name(&identity.address()))? else {
         return Ok(OtherRole::default());
     };
     // The owner's own are in her wallet log, which both roles read.
@@ -185,7 +186,7 @@ fn open_wallet(
     name: &str,
 ) -> Result<Option<LightWallet>, Error> {
     let (network, Some(enrolment)) = (network.with_handover(None), &identity.enrolment) else { return Ok(None) };
-    let records = match light::read_log(disk, &network, name) {
+    let records = match read_log(disk, &network, name) {
         Ok(log) if !log.records.is_empty() => log.records,
         Ok(_) | Err(Error::OtherNetwork) => return Ok(None),
         Err(error) => return Err(error),

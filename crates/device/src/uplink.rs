@@ -6,9 +6,8 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Peer, session};
-use serde::{Deserialize, Serialize};
 
-use crate::{Action, Context, Device, Message, SettlementReport, SettlementState};
+use crate::{Action, Context, Device, Halt, Message, SettlementReport, SettlementState};
 
 /// A link between a gateway and the ledger, seen from either end.
 #[derive(Debug, Clone, Copy)]
@@ -19,27 +18,6 @@ pub struct Uplink {
     pub silent_for: Duration,
     /// How many blocks the gateway holds that are not final there, by its own word.
     pub backlog: Option<u32>,
-}
-
-/// Why nothing can become final. The ledger tells its gateways, so that every console can say it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Halt {
-    /// This node has no link to the ledger.
-    NoUplink,
-    /// The ledger has no notaries, and has yet to hear some gateway since it started.
-    AwaitsGateways,
-    /// Too few of the ledger's notaries answer.
-    AwaitsNotaries,
-    /// The ledger's database lacks checkpoints that were released.
-    Behind,
-    /// The ledger's database does not answer.
-    Unavailable,
-    /// The ledger's disk is full.
-    DiskFull,
-    /// The ledger has signed one number twice.
-    Equivocation,
-    /// The agency has named another ledger key.
-    Replaced,
 }
 
 impl Halt {

@@ -18,22 +18,9 @@ use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::role::AnyRole;
-use crate::{Context, Device, Message, SettlementState};
+use crate::{Context, Device, Message, SettlementState, WriteOffMessage};
 
 const FILE: &str = "write-offs.log";
-
-/// What devices tell each other of the write-off.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WriteOffMessage {
-    /// The sender has the one with this signature.
-    Have(Signature),
-    /// Send it.
-    Want,
-    /// Here it is, under the agency's signature.
-    Supply(WriteOff, Signature),
-    /// From the ledger to the agency's node: the ledger's list.
-    Anchored(WriteOff),
-}
 
 /// What is on the disk.
 #[derive(Default, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_light::{Arrival, Question};
 use kestrel_sync::Peer;
 
-use super::age::{Heads, MOST_ACCOUNTS};
+use crate::message::age::{Heads, MOST_ACCOUNTS};
 
 /// So many may wait. The askers of older ones ask again.
 const MOST_WAITING: usize = 8192;

@@ -7,7 +7,7 @@ use kestrel_store::{Disk, Log};
 
 use super::Full;
 use super::age::Unstamped;
-use crate::gateways::SignatureRequests;
+use super::signature_requests::SignatureRequests;
 use crate::{Device, GatewayList};
 
 /// Whether the ledger is signing, and if not, why.

@@ -28,6 +28,7 @@ use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
 use crate::role::{AnyRole, Role};
+use crate::role_files::stand_in_log;
 use crate::{Context, Device, Offence, warnings};
 
 pub(crate) struct StandIn<D: Disk> {
@@ -68,11 +69,6 @@ pub(super) struct StandIns {
     changes: u32,
     /// How many new ledger keys they have followed while they served her.
     pub ledger_keys: u32,
-}
-
-/// The name of a stand-in's log.
-pub fn stand_in_log(owner: &Address) -> String {
-    format!("stand-in-{owner}.log")
 }
 
 /// While this file exists, the owner may have been shown what only the stand-in's log has.

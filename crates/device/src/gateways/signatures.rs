@@ -3,31 +3,12 @@
 //! A settled block travels without its signature. So a ledger that has had a checkpoint back from a gateway cannot show an
 //! owner on a new phone that her last block is hers. The gateway that first brought that block can, wherever she is now.
 
-use kestrel_lattice::{Address, BlockId};
+use kestrel_lattice::BlockId;
 use kestrel_proof::{Builder, Evidence, FullProver};
 use kestrel_store::Disk;
-use kestrel_sync::{Meter, Peer, Timer};
+use kestrel_sync::Peer;
 
 use crate::{Device, GatewayMessage};
-
-/// The gateways are asked for so many at once, and then for one a second.
-const BURST: u32 = 64;
-
-/// Limits what owners, or anybody who claims to be one, can make the ledger send on every uplink.
-pub(crate) struct SignatureRequests {
-    /// The owners who have asked since the last poll.
-    pub askers: Vec<Address>,
-    each: Meter,
-    all: Meter<()>,
-}
-
-impl Default for SignatureRequests {
-    fn default() -> Self {
-        let (each, all) =
-            (Meter::new(1, Timer::LostQuery.period()), Meter::new(BURST, Timer::HeadQueryRefill.period()));
-        Self { askers: Vec::new(), each, all }
-    }
-}
 
 impl<D: Disk> Device<D> {
     pub(crate) fn ask_gateways_for_signatures(&mut self) {

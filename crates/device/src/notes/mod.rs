@@ -15,12 +15,10 @@ use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
-use serde::{Deserialize, Serialize};
 
 use self::book::{Delivery, NoteBook};
 use self::relay::RelayedNotes;
-pub use self::relay::{NoteStep, NoteTag};
-use crate::{Context, Message};
+use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
 
 /// These take about six minutes.
 const MOST_TRIES: u8 = 12;
@@ -30,17 +28,6 @@ const SINGLE_PATH_TRIES: u8 = 2;
 const MOST_OUTGOING: usize = 32;
 /// A neighbour may bring so many messages about notes at once, and then one in each [`Timer::NoteRefill`].
 const BURST: u32 = 128;
-
-/// What devices say about notes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NoteMessage {
-    /// From a payer to her neighbour, who is the payee.
-    Note(Box<SignedNote>),
-    /// The payee has it.
-    Receipt(Box<NoteReceipt>),
-    /// About a note between two devices that are not neighbours.
-    Relayed(NoteTag, NoteStep),
-}
 
 pub(crate) struct Notes<F> {
     owner: Address,

@@ -3,14 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Network, PublicKey};
+use kestrel_lattice::{Address, Network};
 use kestrel_sync::{Peer, Timer};
-use kestrel_wallet::note::NoteReceipt;
-use kestrel_wallet::sealed_note::SealedNote;
-use serde::{Deserialize, Serialize};
 
-use super::{NoteMessage, link_to};
-use crate::{Context, Message};
+use super::link_to;
+use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
 
 /// How many relays a search may cross on the first try, and on later ones.
 const FIRST_RELAYS: u8 = 3;
@@ -18,33 +15,6 @@ const MOST_RELAYS: u8 = 8;
 /// From this try on, every other one avoids a third of all relays. The shortest path may have one that drops the note.
 const FIRST_DETOUR: u8 = 4;
 const MOST_REMEMBERED: usize = 256;
-
-/// Names one try at delivering one note.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NoteTag {
-    /// Tells nobody but the payer which note it is.
-    pub note: [u8; 8],
-    /// How many tries went before.
-    pub attempt: u8,
-}
-
-/// The steps of a try, in their order.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NoteStep {
-    /// Pass it on to all, unless this payee is a neighbour.
-    Search {
-        /// The payee.
-        payee: Address,
-        /// How many more devices may pass it on.
-        relays_left: u8,
-    },
-    /// The payee's key, back the way that the search came.
-    Found(Box<PublicKey>),
-    /// The note, the way that the key came.
-    Sealed(SealedNote),
-    /// The payee has it.
-    Receipt(Box<NoteReceipt>),
-}
 
 /// The tries that pass through this device, oldest first.
 #[derive(Default)]

@@ -7,7 +7,8 @@ use kestrel_lattice::{Address, Network};
 use kestrel_proof::{AccountStanding, Standings};
 use kestrel_store::{Disk, File, RecordLog, ReplaceError};
 
-use super::{KeyTag, key_tag};
+use super::key_tag;
+use crate::message::standing::KeyTag;
 
 /// The file of standings in a data folder. It is made when the first one comes.
 pub const STANDINGS_FILE: &str = "standings.log";

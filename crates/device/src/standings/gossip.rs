@@ -9,44 +9,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::{Address, Network};
 use kestrel_proof::{AccountStanding, Standings};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
-use serde::{Deserialize, Serialize};
 
-use super::{KeyTag, key_tag};
+use super::key_tag;
+use crate::message::standing::{BURST, PARTS, Prefix, StandingMessage, Summary};
 
-const PARTS: usize = 16;
 /// Addresses are hashes, so no two share a prefix of so many hex digits.
 const DEEPEST: u8 = 16;
-/// A neighbour gets so many standings and summaries at once, and then one in each [`Timer::StandingRefill`].
-const BURST: usize = 128;
-/// The most of each in a message. The last step within a budget can add one for each part.
-const MOST_A_MESSAGE: usize = BURST + PARTS;
 /// So many of a neighbour's summaries may wait for their answers. What the others would have found waits for the next link.
 const MOST_WAITING: usize = 4096;
-
-/// Standings, and summaries of those that the sender holds.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StandingMessage {
-    pub(super) key: KeyTag,
-    /// Standings that the receiver may lack.
-    #[serde(deserialize_with = "at_most::<_, _, MOST_A_MESSAGE>")]
-    pub standings: Vec<AccountStanding>,
-    #[serde(deserialize_with = "at_most::<_, _, MOST_A_MESSAGE>")]
-    summaries: Vec<(Prefix, Summary)>,
-}
-
-/// The addresses that start with some hex digits.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Prefix {
-    digits: u8,
-    value: u64,
-}
-
-/// For each next digit, the XOR of the fingerprints of the standings there. It is 0 if there are none.
-type Summary = [u64; PARTS];
 
 pub(crate) struct StandingGossip {
     links: BTreeMap<Peer, Link>,

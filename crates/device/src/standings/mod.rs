@@ -15,18 +15,15 @@ use std::collections::BTreeSet;
 pub use file::STANDINGS_FILE;
 use file::StandingsFile;
 use gossip::StandingGossip;
-pub use gossip::StandingMessage;
 use issuer::Issuer;
 use kestrel_lattice::{Address, Network};
 use kestrel_proof::{AccountStanding, Flag, Standings};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
+use crate::message::standing::{KeyTag, StandingMessage};
 use crate::role::AnyRole;
 use crate::{Context, Device, Offence};
-
-/// Names the ledger key that signed some standings. Only one end of a link may know of a new key.
-type KeyTag = u64;
 
 fn key_tag(network: &Network) -> KeyTag {
     network.ledger().address().prefix()

@@ -4,7 +4,6 @@
 //! on, until the ledger signs a *stamp* on a gateway's. The stamp comes back with the hashes that lead to it, as in Roughtime.
 //! So one signature serves a whole tree, and no node on the way is trusted. See `journal/signed-freshness.md`.
 
-mod message;
 mod rounds;
 
 use std::time::Duration;
@@ -13,11 +12,9 @@ use kestrel_light::Destination;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
-pub use self::message::AgeMessage;
-use self::message::{Challenge, Response};
-pub(super) use self::message::{Heads, MOST_ACCOUNTS};
 pub(super) use self::rounds::Age;
 use super::Full;
+use crate::message::age::{AgeMessage, Challenge, Heads, Response};
 use crate::role::AnyRole;
 use crate::{Context, Device, Message};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::message::{Batch, Challenge, Digest, Heads, LONGEST_PATH, MOST_MERGED, Response};
+use crate::message::age::{Batch, Challenge, Digest, Heads, LONGEST_PATH, MOST_MERGED, Response};
 
 /// So many of one child's challenges wait for this node's next.
 const CHALLENGES_A_CHILD: usize = 4;

@@ -15,8 +15,8 @@ use kestrel_sync::{Clock, Peer, Timer};
 pub use neighbours::FullNeighbour;
 use neighbours::Link;
 
-/// The file of state roots in a data folder.
-pub const ROOTS_FILE: &str = "state-roots.log";
+use crate::role_files::ROOTS_FILE;
+
 /// So many roots are kept in memory. Nearly all are of checkpoints that do not count yet.
 const MOST_HELD: usize = 256;
 /// A start reads back so many roots of checkpoints that count, in case the newest turn out to be false.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 /// A challenge asks for the heads of at most so many accounts.
 pub(crate) const MOST_ACCOUNTS: usize = 256;
 /// A node's challenge stands for at most so many digests: its own nonce, and its children's challenges.
-pub(super) const MOST_MERGED: usize = 64;
+pub(crate) const MOST_MERGED: usize = 64;
 /// A stamp passes at most so many full nodes.
-pub(super) const LONGEST_PATH: usize = 64;
+pub(crate) const LONGEST_PATH: usize = 64;
 
 /// A nonce, or the start of a hash.
 pub(crate) type Digest = [u8; 16];
@@ -26,32 +26,32 @@ pub enum AgeMessage {
 /// A question for the ledger that nobody could have foreseen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge {
-    pub(super) digest: Digest,
+    pub(crate) digest: Digest,
     /// The owners who have asked a gateway for their heads, each with the last sequence number that the gateway holds.
     #[serde(deserialize_with = "at_most::<_, _, MOST_ACCOUNTS>")]
-    pub(super) accounts: Vec<(Address, u32)>,
+    pub(crate) accounts: Vec<(Address, u32)>,
 }
 
 /// The ledger's answer to a challenge.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
     /// That of the challenge.
-    pub(super) digest: Digest,
+    pub(crate) digest: Digest,
     /// The batches into which the challenge was merged on its way, the gateway's first.
     #[serde(deserialize_with = "at_most::<_, _, LONGEST_PATH>")]
-    pub(super) path: Vec<Batch>,
-    pub(super) stamp: Stamp,
+    pub(crate) path: Vec<Batch>,
+    pub(crate) stamp: Stamp,
     /// What [`Stamp::heads`] stands for. Only the gateway gets it.
-    pub(super) heads: Heads,
+    pub(crate) heads: Heads,
 }
 
 /// The digests that one challenge stands for.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Batch(#[serde(deserialize_with = "at_most::<_, _, MOST_MERGED>")] pub Vec<Digest>);
+pub(crate) struct Batch(#[serde(deserialize_with = "at_most::<_, _, MOST_MERGED>")] pub Vec<Digest>);
 
 /// What the ledger knew when a challenge came.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub(crate) struct Stamp {
     pub checkpoint: u64,
     pub heads: Digest,
     signature: Signature,
@@ -73,13 +73,13 @@ impl Batch {
 }
 
 impl Heads {
-    pub(super) fn digest(&self, accounts: &[(Address, u32)]) -> Digest {
+    pub(crate) fn digest(&self, accounts: &[(Address, u32)]) -> Digest {
         digest_of("kestrel 2027 later heads", &(accounts, self))
     }
 }
 
 impl Response {
-    pub(super) fn sign(
+    pub(crate) fn sign(
         network: &Network,
         key: &SecretKey,
         challenge: &Challenge,
@@ -93,7 +93,7 @@ impl Response {
     }
 
     /// Whether the ledger signed its stamp after the challenge was made.
-    pub(super) fn is_authentic(&self, network: &Network) -> bool {
+    pub(crate) fn is_authentic(&self, network: &Network) -> bool {
         let mut digest = self.digest;
         for batch in self.path.iter().rev() {
             if !batch.0.contains(&digest) {
