@@ -59,4 +59,4 @@ The write-off already marks the upgrade for every device, so it now also has the
 
 ## An earlier export that leaves a loss out
 The audit only warned, because the old tracing left out some rejected sends on purpose. Keeping that tracing (27 KB) to audit old files was rejected. The audit now works out a lower bound for each victim
-(`agency/src/earlier_losses.rs`), and fails below it. The bound is zero where the old answer depended on a forfeit, a missing send or a block that is not final.
+(`agency/src/earlier_losses.rs`), and fails below it. The bound is zero where the old answer depended on a forfeit, a missing send or a block that is not final. There the audit still only warns.

@@ -28,6 +28,17 @@ impl<'a> Shortfalls<'a> {
         Self { lattice, cents }
     }
 
+    /// Those of the payees that have no rejected send of their own, less forfeits, which have a file of their own.
+    pub fn of_last_holders(mut self) -> BTreeMap<Address, u64> {
+        let lattice = self.lattice;
+        for forfeit in Forfeit::all(lattice) {
+            self.take(forfeit.payee, forfeit.cents);
+        }
+        let has_rejection = |payee| lattice.losers_of(payee) > 0 || lattice.first_short_send(payee).is_some();
+        self.cents.retain(|payee, cents| *cents > 0 && !lattice.account(payee).is_some_and(has_rejection));
+        self.cents
+    }
+
     /// Deducts a loss. False if the victim does not lack that much, or the cheat has no conflict.
     pub fn deduct(&mut self, victim: Address, cheat: Address, cents: u64) -> bool {
         let has_conflict = self.lattice.account(&cheat).is_some_and(|cheat| self.lattice.losers_of(cheat) > 0);

@@ -264,6 +264,31 @@ fn an_heir_who_pays_while_the_agency_approves_does_not_pay_the_stall_twice() {
     assert_eq!(plan(&town, &approving([purchase])).total(), 0);
 }
 
+/// What a stall ends with, if an earlier version has made its loss of 100 good with a plain send.
+fn balance_after_an_upgrade(was_final: bool) -> u64 {
+    let mut town = town();
+    pay_again(&mut town, CHEAT, 4, 100);
+    if was_final {
+        town.anchor();
+    }
+    town.pay(AGENCY, 4, 100);
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
+    compensate(&mut town, &[CHEAT]);
+    balances(&town, [4])[0]
+}
+
+#[test]
+fn a_loss_that_an_earlier_version_listed_is_not_paid_again() {
+    assert_eq!(balance_after_an_upgrade(true), 100);
+}
+
+/// Its blocks are those of a grant that has nothing to do with the loss. See journal/upgrade-write-off.md.
+#[test]
+#[should_panic(expected = "the stall is paid twice")]
+fn a_loss_that_was_paid_by_hand_before_it_was_final_is_not_paid_again() {
+    assert_eq!(balance_after_an_upgrade(false), 100, "the stall is paid twice");
+}
+
 #[test]
 fn a_retry_is_not_compensated() {
     let mut town = town();

@@ -12,8 +12,8 @@ use std::io::Read;
 
 use kestrel_lattice::debts::WriteOff;
 use kestrel_lattice::{
-    Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Lattice, LocalBody, MemoryStore, Network,
-    PostingHistory, Proof, Ref, Verdict,
+    Address, Aggregate, Block, BlockId, BlockStore, Chain, Checkpoint, Domain, Hash, Lattice, LocalBody, MemoryStore,
+    Network, PostingHistory, Proof, Ref, Verdict,
 };
 use rayon::prelude::*;
 
@@ -130,6 +130,16 @@ impl Audit {
             && *lattice.write_off() == WriteOff::default()
             && !lattice.refs(0..lattice.len()).any(is_new)
             && self.unfounded_earlier_loss(losses).is_none()
+    }
+
+    /// The payees of rejected sends for whom such a file lists nothing, though they passed nothing on, with what each lacks.
+    /// The earlier version left some of those out on purpose, so that need not be a fraud.
+    pub fn unlisted_earlier_losses(&self, losses: &str) -> BTreeMap<Address, u64> {
+        let mut unlisted = Shortfalls::of(&self.lattice).of_last_holders();
+        for payee in losses.lines().filter_map(|row| row.split(',').next()?.parse().ok()) {
+            unlisted.remove(&payee);
+        }
+        unlisted
     }
 
     /// Requires such a file to list every loss that the earlier version was sure to list.

@@ -131,6 +131,12 @@ pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
         print(&format!(
             "Warning: an earlier version made this export, so its {LOSSES} and {FORFEITS} cannot be paid."
         ))?;
+        for (payee, cents) in audit.unlisted_earlier_losses(&losses) {
+            print(&format!(
+                "Warning: rejected payments to {payee} lack {}, and {LOSSES} has no row for it.",
+                money(cents)
+            ))?;
+        }
     }
     if uncounted > 0 {
         print(&format!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need."))?;

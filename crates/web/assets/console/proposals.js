@@ -24,6 +24,7 @@ export function callName(line) {
   const [method, target] = line.split(" ");
   const subject = subjectOf(target);
   if (method === "GET") return t("call-export");
+  if (subject === "periods") return t(method === "POST" ? "period-export" : "period-delete");
   if (/\/(file|paid|decision)$/.test(target)) return t(`call-${target.split("/").at(-1)}`);
   return NAMED.includes(subject) ? t(`call-${subject}`) : line;
 }
