@@ -14,3 +14,18 @@ The draft let a checkpoint that repeats an earlier key's heads name any head wit
 The evidence now has the losing branch as proof.
 
 A range has only anchored blocks. Double spends and debts depend on the losers too, so only a whole export lists them.
+
+## Figures
+`bench/ranges.py`, one run of a dev build on 32 cores with a load of 60 to 200. Each cell has the command's seconds of processor time and its peak memory, without the node's.
+Wall time was up to eight times that. A spread is over four consecutive ranges, and shows no rise with the history before them.
+
+| Accounts | Blocks | `export` | `audit` | `backup` |
+|---|---|---|---|---|
+| 4,000 | 20,000 | 0.2 s, 22 MB | 0.2 s, 22 MB | 0.1-0.2 s, 24 MB |
+| 40,000 | 200,000 | 1.7-2.1 s, 29 MB | 1.5-1.8 s, 27 MB | 1.8-2.6 s, 92 MB |
+| | all 920,000, as a whole export | 17 s, 321 MB | 18 s, 318 MB | 1.8 s and 173 MB, with nothing new |
+| 400,000 | the first 1.2 million, with every voucher | 61 s, 115 MB | 60 s, 136 MB | 12 s, 181 MB |
+| | 2 million | 15-18 s, 154 MB | 16-18 s, 138 MB | 25-29 s, 157 MB |
+| | the last 20,000 of 9.2 million | 0.9 s, 151 MB | 0.6 s, 136 MB | 0.3 s, 48 MB |
+
+At the two smaller sizes the ranges' tables and totals equalled the whole export's. At the largest the commands were run by hand on the script's network, and no whole export was made.
