@@ -5,7 +5,12 @@ P58 promises that her disk is bounded. Her other log stayed under 5 MB.
 
 **Cause.** The wallet log has every block that its owner has signed, each sync padded to a page, and is never compacted.
 
-**Open.** No fix was tried. The idempotency keys of her sends must stay for good (P20), so it cannot be bounded, but settled receives and the padding could go.
-That would rewrite the one file that no peer can give back, and the rules on signing read it. Only a payer who really pays her can make it grow.
+**Fix.** A light wallet rewrites the file once it has grown by a quarter, and by 192 KB. The new file has each record three times, a page apart, so any two bad pages still lose nothing.
+It drops the padding, receipts that a later one covers, and the BLS half of a settled block's signature. A block then takes **676 bytes**, measured over 150 sends and 150 receives on virtual time.
+A log that has lost an entry is never rewritten.
 
-**Test.** `a_light_wallet_s_disk_does_not_grow…` in `device/tests/light/no_cure.rs` is expected to fail.
+**What remains.** It still grows by that much for good, and a full node's is not compacted. Every block stays: an idempotency key may be retried at any time (P20), a cut-off full node may lack her settled blocks,
+and a new ledger key may leave this the only copy of one. Dropping settled receives would save about half, and was not built for the last two reasons.
+
+**Tests.** `a_wallet_log_keeps_every_key_and_receipt_in_under_a_kilobyte_a_block`, and three in `store/tests/recovery.rs`: a power cut at each step, a full disk and two bad pages.
+`a_light_wallet_s_disk_does_not_grow…` is still expected to fail. It now compacts as often as it may, since with the default slack it passed by the luck of when it looked.

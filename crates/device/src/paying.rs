@@ -45,7 +45,7 @@ pub(crate) struct Account<F> {
     pub listened_at: Option<Duration>,
     /// How often a pause has made such a wait begin again, since she was last ready.
     pub long_pauses: u32,
-    log: WalletLog<F>,
+    pub log: WalletLog<F>,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the log was last synced.
     has_signed: bool,

@@ -121,11 +121,12 @@ fn a_wallet_that_can_ask_nobody_refuses_a_payee_who_is_not_enrolled() {
     assert!(mesh.submit(PAYER, &order).is_err(), "it paid an address that nobody has enrolled");
 }
 
-/// P58. The wallet log has every block that the owner has signed, and nothing compacts it.
+/// P58. The wallet log has every block that the owner has signed, however often it is compacted.
 #[test]
 #[should_panic(expected = "her wallet log has grown")]
 fn a_light_wallet_s_disk_does_not_grow_with_her_settled_claims() {
     let mut mesh = Mesh::new("LGll");
+    mesh.configure(STALL, kestrel_sync::Config { light_slack_bytes: 0, ..kestrel_sync::Config::DEFAULT });
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
     let mut sizes = Vec::new();
     for _ in 0..3 {

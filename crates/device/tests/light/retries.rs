@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_device::Message;
 use kestrel_lattice::{BlockId, Verdict};
 use kestrel_light::{Item, Message as Light, Record};
-use kestrel_store::{MemoryDisk, RecordLog};
+use kestrel_store::{Disk, File, MemoryDisk, RecordLog};
 use kestrel_sync::Config;
 use kestrel_wallet::{Order, Refusal};
 
@@ -45,6 +45,33 @@ fn assert_retry_is_recognised(mesh: &mut Mesh, order: &Order, send: BlockId) {
 
 fn light_log(mesh: &Mesh) -> String {
     format!("light-{}.log", mesh.address(WALLET))
+}
+
+/// Each of her blocks is synced alone, which takes a page until the wallet log is compacted.
+#[test]
+fn a_wallet_log_keeps_every_key_and_receipt_in_under_a_kilobyte_a_block() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    let name = format!("wallet-{}.log", mesh.address(WALLET));
+    let (mut paid, mut sizes) = (Vec::new(), Vec::new());
+    for _ in 0..150 {
+        let (order, income) = (mesh.order(GATEWAY, 1), mesh.pay(GATEWAY, WALLET, 1));
+        let send = mesh.submit(WALLET, &order).unwrap();
+        mesh.within(30, |mesh| mesh.is_claimed(WALLET, &income) && mesh.is_final(WALLET, &send));
+        paid.push((order, send));
+        sizes.push(mesh.disk(WALLET).copy().open(&name).unwrap().bytes().len());
+    }
+    let blocks = (2..).step_by(2);
+    let compacted = sizes.iter().zip(blocks.clone()).skip(100).map(|(size, blocks)| size / blocks).min().unwrap();
+    println!("{compacted} bytes a block");
+    assert!(compacted < 1000);
+    assert!(sizes.iter().zip(blocks).all(|(size, blocks)| *size < 200_000 + 1000 * blocks), "{sizes:?}");
+
+    mesh.cut_power(WALLET);
+    for (order, send) in paid {
+        assert_eq!(mesh[WALLET].pay(&order), Ok(send));
+        assert!(mesh.is_saved(WALLET, &send));
+    }
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! Compacting a light wallet's wallet log.
+//!
+//! Every block stays, under its signature. An idempotency key may be retried at any time, a cut-off full node may lack her
+//! settled blocks, and a new ledger key may leave this the only copy of one.
+
+use kestrel_lattice::BlockId;
+use kestrel_store::{Disk, ReplaceError};
+use kestrel_wallet::{LogEntry, View};
+
+use crate::Device;
+
+/// The wallet log may grow by this fraction of the slack that the light wallet's own log has.
+const SLACK_DIVISOR: usize = 16;
+
+impl<D: Disk> Device<D> {
+    pub(crate) fn compact_wallet_log(&mut self) {
+        let is_light = self.light_wallet().is_some();
+        let (Some(account), cx) = (&mut self.account, &mut self.cx) else { return };
+        if !is_light || !cx.is_sound() || !account.log.is_overgrown(cx.config.light_slack_bytes / SLACK_DIVISOR) {
+            return;
+        }
+        let view = self.role.view();
+        match account.log.compact(&mut cx.disk, &cx.identity.address(), |entries| thin(&*view, entries)) {
+            Ok(()) => {}
+            Err(ReplaceError::Fatal(error)) => cx.note_sync(Err(error)),
+            Err(ReplaceError::Harmless(error)) => tracing::warn!("cannot compact the wallet log: {error}"),
+        }
+    }
+}
+
+/// Drops what later entries say again, and the second signature of a settled block. That serves only to bundle it.
+fn thin(view: &dyn View, entries: Vec<LogEntry>) -> Vec<LogEntry> {
+    let (mut kept, mut saved_later, mut has_later_state) = (Vec::new(), None::<BlockId>, false);
+    for mut entry in entries.into_iter().rev() {
+        match &mut entry {
+            LogEntry::Signed { block, signature, .. } if view.unanchored(&view.network().id(block)).is_none() => {
+                signature.bls = None;
+            }
+            LogEntry::Saved { id, .. } if saved_later.is_some_and(|later| *id <= later) => continue,
+            LogEntry::Saved { id, except, .. } if except.is_empty() => saved_later = Some(*id),
+            LogEntry::Chain(_) if has_later_state => continue,
+            LogEntry::Chain(_) => has_later_state = true,
+            _ => {}
+        }
+        kept.push(entry);
+    }
+    kept.reverse();
+    kept
+}
