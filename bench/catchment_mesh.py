@@ -45,6 +45,7 @@ PORTS = 256
 STALLS, TO_STALLS, IN_VILLAGE = 5, 0.7, 0.85
 FUNDS, GRANT = 1_000_000, 5_000
 Json = dict[str, Any]
+Tally = list[tuple[str, int, int]]
 now = time.monotonic
 
 
@@ -57,6 +58,17 @@ def spread(values: Iterable[float | None], digits: int | None = 1) -> list[float
     ranked = sorted(values, key=lambda value: math.inf if value is None else value)
     picks = [ranked[min(len(ranked) - 1, int(share * len(ranked)))] for share in (0.5, 0.99, 1)] if ranked else []
     return [value and round(value, digits) for value in picks]
+
+
+def commonest(tallies: list[Tally]) -> dict[str, list[float]]:
+    """The kinds that cost most, each with the messages and the bytes that one of these phones has sent on average."""
+    messages: Counter[str] = Counter()
+    sizes: Counter[str] = Counter()
+    for kind, count, size in itertools.chain(*tallies):
+        messages[kind] += count
+        sizes[kind] += size
+    kinds = sorted(sizes, key=lambda kind: sizes[kind] + 50 * messages[kind], reverse=True)[:12]
+    return {kind: [round(messages[kind] / len(tallies), 1), sizes[kind] // len(tallies)] for kind in kinds}
 
 
 def cpu_seconds(pid: int) -> float:
@@ -86,7 +98,7 @@ class Node:
     def start(self) -> None:
         folder, place = self.mesh.folder, f"{self.ip}:{self.port}"
         # On a full machine the links and the clients must still run on time.
-        command: list[str | Path] = ["nice", "-n", "19"]
+        command: list[str | Path] = ["chrt", "--idle", "0"]
         verb = {"ledger": ["ledger"], "elsewhere": ["replay", str(folder / "elsewhere")]}.get(self.kind, ["node"])
         command += [self.mesh.args.kestrel, *verb, "--network", folder / "network.json"]
         command += [
@@ -105,15 +117,15 @@ class Node:
             self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)
         self.started_at = now()
 
-    def read_tally(self) -> Iterator[tuple[str, int, int]]:
+    def read_tally(self) -> Tally:
         """The kinds, numbers and bytes of the messages that it has logged since the last call."""
-        if self.process:
-            with open(f"{self.data}.log", "rb") as log:
-                log.seek(self.tallied)
-                text = log.read().rpartition(b"\n")[0]
-            self.tallied += len(text)
-            for kind, messages, size in re.findall(r"([\w.]+)=(\d+)/(\d+)", text.decode()):
-                yield kind, int(messages), int(size)
+        if not self.process:
+            return []
+        with open(f"{self.data}.log", "rb") as log:
+            log.seek(self.tallied)
+            text = log.read().rpartition(b"\n")[0]
+        self.tallied += len(text)
+        return [(kind, int(n), int(size)) for kind, n, size in re.findall(r" ([\w.]+)=(\d+)/(\d+)", text.decode())]
 
     async def stop(self) -> None:
         assert self.process
@@ -400,7 +412,7 @@ class Meter:
         self.mesh, self.used = mesh, {node: node.usage() for node in mesh.nodes}
         self.samples: list[Sample] = []
         self.harness = self.harness_seconds()
-        self.tally()
+        self.tallies()
         self.sample()
         self.sampling = asyncio.create_task(self.keep_sampling())
 
@@ -408,16 +420,8 @@ class Meter:
         shapers = sum(cpu_seconds(shaper.pid) for shaper in self.mesh.shapers)
         return Counter({"shapers": round(shapers), "script": round(time.process_time())})
 
-    def tally(self) -> dict[str, list[float]]:
-        """With --tally, the commonest kinds since the last call, with the messages and bytes that a phone has sent."""
-        messages: Counter[str] = Counter()
-        sizes: Counter[str] = Counter()
-        for phone in self.mesh.phones if self.mesh.args.tally else []:
-            for kind, count, size in phone.read_tally():
-                messages[kind] += count
-                sizes[kind] += size
-        phones, most = len(self.mesh.phones), (sizes + Counter({kind: 50 * n for kind, n in messages.items()}))
-        return {kind: [round(messages[kind] / phones, 1), sizes[kind] // phones] for kind, _ in most.most_common(14)}
+    def tallies(self) -> list[Tally]:
+        return [phone.read_tally() for phone in self.mesh.phones[1:] if self.mesh.args.tally]
 
     def sample(self) -> None:
         cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
@@ -489,7 +493,9 @@ class Meter:
             },
         }
         if mesh.args.tally:
-            figures["sent_by_each"] = self.tally()
+            tallies = self.tallies()
+            figures["sent_by_each"] = commonest(tallies)
+            figures["sent_by_busiest"] = commonest([tallies[radio.index(max(radio))]])
         for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
             figures[name] = {kind: spread(row[column] for row in rows)[: len(rows)] for kind, rows in used.items()}
         return figures

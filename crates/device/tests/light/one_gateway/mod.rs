@@ -68,8 +68,8 @@ impl Settings {
 /// The bytes of one phase.
 #[derive(Default)]
 struct Tally {
-    /// By kind of message: outward on the trunks, inward on them, and on all links.
-    by_kind: BTreeMap<&'static str, [usize; 3]>,
+    /// By kind of message: outward on the trunks, inward on them, and on all links. Last comes the number of messages.
+    by_kind: BTreeMap<&'static str, [usize; 4]>,
     /// By sender and receiver.
     by_road: BTreeMap<(usize, usize), usize>,
     /// Sent and heard.
@@ -137,6 +137,7 @@ impl Catchment {
             let tally = &mut *shared.borrow_mut();
             let counts = tally.by_kind.entry(kind_of(message)).or_default();
             counts[2] += bytes;
+            counts[3] += 1;
             [from, to].into_iter().for_each(|phone| *tally.by_phone.entry(phone).or_default() += bytes);
             if village_of(from) != village_of(to) && (roads.contains(&(from, to)) || roads.contains(&(to, from))) {
                 counts[0] += if trunks.contains(&(from, to)) { bytes } else { 0 };
@@ -276,11 +277,12 @@ impl Catchment {
         let (tally, seconds) = (self.tally.take(), (self.mesh.now - began).as_secs_f64());
         let busiest = tally.by_road.values().max().copied().unwrap_or(0) as f64 / seconds;
         println!("== {phase}: {seconds:.0} s, busiest road link {busiest:.0} B/s");
-        println!("{:20}{:>12}{:>12}{:>12}", "B/s", "trunks out", "trunks in", "a phone");
-        let total = tally.by_kind.values().fold([0; 3], |sum, row| std::array::from_fn(|i| sum[i] + row[i]));
+        println!("{:20}{:>12}{:>12}{:>12}{:>16}", "B/s", "trunks out", "trunks in", "a phone", "its messages");
+        let phones = self.map.kinds.len() as f64;
+        let total = tally.by_kind.values().fold([0; 4], |sum, row| std::array::from_fn(|i| sum[i] + row[i]));
         for (kind, counts) in tally.by_kind.into_iter().chain([("all", total)]) {
-            let [outward, inward, all] = counts.map(|bytes| bytes as f64 / seconds);
-            println!("{kind:20}{outward:12.0}{inward:12.0}{:12.1}", all / self.map.kinds.len() as f64);
+            let [outward, inward, all, _] = counts.map(|bytes| bytes as f64 / seconds);
+            println!("{kind:20}{outward:12.0}{inward:12.0}{:12.1}{:16.1}", all / phones, counts[3] as f64 / phones);
         }
         for (index, name) in STAGES.into_iter().enumerate() {
             print_times(name, self.payments.iter().map(|it| Some(it.times[index]?.saturating_sub(it.ordered_at))));
