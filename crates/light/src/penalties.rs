@@ -18,6 +18,11 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_sync::{Clock, Timer};
 
+/// A failure gets one [`Timer::RouteGrace`] for each so many links of the route, up to so many. A long route has more queues, and
+/// the devices nearest to a fault then act first. A liar must claim a short route to attract anybody.
+const LINKS_A_GRACE: usize = 4;
+const MOST_GRACES: usize = 6;
+
 /// By address, so that neither a new route nor a new link clears anything.
 #[derive(Default)]
 pub(crate) struct Penalties {
@@ -35,6 +40,8 @@ struct Demotion {
 
 struct Failure {
     at: Duration,
+    /// When its grace ends.
+    given_up_at: Duration,
     /// How many came shortly before it.
     repeats: u32,
     stage: Stage,
@@ -81,13 +88,15 @@ impl Penalties {
         self.forged_at.contains_key(address)
     }
 
-    /// Further failures while one lasts are most likely the same one.
-    pub fn note_failure(&mut self, clock: &Clock, address: Address) {
+    /// Further failures while one lasts are most likely the same one. The neighbour claims a route of so many links.
+    pub fn note_failure(&mut self, clock: &Clock, address: Address, links: usize) {
         if self.has_failed(&address) {
             return;
         }
         let repeats = self.failures.get(&address).map_or(0, |failure| failure.repeats + 1);
-        self.failures.insert(address, Failure { at: clock.now(), repeats, stage: Stage::Grace });
+        let periods = (links / LINKS_A_GRACE).clamp(1, MOST_GRACES);
+        let given_up_at = clock.now() + Timer::RouteGrace.period() * periods as u32;
+        self.failures.insert(address, Failure { at: clock.now(), given_up_at, repeats, stage: Stage::Grace });
         self.note_change(clock);
     }
 
@@ -103,7 +112,7 @@ impl Penalties {
     pub fn give_up_failures(&mut self, clock: &Clock) -> Vec<(Address, Duration)> {
         let mut given_up = Vec::new();
         for (address, failure) in &mut self.failures {
-            if failure.stage == Stage::Grace && clock.expired(Timer::RouteGrace, failure.at) {
+            if failure.stage == Stage::Grace && clock.reached(failure.given_up_at) {
                 failure.stage = Stage::GivenUp;
                 self.has_changed = true;
                 given_up.push((*address, failure.at));
@@ -116,7 +125,7 @@ impl Penalties {
     pub fn poll(&mut self, clock: &Clock) -> bool {
         for failure in self.failures.values_mut() {
             let period = Timer::RouteFailure.backoff(Timer::LongestRouteFailure, failure.repeats);
-            if failure.stage == Stage::GivenUp && clock.reached(failure.at + Timer::RouteGrace.period() + period) {
+            if failure.stage == Stage::GivenUp && clock.reached(failure.given_up_at + period) {
                 failure.stage = Stage::Over;
                 self.has_changed = true;
             }

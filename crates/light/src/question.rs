@@ -84,6 +84,11 @@ impl Question {
         matches!(self.request, Request::Head { .. })
     }
 
+    /// Whether it is a head query, or the watch of a wallet that has no recent leaf.
+    pub(crate) fn follows_start(&self) -> bool {
+        matches!(self.request, Request::Head { .. } | Request::Watch(WatchRequest { leaf: None, .. }))
+    }
+
     /// Whether it is the head query of an asker who waits for the signature of her last block.
     pub fn is_for_signature(&self) -> bool {
         matches!(self.request, Request::Head { held: None, .. })
@@ -123,12 +128,16 @@ impl Question {
         if let Request::Watch(watch) = &self.request { watch.pause_seconds } else { 0 }
     }
 
-    /// Whether it is a head query that should get the lattice's signature of `head`. An aggregate is large, so it goes
-    /// only to an asker who waits for it.
+    /// Whether it should get the lattice's signature of `head`. An asker with no block or no leaf may have lost that. An
+    /// aggregate is large, so it goes only to an asker who waits for it.
     pub fn wants_signature(&self, lattice: &Lattice<impl BlockStore>, head: &BlockId) -> bool {
-        let Request::Head { held, .. } = self.request else { return false };
+        let held = match &self.request {
+            Request::Head { held, .. } => held.map(|held| held.seq),
+            Request::Watch(WatchRequest { leaf: None, .. }) => Some(0),
+            _ => return false,
+        };
         match lattice.find(head).and_then(|at| lattice.proof(at)) {
-            Some(Proof::Signed(_)) => held.is_none_or(|held| held.seq == 0),
+            Some(Proof::Signed(_)) => held.is_none_or(|seq| seq == 0),
             Some(Proof::Aggregated(_)) => held.is_none(),
             None => false,
         }
