@@ -34,8 +34,8 @@ const KEPT_LISTS: usize = 4;
 /// A neighbour is sent so many lists of one kind at once. A list counts once more for each so many entries.
 const SENT_BURST: u32 = 16;
 const ENTRIES_A_LIST: usize = 64;
-/// After a list, a link gets no other for a further [`Timer::ErrandListGap`] for each so many entries. While a large mesh's lists
-/// settle, they change with every hop.
+/// After a list, a link gets no other for a further [`Timer::ErrandListGap`] for each so many entries, or for each lost chain.
+/// While a large mesh's lists settle, they change with every hop.
 const ENTRIES_A_GAP: usize = 8;
 /// A leaf is passed back, whatever it shows, if it is so many minutes newer than the owner's. The root that comes with a walker
 /// would otherwise make her proofs outdated.
@@ -249,7 +249,8 @@ impl Lists {
         if sent.digest == digest {
             return None;
         }
-        let gaps = if self.kind == ErrandKind::LostChain { 1 } else { 1 + merged.len() / ENTRIES_A_GAP };
+        let gaps =
+            if self.kind == ErrandKind::LostChain { merged.len().max(1) } else { 1 + merged.len() / ENTRIES_A_GAP };
         (sent.digest, sent.next_at) = (digest, clock.now() + Timer::ErrandListGap.period() * gaps as u32);
         self.sent_to.spend(clock.now(), neighbour, 1 + (merged.len() / ENTRIES_A_LIST) as u64);
         Some(merged)

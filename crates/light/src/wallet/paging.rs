@@ -170,7 +170,11 @@ impl LightWallet {
     /// Passes on a neighbour's request for a chain that is not held. Whatever that brings is only carried.
     pub fn hear_want(&mut self, clock: &Clock, exchange: &mut Exchange, (peer, from): (Peer, Address), item: Item) {
         let Item::Chain(id) = item else { return };
-        if self.held().holds(&id) || self.held().covered_since(&id).is_some() || self.reaches_ledger() {
+        if self.held().holds(&id)
+            || self.held().covered_since(&id).is_some()
+            || self.reaches_ledger()
+            || self.expects_answers
+        {
             return;
         }
         if !self.paging.may_pass_on(clock.now(), from, id, self.holdings.held.claimants(id)) {

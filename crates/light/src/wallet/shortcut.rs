@@ -63,6 +63,11 @@ impl Shortcut {
             && self.certified_at.is_none_or(|at| clock.expired(Timer::IdleQuery, at))
     }
 
+    /// Whether the ledger has come in reach only since then.
+    pub fn was_cut_off_at(&self, at: Duration) -> bool {
+        self.routed_since > Some(at)
+    }
+
     pub fn note_asked(&mut self, clock: &Clock) {
         self.asked_at = clock.now();
     }
