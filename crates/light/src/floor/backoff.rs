@@ -3,6 +3,9 @@
 //! Congestion silences many routes at once, and if all those askers flooded, that would make it worse. So each waits for a
 //! random part of a window that grows with the number that it has lately heard, as on Ethernet. The floods of `n` askers
 //! then grow only as the square root of `n`.
+//!
+//! In a large mesh, thousands would go before the first flood had reached them. So there the chance of going rises
+//! exponentially through the window, as in the Sift protocol of sensor networks.
 
 use std::time::Duration;
 
@@ -15,11 +18,18 @@ const FEW: usize = 8;
 /// While heartbeats come, a larger crowd than this is nearly always congestion. Each asker beyond it counts as so many.
 const MANY: usize = 16;
 const WEIGHT_IN_REACH: usize = 50;
+/// Further than this from the ledger, the mesh is large. Each further link widens the window by so much.
+const NEAR: u8 = 8;
+const TIME_A_LINK: Duration = Duration::from_secs(2);
+/// The most askers that may be waiting together.
+const CATCHMENT: f64 = 8192.0;
 
 /// The other askers that have lately flooded.
 pub(super) struct Crowd {
     pub askers: usize,
     pub hears_ledger: bool,
+    /// The distance to the ledger, or 0. A liar can only lower it.
+    pub links: u8,
 }
 
 #[derive(Default)]
@@ -41,12 +51,19 @@ impl Backoff {
             excess += crowd.askers.saturating_sub(MANY) * WEIGHT_IN_REACH;
         }
         let mut window = Timer::FloodJitter.period() + Timer::FloodBackoff.period() * excess as u32;
+        let is_large_mesh = crowd.links > NEAR && purpose != Purpose::Check;
+        if is_large_mesh {
+            window += TIME_A_LINK * u32::from(crowd.links - NEAR);
+        }
         // The owner cannot sign meanwhile.
         if purpose == Purpose::Head {
             window = window.min(Timer::LongestHeadBackoff.period());
         }
-        let wait = window * u32::from(u16::from_le_bytes([draw[0], draw[1]])) / (1 << 16);
-        if clock.reached(since + wait) {
+        let mut share = f64::from(u16::from_le_bytes([draw[0], draw[1]])) / f64::from(1 << 16);
+        if is_large_mesh {
+            share = (1.0 + share * (CATCHMENT - 1.0)).log(CATCHMENT);
+        }
+        if clock.reached(since + window.mul_f64(share)) {
             self.due = None;
             return true;
         }

@@ -226,7 +226,11 @@ impl Floor {
         let others = self.slots.iter().filter(|(key, _)| key.purpose == purpose && key.asker != self.me);
         let crowd = others.filter(|(_, slot)| slot.is_recent(clock)).count();
         let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
-        let crowd = Crowd { askers: crowd, hears_ledger: self.heartbeats.is_live() };
+        let crowd = Crowd {
+            askers: crowd,
+            hears_ledger: self.heartbeats.is_live(),
+            links: self.distances().ledger.unwrap_or(0),
+        };
         self.backoffs[purpose as usize].is_over(clock, purpose, crowd, draw.as_bytes())
     }
 
