@@ -148,7 +148,7 @@ impl LightWallet {
             if !self.checks.counts(standing) || !is_claimed && self.debts.repays(&send).is_some() {
                 continue;
             }
-            if !is_claimed && let Some(signed_send) = self.held_signed(&send) {
+            if let Some(signed_send) = self.held_signed(&send) {
                 self.keep_signed(send, signed_send);
             }
             if is_claimed || self.confirmations.signed_sends.contains_key(&send) {
