@@ -169,6 +169,8 @@ kinds! {
     AlteredCell: "cells of circuits altered by a relay",
     Stale: "queries and reports replayed by a liar",
     FalseReport: "reports made up by an uncertified node",
+    Unproved: "payments shown on a certified node's word, with no proof",
+    FalseConfirmation: "payments that a lying certified node called applied, and that were not",
     Accepted: "provisional payments that a page advised accepting",
     NotAccepted: "applied payments that it did not",
     OwnerCleared: "honest owners who forked, and ended in good standing",
@@ -207,8 +209,9 @@ kinds! {
     GoneWithLyingWitness: "allowed: saved payments gone with the payer's disk, whose witness was hostile",
 }
 
-/// These take a few thousand seeds. All but the first two count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 19] = [
+/// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Event; 20] = [
+    Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
     Event::ForcedThoughPostponed,

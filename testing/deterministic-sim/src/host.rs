@@ -336,6 +336,7 @@ impl World {
         match action {
             Action::Send(peer, message) => match self.plan.liar(host) {
                 Some(liar) => self.send_as_liar(host, liar, peer, message),
+                None if self.plan.certified_liar == Some(host) => self.send_as_certified_liar(host, peer, message),
                 None => self.send(host, peer, &message),
             },
             Action::Close(peer) => self.close(host, peer),

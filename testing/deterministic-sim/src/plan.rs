@@ -9,6 +9,9 @@ use crate::faults::FAULTS;
 use crate::liars::Liar;
 use crate::random::Random;
 
+/// In these seeds a certified node lies, if there is one and a light wallet. All other seeds keep their meaning.
+pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
+
 /// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one, then liars.
 #[derive(Debug)]
 pub struct Plan {
@@ -76,6 +79,8 @@ pub struct Plan {
     pub shortages: u64,
     /// How many orders the agency signs to close the account of a cheat or an accomplice.
     pub closings: u64,
+    /// A certified node that confirms every provisional payment, and calls old ones unclaimed. It is honest in all else.
+    pub certified_liar: Option<usize>,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -108,6 +113,11 @@ impl Plan {
         plan.trusts_replaced_key = plan.key_rotations > 0 && rare.percent(25);
         if plan.cheats > 0 && rare.percent(25) {
             plan.closings = rare.within(1..=4);
+        }
+        if plan.light_wallets > 0 && CERTIFIED_LIAR_SEEDS.contains(&seed) {
+            plan.certified_liar = rare.pick(&plan.certified).copied();
+            // Few proofs then fit, so most payments rest on a node's word.
+            plan.config.proof_bytes = rare.within(1200..=3000) as usize;
         }
         (plan, random)
     }
@@ -194,6 +204,7 @@ impl Plan {
             withholds_receipts: false,
             shortages: 0,
             closings: 0,
+            certified_liar: None,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -3,7 +3,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{Coverage, run, sweep};
+use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
@@ -28,6 +28,14 @@ fn the_promises_hold_whatever_the_seed_draws() {
         seeds = seeds.end..seeds.end + FURTHER_SEEDS;
     }
     println!("{coverage}{} seeds", seeds.end);
+}
+
+#[test]
+fn the_promises_hold_though_a_certified_node_lies() {
+    let has_liar = |seed: &u64| kestrel_deterministic_sim::plan(*seed).contains("certified_liar: Some");
+    let sweep = sweep(CERTIFIED_LIAR_SEEDS.filter(has_liar).take(60), 4, 10);
+    assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
+    assert!(sweep.coverage.count(Event::FalseConfirmation) > 0 && sweep.coverage.count(Event::Unproved) > 0);
 }
 
 #[test]

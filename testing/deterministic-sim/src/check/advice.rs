@@ -43,6 +43,15 @@ impl World {
             "{name} advises accepting {together} cents, over the limit of {}",
             limit.cents
         );
+        // This bounds what a lying certified node can take, since spending the money does not free the limit.
+        let unproved = rows.iter().filter(|row| row.advice.is_some() && row.state.is_confirmed && row.state.claimed);
+        let unproved: u64 = unproved.map(|row| row.state.moved).sum();
+        let takes_more = rows.iter().filter(is_accepted).any(|row| !row.state.status.is_final);
+        ensure!(
+            unproved <= limit.cents || !takes_more,
+            "{name} advises accepting more, with {unproved} cents unproved and a limit of {}",
+            limit.cents
+        );
         for row in rows {
             let Some((_, advice)) = row.advice else { continue };
             if advice != Advice::Accept {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, BlockId, Hash, Verdict};
 use kestrel_light::{Query, Report, Standing};
+use kestrel_proof::Judgement;
 use kestrel_wallet::{Check, View};
 
 use super::durable::Receipt;
@@ -20,6 +21,8 @@ pub(super) struct Confirmations {
     /// By the digests of the queries too.
     reports: BTreeMap<Hash, Vec<Report>>,
     standings: BTreeMap<(Address, BlockId), Vec<Standing>>,
+    /// The verdicts that each asker has been given with the pages of her old claims.
+    old_claims: BTreeMap<Address, Vec<Judgement>>,
 }
 
 impl Confirmations {
@@ -52,11 +55,15 @@ impl World {
         Ok(())
     }
 
+    /// Whether a neighbour has given a node one of its own reports to pass on.
+    pub fn is_relayed_own_report(&mut self, host: usize, report: &Report) -> bool {
+        self.hosts[host].process().observed.own_reports_heard.contains(report)
+    }
+
     /// A node signs only for blocks that it holds durably and can pass on, and calls final only what is.
     pub(super) fn check_report(&mut self, host: usize, report: &Report) -> Checked {
         let (confirmation, name) = (&report.signed.confirmation, self.hosts[host].name.clone());
-        let is_relayed = self.hosts[host].process().observed.own_reports_heard.contains(report);
-        if report.signed.key != self.hosts[host].key || is_relayed {
+        if report.signed.key != self.hosts[host].key || self.is_relayed_own_report(host, report) {
             return Ok(());
         }
         for Standing { id, judgement, .. } in &confirmation.blocks {
@@ -73,6 +80,8 @@ impl World {
         for standing in confirmation.blocks.iter().filter(|it| it.id.account != self.hosts[host].address) {
             self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
         }
+        let old_claims = report.statement.iter().flat_map(|statement| &statement.claims);
+        self.oracle.confirmations.old_claims.entry(asker).or_default().extend(old_claims);
         self.oracle.confirmations.reports.entry(confirmation.query).or_default().push(report.clone());
         Ok(())
     }
@@ -84,6 +93,17 @@ impl World {
         for (send, entry) in wallet.entries().filter(|(send, it)| send.account != owner && !it.judgement.is_final) {
             let standings = self.oracle.confirmations.standings(owner, send);
             let shown = wallet.confirmed_verdict(send).unwrap_or(entry.judgement);
+            if shown != entry.judgement {
+                let old_claims = self.oracle.confirmations.old_claims.get(&owner).filter(|_| entry.claim.is_some());
+                let was_said = standings
+                    .iter()
+                    .filter_map(|it| it.judgement.as_ref())
+                    .chain(old_claims.into_iter().flatten())
+                    .any(|it| (it.verdict, it.moved) == (shown.verdict, shown.moved));
+                ensure!(was_said, "{send:?} is confirmed as {shown:?} on no certified node's word");
+                ensure!(entry.judgement == Judgement::WAITING && !shown.is_final, "a confirmation decides {send:?}");
+                self.coverage.note(Event::Unproved);
+            }
             let agrees = |it: &Standing| !it.is_risky && it.judgement.is_some_and(|it| it.verdict == shown.verdict);
             match wallet.view().trace(send).check {
                 Check::Passed => {
