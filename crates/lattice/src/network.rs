@@ -149,7 +149,12 @@ impl Network {
 
     /// A block's id. The hash covers the network, the block's place, the previous hash and the content.
     pub fn id(&self, block: &Block) -> BlockId {
-        let mut hasher = self.hasher(b'b');
+        Self::id_in(&self.name, block)
+    }
+
+    /// The same in the network that has this [name](Network::name).
+    pub fn id_in(name: &Hash, block: &Block) -> BlockId {
+        let mut hasher = hasher_in(name, b'b');
         hasher.update(&block.account.0).update(&block.seq.to_le_bytes()).update(&block.prev.0);
         match &block.body {
             Body::Open(_) => hasher.update(b"o"),
@@ -247,10 +252,14 @@ impl Network {
     }
 
     pub(crate) fn hasher(&self, kind: u8) -> blake3::Hasher {
-        let mut hasher = blake3::Hasher::new_keyed(&self.name.0);
-        hasher.update(&[kind]);
-        hasher
+        hasher_in(&self.name, kind)
     }
+}
+
+fn hasher_in(network: &Hash, kind: u8) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new_keyed(&network.0);
+    hasher.update(&[kind]);
+    hasher
 }
 
 fn hash_id<'a>(hasher: &'a mut blake3::Hasher, id: &BlockId) -> &'a mut blake3::Hasher {

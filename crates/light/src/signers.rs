@@ -28,6 +28,13 @@ pub struct ShortReport {
     report: UnattributedReport,
 }
 
+impl ShortReport {
+    /// The report's evidence.
+    pub fn evidence_mut(&mut self) -> &mut kestrel_proof::Evidence {
+        &mut self.report.evidence
+    }
+}
+
 impl Signers {
     /// The message to send in place of this one, if there is a shorter.
     pub fn shorten(&mut self, message: &Message) -> Option<Message> {

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountProof, StateRoot};
 
 /// The most bases, runs and blocks in a message. Its bytes bound them too, but a block can be as small as two.
-const MOST_BASES: usize = 1024;
-const MOST_RUNS: usize = 2048;
-const MOST_BLOCKS: usize = 8192;
+pub(crate) const MOST_BASES: usize = 1024;
+pub(crate) const MOST_RUNS: usize = 2048;
+pub(crate) const MOST_BLOCKS: usize = 8192;
 /// The most keys under the aggregate signatures of a message. Each takes a pairing to check.
 const MOST_PAIRINGS: usize = 512;
 

@@ -73,7 +73,12 @@ fn reader_of(world: &World, prover: &impl Prover, payee: &Address, send: &BlockI
     let (mut builder, mut reader) = (Builder::new(prover, ANY_SIZE), Wallet::new());
     let added = builder.add_payment(payee, send, Sources::Fewest);
     assert!(added.is_ok(), "{} has no proof{}", name(send), report(world, &[]));
-    reader.show(&builder.finish());
+    let evidence = builder.finish();
+    if evidence.fits_message() {
+        let packed = evidence.pack(reader.held.network()).expect("an honest proof can be packed");
+        assert_eq!(packed.unpack().as_ref(), Some(&evidence));
+    }
+    reader.show(&evidence);
     reader.held
 }
 

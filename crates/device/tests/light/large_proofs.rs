@@ -1,0 +1,73 @@
+//! What a large proof of funds costs two wallets that are alone.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_light::Message as Light;
+
+use crate::rig::{BALANCE, Dice, Mesh};
+
+const KIOSK: usize = 1;
+const PAYER: usize = 2;
+const STALL: usize = 3;
+const TRADERS: [usize; 2] = [4, 5];
+
+/// The payer has the proof of money that two traders have passed to and fro, and has gone to a stall with no node in reach.
+fn alone_with_a_large_proof() -> Mesh {
+    let (mut mesh, [one, other]) = (Mesh::new("LGll"), TRADERS);
+    mesh.town.pay(other, one, BALANCE);
+    for _ in 0..300 {
+        mesh.town.pay(one, other, 2 * BALANCE);
+        mesh.town.pay(other, one, 2 * BALANCE);
+    }
+    let income = mesh.town.send(one, PAYER, 2 * BALANCE);
+    mesh.publish_to(KIOSK);
+    mesh.join(KIOSK, PAYER);
+    mesh.within(30, |mesh| mesh.is_applied(PAYER, &income) && mesh.is_claimed(PAYER, &income));
+    mesh.cut_off(KIOSK);
+    // Otherwise the stall would fetch those chains anyway, to carry them.
+    mesh.meddle(
+        |_, _, message| if matches!(message, Message::Light(Light::Offer(_))) { vec![] } else { vec![message] },
+    );
+    mesh.join(PAYER, STALL);
+    mesh.wait(30);
+    mesh
+}
+
+/// The bytes that the payer sends for one payment, and those that they would be if nothing were packed.
+fn bytes_to_pay(mesh: &mut Mesh, cents: u64) -> (usize, usize) {
+    let bytes = Rc::new(RefCell::new((0, 0)));
+    let counter = bytes.clone();
+    mesh.on_send = Box::new(move |from, _, message, sent| {
+        if from == PAYER {
+            counter.replace_with(|(packed, plain)| (*packed + sent, *plain + message.encode().len()));
+        }
+    });
+    let send = mesh.pay(PAYER, STALL, cents);
+    mesh.within(1, |mesh| mesh.is_applied(STALL, &send));
+    bytes.take()
+}
+
+#[test]
+fn a_proof_leaves_out_the_hashes_and_addresses_that_its_reader_can_work_out() {
+    let (packed, plain) = bytes_to_pay(&mut alone_with_a_large_proof(), BALANCE + 1);
+    assert!(plain > 60_000 && packed < plain / 5, "{packed} bytes for {plain}");
+}
+
+#[test]
+fn a_damaged_packed_proof_is_refused_or_gives_only_signed_blocks() {
+    let (mut mesh, mut dice) = (alone_with_a_large_proof(), Dice::new(1));
+    let (link, tip) = (mesh.link_between(PAYER, STALL), mesh.town.heads[TRADERS[0]]);
+    let proof = kestrel_proof::prove(mesh[PAYER].light_wallet().unwrap().held(), &tip, usize::MAX).unwrap();
+    let message = Message::Light(Light::Supply(kestrel_light::Item::Payment(tip), proof));
+    let bytes = mesh[PAYER].encode(link, &message);
+    assert_eq!(Message::decode(&bytes), Some(message));
+    for _ in 0..500 {
+        let mut damaged = bytes.clone();
+        damaged[dice.roll(0..bytes.len())] = dice.roll(0..256) as u8;
+        let Some(Message::Light(Light::Supply(_, evidence))) = Message::decode(&damaged) else { continue };
+        let verified = mesh[STALL].light_wallet().unwrap().held().verify(evidence).unwrap_or_default();
+        assert!(verified.runs().iter().all(|run| mesh.town.lattice.find(&run.last()).is_some()));
+    }
+}
