@@ -98,6 +98,7 @@ class Run:
     """The phases. Each returns its figures. What a phase has missed goes on in the background."""
 
     PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move")
+    TOLD = "verdict"
 
     def __init__(self, mesh: Mesh) -> None:
         self.mesh, self.args, self.rng = mesh, mesh.args, random.Random(mesh.args.seed)
@@ -107,6 +108,7 @@ class Run:
         self.refusals: Counter[str] = Counter()
         self.ready_at: dict[Node, float] = {}
         self.healed = 0.0
+        self.funds: dict[int | str, int] = {}  # the first balances that are not FUNDS
 
     def spawn(self, work: Coroutine) -> asyncio.Task:
         self.tasks.append(asyncio.create_task(work))
@@ -142,7 +144,7 @@ class Run:
 
     async def follow(self, payment: Payment, side: str) -> None:
         """Waits for a verdict, and then for a final one. Unlike a look-up, waiting uses no radio."""
-        phone, until = getattr(payment, side), "verdict" if side == "payee" else "final"
+        phone, until = getattr(payment, side), self.TOLD if side == "payee" else "final"
         while True:
             status, answer = await phone.call(f"payments/{payment.id}/wait?until={until}&seconds=25")
             said = [status, until, answer.get("verdict", answer.get("code"))]
@@ -314,7 +316,7 @@ class Run:
     async def audit(self) -> Json:
         """Every phone's final balance must become what the ledger's verdicts on our own orders make it."""
         mesh = self.mesh
-        expected: dict[int | str, int] = defaultdict(lambda: FUNDS)
+        expected: dict[int | str, int] = defaultdict(lambda: FUNDS, self.funds)
         for task in self.tasks:
             task.cancel()
         unsure = {node.key for p in self.payments if not p.verdicts for node in (p.payer, p.payee)}
@@ -472,7 +474,7 @@ def arguments(phases: Collection[str]) -> argparse.Namespace:
     return args
 
 
-def main(run: type[Run]) -> None:
+def main(run: type[Run], kind_of_mesh: type[Mesh] = Mesh) -> None:
     args = arguments(run.PHASES)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if args.tally:
@@ -481,7 +483,7 @@ def main(run: type[Run]) -> None:
     if threads + 3 * args.phones > 0.9 * int(Path("/proc/sys/kernel/pid_max").read_text()):
         sys.exit("kernel.pid_max leaves too few threads for so many phones")
     with tempfile.TemporaryDirectory(prefix="catchment-", dir=args.scratch) as scratch:
-        mesh = Mesh(args, Path(scratch))
+        mesh = kind_of_mesh(args, Path(scratch))
         try:
             mesh.forge()
             mesh.start_shapers()
