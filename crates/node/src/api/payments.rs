@@ -90,7 +90,7 @@ pub async fn look_up(State(phone): State<Phone>, Path(id): Path<String>) -> Resu
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Wait {
-    /// `verdict`, which is any but `waiting` and is the default, or `final`.
+    /// `verdict`, which is any but `waiting` and is the default, `shown`, which may be only confirmed, or `final`.
     #[param(value_type = Option<String>)]
     until: Option<Awaited>,
     /// At most 60, which is the default.

@@ -22,14 +22,10 @@ pub enum Awaited {
     /// Any verdict but `waiting`.
     #[default]
     Verdict,
+    /// The same, or a certified node's confirmation.
+    Shown,
     /// A final one.
     Final,
-}
-
-impl Awaited {
-    fn is_met(self, verdict: Verdict, is_final: bool) -> bool {
-        is_final || self == Self::Verdict && verdict != Verdict::Waiting
-    }
 }
 
 impl Phone {
@@ -39,7 +35,13 @@ impl Phone {
     pub async fn await_payment(&self, id: BlockId, until: Awaited, limit: Duration) -> Result<Option<Payment>, Error> {
         let is_there = move |device: &Device<Folder>| {
             let Some(it) = device.payment(&id) else { return false };
-            until.is_met(it.verdict, it.is_final) && (it.is_final || device.may_show_provisional(&id))
+            let is_confirmed = || device.owners_wallet().is_some_and(|wallet| wallet.confirmed_verdict(&id).is_some());
+            let is_enough = match until {
+                Awaited::Verdict => it.verdict != Verdict::Waiting,
+                Awaited::Shown => it.verdict != Verdict::Waiting || is_confirmed(),
+                Awaited::Final => false,
+            };
+            it.is_final || is_enough && device.may_show_provisional(&id)
         };
         let began = Stopwatch::start();
         loop {
