@@ -107,7 +107,7 @@ fn a_recent_root_ends_the_scan_for_an_old_one() {
     // One slice of work scans fewer checkpoints than this.
     (0..70_000).for_each(|_| node.town.anchor());
     node.receive(node.last_root());
-    (0..100).for_each(|_| node.town.anchor());
+    (0..300).for_each(|_| node.town.anchor());
     node.roots.update(&node.town.lattice, &Clock::default(), None);
     assert!(node.roots.is_busy(&node.town.lattice));
     let recent = node.count();

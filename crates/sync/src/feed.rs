@@ -3,6 +3,9 @@
 //! Whoever counts a checkpoint holds all that it anchors. So the next one can be packed with no comparing
 //! first, and under no signature but the ledger's. That is a few bytes a block, which a satellite link can carry at a
 //! peak that gossip cannot. It is only a shortcut: [`crate::gossip`] fetches whatever does not come this way.
+//!
+//! On a circuit a backlog of some minutes comes this way too, in *steps*. Each node passes a step on as soon as it counts,
+//! where a session would take several round trips at each level of the tree. See `journal/healing.md`.
 
 mod delta;
 mod pace;
@@ -12,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Lattice, Ref};
+use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED, Ref};
 use serde::{Deserialize, Serialize};
 
 use self::pace::Pace;
@@ -24,6 +27,10 @@ use crate::{Clock, MissingSet, Peer, Role, Timer};
 const CLEAR_LEAD: u64 = 3;
 /// A subscriber is pushed no more while it is this many checkpoints behind what it was sent.
 const WINDOW: u64 = 8;
+/// A step has so many checkpoints, and then any up to one that has kept its signature.
+const STEP: u64 = 8;
+/// The window for steps, which keeps a long circuit busy.
+const STEP_WINDOW: u64 = 6 * STEP;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
 const LARGEST: usize = 32 << 10;
 /// So many checkpoints at once show that the ledger is pacing its pushes.
@@ -87,6 +94,8 @@ struct Link {
     pace: Pace,
     /// Whether it lacks checkpoints that are waiting for its next push.
     is_waiting: bool,
+    /// Since when one end has been more than a step ahead of the other.
+    apart_since: Option<Duration>,
 }
 
 impl Source {
@@ -174,6 +183,17 @@ impl Feed {
         std::mem::take(&mut self.out)
     }
 
+    /// Whether steps are likely to bring this node and the peer level in some seconds. A session would fetch the same blocks.
+    pub fn is_levelling(&mut self, clock: &Clock, peer: Peer, checkpoints_apart: u64) -> bool {
+        let Some(link) = self.links.get_mut(&peer) else { return false };
+        if !peer.is_circuit() || checkpoints_apart <= STEP {
+            link.apart_since = None;
+            return false;
+        }
+        let since = *link.apart_since.get_or_insert(clock.now());
+        link.left_at.is_none() && link.failed_at.is_none() && !clock.expired(Timer::UsualLag, since)
+    }
+
     /// The peers that need a session, since one end has fallen too far behind for a push. One burst is enough for that.
     pub fn take_left_behind(&mut self) -> Vec<Peer> {
         std::mem::take(&mut self.left_behind)
@@ -200,8 +220,18 @@ impl Feed {
         let Some((sent, form)) = subscription else { return };
         let (ours, theirs) = (lattice.last_checkpoint().0, gossip.tip(peer).unwrap_or(0));
         let wanted @ (after, form) = (theirs.max(*sent), *form);
-        if after >= ours || after - theirs >= WINDOW || *left_at == Some(after) {
+        let window = if peer.is_circuit() { STEP_WINDOW } else { WINDOW };
+        if after >= ours || after - theirs >= window || *left_at == Some(after) {
             return;
+        }
+        if peer.is_circuit() && ours - after > STEP {
+            let is_signed = |number: &u64| lattice.checkpoints_numbered(*number).any(|it| it.is_signed());
+            let last = (after + STEP..ours).find(is_signed).unwrap_or(ours);
+            if let Some(step) = delta::encode(lattice, after, last).filter(|step| step.len() <= LARGEST) {
+                *sent = last;
+                self.out.push((peer, Message::Delta(after, step)));
+                return clock.wake_after(Timer::NextSlice);
+            }
         }
         if self.role == Role::Ledger
             && !pace.is_due(clock, ours, lattice.anchored_since(after).map_or(0, Iterator::count))
@@ -259,11 +289,15 @@ impl Feed {
 /// that `was_gossiped` under its own signature, since that brought them all.
 fn pack(lattice: &Lattice<impl BlockStore>, after: u64, was_gossiped: impl Fn(Ref) -> bool) -> Option<Message> {
     let mut blocks: Vec<Ref> = lattice.anchored_since(after)?.collect();
+    let last = lattice.last_checkpoint().0;
+    if blocks.len() > RECENTLY_ANCHORED || last - after > delta::MOST_CHECKPOINTS {
+        return None;
+    }
     blocks.sort_unstable();
     let gossiped = blocks.iter().filter(|at| was_gossiped(**at) && lattice.signed(**at).is_some());
     let heads: BTreeMap<_, _> = gossiped.map(|at| (lattice.fields(*at).account, *at)).collect();
     if heads.is_empty()
-        && let Some(delta) = delta::encode(lattice, after).filter(|delta| delta.len() <= LARGEST)
+        && let Some(delta) = delta::encode(lattice, after, last).filter(|delta| delta.len() <= LARGEST)
     {
         return Some(Message::Delta(after, delta));
     }

@@ -147,7 +147,7 @@ impl<D: Disk> Full<D> {
         let is_recent = |at: Duration| !clock.expired(Timer::UsualLag, at);
         let keeps_up = || self.counted.1.is_some_and(is_recent);
         let is_overdue = watch.awaited.is_some_and(|(_, since)| !keeps_up() || !is_recent(since))
-            || is_merging && signed > counted + BEHIND;
+            || (is_merging || watch.lag.is_behind) && signed > counted + BEHIND;
         let has_backlog = is_merging && !keeps_up();
 
         let is_downloading = is_overdue && is_merging;

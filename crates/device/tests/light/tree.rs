@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_device::Message;
 use kestrel_light::Message as Light;
 use kestrel_light::circuit::Cell;
-use kestrel_sync::{gossip, session};
+use kestrel_sync::{feed, gossip, session};
 
 use crate::rig::{LEDGER, Mesh};
 
@@ -167,4 +167,25 @@ fn full_nodes_open_no_probes_while_the_ledger_has_nothing_to_sign() {
         vec![message]
     });
     mesh.throughout(400, |mesh| is_chain(mesh));
+}
+
+#[test]
+fn a_backlog_of_two_minutes_comes_down_the_tree_in_steps() {
+    let (mut mesh, near, far) = (Mesh::new("LGlFlF"), 3, 5);
+    mesh.chain(&[LEDGER, 1, 2, near, 4, far]);
+    mesh.wait(20);
+    mesh.cut(1, 2);
+    for _ in 0..120 {
+        mesh.pay(1, 6, 1);
+        mesh.wait(1);
+    }
+    mesh[1].take_sent_on_circuits();
+    mesh[near].take_sent_on_circuits();
+    mesh.join(1, 2);
+    mesh.within(5, |mesh| mesh[far].lattice().last_checkpoint() == mesh[LEDGER].lattice().last_checkpoint());
+    for parent in [1, near] {
+        let sent = mesh[parent].take_sent_on_circuits();
+        let is_step = |it: &&Message| matches!(it, Message::Feed(feed::Message::Delta(..)));
+        assert!(sent.iter().filter(is_step).count() >= 120 / 8);
+    }
 }

@@ -9,10 +9,12 @@ use super::anchor::Attempt;
 use super::snapshot::{put, put_ascending, take, take_ascending};
 use crate::{Acct, BlockId, BlockStore, Chain, Checkpoint, Hash, Ref};
 
-/// The blocks of the latest checkpoints are remembered, up to this many.
+/// The most blocks that go with one push of the latest checkpoints.
 pub const RECENTLY_ANCHORED: usize = 1 << 14;
+/// The blocks of the latest checkpoints are remembered, up to this many. That is over two minutes of the peak.
+const RECENT_BLOCKS: usize = 4 * RECENTLY_ANCHORED;
 /// And of no more checkpoints than this.
-const RECENT_CHECKPOINTS: usize = 64;
+const RECENT_CHECKPOINTS: usize = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Checkpoints {
@@ -71,7 +73,7 @@ impl Recent {
     fn add(&mut self, anchored: Vec<Ref>) {
         self.blocks += anchored.len();
         self.anchored.push_back(anchored);
-        while self.blocks > RECENTLY_ANCHORED || self.anchored.len() > RECENT_CHECKPOINTS {
+        while self.blocks > RECENT_BLOCKS || self.anchored.len() > RECENT_CHECKPOINTS {
             self.blocks -= self.anchored.pop_front().map_or(0, |oldest| oldest.len());
         }
     }

@@ -22,7 +22,7 @@ use kestrel_lattice::{
 
 use super::past::{Past, Payment};
 
-const MOST_CHECKPOINTS: u64 = 64;
+pub(super) const MOST_CHECKPOINTS: u64 = 64;
 /// More rounds mean a long chain, which a bundle packs better.
 const MOST_ROUNDS: usize = 256;
 /// A bucket of addresses has between 2^this accounts and twice as many.
@@ -34,9 +34,9 @@ const LONGEST_BLOCK: u64 = 1024;
 /// A bundle is smaller if more than one block in so many would go whole.
 const ONE_WHOLE_IN: usize = 8;
 
-/// The checkpoints after this number, unless a bundle would do better.
-pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64) -> Option<Vec<u8>> {
-    let (past, network, last) = (Past::at(lattice, after)?, lattice.network(), lattice.last_checkpoint().0);
+/// The checkpoints after one number and up to another, unless a bundle would do better.
+pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) -> Option<Vec<u8>> {
+    let (past, network) = (Past::at(lattice, after)?, lattice.network());
     if last - after > MOST_CHECKPOINTS || network.is_before_handover(after + 1) || network.is_repeat(after + 1) {
         return None;
     }
@@ -472,7 +472,8 @@ mod tests {
 
         /// Returns its size.
         fn push(&mut self, after: u64) -> usize {
-            let bytes = encode(&self.ledger, after).expect("these are mostly ordinary payments");
+            let bytes = encode(&self.ledger, after, self.ledger.last_checkpoint().0)
+                .expect("these are mostly ordinary payments");
             assert_eq!(admit(&mut self.reader, after, &bytes), Some(()));
             assert_eq!(self.reader.last_checkpoint(), self.ledger.last_checkpoint());
             bytes.len()
@@ -532,7 +533,7 @@ mod tests {
             world.enrol();
             world.anchor();
         }
-        let (bytes, held) = (encode(&world.ledger, 1).unwrap(), world.reader.len());
+        let (bytes, held) = (encode(&world.ledger, 1, world.ledger.last_checkpoint().0).unwrap(), world.reader.len());
         for place in 0..bytes.len() - 8 {
             let mut changed = bytes.clone();
             changed[place] ^= 1 << (place % 8);

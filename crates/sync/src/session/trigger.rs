@@ -23,6 +23,8 @@ pub(super) struct Trigger {
     pub pause_gossip: bool,
     /// There is reason to think that it lacks something of ours, or we of its.
     pub is_owed: bool,
+    /// The feed is bringing one end level with the other, so this end starts none yet.
+    pub is_left_to_feed: bool,
     /// How many sessions in a row have come to nothing.
     pub failures: u32,
     /// When the last session started.
@@ -80,6 +82,7 @@ impl Trigger {
             yields,
             pause_gossip: true,
             is_owed: true,
+            is_left_to_feed: false,
             failures: 0,
             started_at: None,
             due_since: None,
@@ -122,7 +125,7 @@ impl Trigger {
     /// Whether to start a session now. `is_free` says whether one could.
     pub fn is_due<S: BlockStore>(&mut self, cx: &Context<S>, is_free: bool) -> bool {
         // Its first status follows its news of the bundles that are under way, which may make a session needless.
-        let Some(theirs) = self.theirs.filter(|theirs| is_free && !theirs.busy) else {
+        let Some(theirs) = self.theirs.filter(|theirs| is_free && !theirs.busy && !self.is_left_to_feed) else {
             self.due_since = None;
             return false;
         };
