@@ -52,7 +52,9 @@ impl Pace {
             || clock.expired(timer, self.pushed_at)
             || self.prompt.take(clock.now(), ());
         if is_due {
-            (self.pushed_at, self.brought) = (clock.now(), 0);
+            self.pushed_at = clock.now();
+            // A heap of blocks is anchored by the checkpoints after this push, so it earns those too.
+            self.brought = self.brought.saturating_sub(ENOUGH_BROUGHT).min(2 * ENOUGH_BROUGHT);
             self.has_waited = self.is_waiting;
         }
         self.is_waiting = !is_due;
