@@ -32,7 +32,7 @@ pub(super) struct Opener {
 #[derive(Default)]
 pub(super) struct Attempts {
     pub last: Option<Leg>,
-    last_at: Duration,
+    pub last_at: Duration,
     /// How many have been opened since one was last found to be of use.
     pub count: u32,
     pub next_at: Duration,

@@ -3,8 +3,8 @@
 //! Relays may lead that circuit to a full node beside the route. Routes change, so two nodes could come to be each other's
 //! ancestors. A node therefore keeps such a parent only while it brings checkpoints, or is nearer the ledger.
 
-use kestrel_light::Destination;
 use kestrel_light::circuit::{Cell, Join, Leg};
+use kestrel_light::{Destination, Route};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
@@ -24,6 +24,8 @@ pub(super) struct Parent {
     current: Option<Leg>,
     /// The circuit whose relays have been told that this node can serve.
     offered_on: Option<Leg>,
+    /// The route along which the last attempt went.
+    tried: Option<Route>,
 }
 
 impl Circuits {
@@ -127,9 +129,14 @@ impl<D: Disk> Device<D> {
             parent.attempts.count = 0;
             return;
         }
-        if !self.cx.clock.reached(parent.attempts.next_at) {
+        // Failures on one route say little of another.
+        let (clock, route) = (&self.cx.clock, self.cx.router.route());
+        let has_new_route = reaches_ledger && parent.tried.as_ref() != route;
+        let is_due = has_new_route && clock.expired(Timer::RouteMemory, parent.attempts.last_at);
+        if !is_due && !clock.reached(parent.attempts.next_at) {
             return;
         }
+        parent.tried = route.cloned();
         if let Some(end) = improvable {
             end.rejoins_left -= 1;
         }

@@ -21,8 +21,8 @@ pub(super) struct Shortcut {
     is_open: bool,
     /// Whether that claims to end at a certified node.
     is_certified: bool,
-    /// Since when it has had a route to the ledger.
-    routed_since: Option<Duration>,
+    /// See [`Router::healed_at`].
+    healed_at: Option<Duration>,
     asked_at: Duration,
     avoided_until: Duration,
     /// When a node first answered there since the ledger came in reach.
@@ -36,9 +36,9 @@ pub(super) struct Shortcut {
 }
 
 impl Shortcut {
-    pub fn follow(&mut self, clock: &Clock, router: &Router, shortcuts: &Router) {
+    pub fn follow(&mut self, router: &Router, shortcuts: &Router) {
         let route = router.route().filter(|route| route.destination == Destination::Ledger);
-        self.routed_since = route.and(self.routed_since.or(Some(clock.now())));
+        self.healed_at = router.healed_at();
         if route.is_none() {
             (self.served_since, self.fresh_at) = (None, None);
         }
@@ -65,17 +65,21 @@ impl Shortcut {
 
     /// Whether the ledger has come in reach only since then.
     pub fn was_cut_off_at(&self, at: Duration) -> bool {
-        self.routed_since > Some(at)
+        self.healed_at > Some(at)
     }
 
     pub fn note_asked(&mut self, clock: &Clock) {
         self.asked_at = clock.now();
     }
 
-    /// The last query there is still unanswered. Just after a heal, the node may be holding it.
+    /// Whether the node may be holding watches while it catches up after a heal.
+    pub fn may_hold(&self, clock: &Clock) -> bool {
+        self.healed_at.is_none_or(|since| !clock.expired(Timer::LostQuery, since))
+    }
+
+    /// The last query there is still unanswered.
     pub fn note_waiting(&mut self, clock: &Clock) {
-        let may_be_held = self.routed_since.is_none_or(|since| !clock.expired(Timer::LostQuery, since));
-        if !may_be_held && clock.expired(Timer::LongestQueue, self.asked_at) {
+        if !self.may_hold(clock) && clock.expired(Timer::LongestQueue, self.asked_at) {
             self.avoided_until = clock.now() + Timer::RepeatedDemotion.period();
         }
     }
@@ -96,7 +100,7 @@ impl Shortcut {
 
     /// The gateway, or a fresh certified node, has renewed the watch.
     pub fn note_renewal(&mut self, clock: &Clock) {
-        if self.routed_since.is_some() {
+        if self.healed_at.is_some() {
             self.fresh_at = Some(clock.now());
         }
     }
