@@ -4,7 +4,7 @@
 //! which lists the watches that have had a report or have ended since the last. Relays copy it down the paths of the watches.
 //! A wallet that has had every renewal since the one that listed its first report knows that it has missed nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::bounded::at_most;
@@ -13,9 +13,11 @@ use kestrel_sync::{Clock, Timer};
 use serde::{Deserialize, Serialize};
 
 /// After more changes than this the node skips a renewal, and its wallets ask again.
-const MOST_CHANGES: usize = 512;
-/// In place of a count of reports.
-const ENDED: u8 = 0;
+const MOST_CHANGES: usize = 1024;
+/// The same if the watches that have ended before any renewal listed them are counted too.
+const MOST_NOTED: usize = 8 * MOST_CHANGES;
+/// In place of a count of reports. It is more than any wallet has had.
+const ENDED: u8 = u8::MAX;
 
 /// The start of a query's digest.
 type WatchId = [u8; 6];
@@ -36,6 +38,8 @@ pub(crate) struct Renewer {
     serial: u64,
     due_at: Option<Duration>,
     changes: BTreeMap<[u8; 32], u8>,
+    /// The open watches that it has listed since it last skipped a renewal. No other wallet relies on the next.
+    listed: BTreeSet<[u8; 32]>,
 }
 
 /// The wallet's side, for one watch.
@@ -65,13 +69,15 @@ impl Renewal {
 impl Renewer {
     pub fn new(seed: &[u8; 32]) -> Self {
         let [a, b, c, d, e, f, ..] = blake3::derive_key("kestrel 2027 renewals", seed);
-        Self { serial: u64::from_le_bytes([a, b, c, d, e, f, 0, 0]), due_at: None, changes: BTreeMap::new() }
+        let serial = u64::from_le_bytes([a, b, c, d, e, f, 0, 0]);
+        Self { serial, due_at: None, changes: BTreeMap::new(), listed: BTreeSet::new() }
     }
 
     /// A watch has had so many reports.
     pub fn note_report(&mut self, digest: &Hash, reports: u32) {
-        if self.changes.len() <= MOST_CHANGES {
-            self.changes.insert(digest.0, reports as u8);
+        if self.changes.len() <= MOST_NOTED {
+            let count = self.changes.entry(digest.0).or_default();
+            *count = (reports as u8).max(*count);
         }
     }
 
@@ -87,9 +93,19 @@ impl Renewer {
         }
         (self.serial, self.due_at) = (self.serial + 1, Some(next));
         clock.wake_by(next);
-        let changes = std::mem::take(&mut self.changes);
-        if !is_current || changes.len() > MOST_CHANGES {
+        let mut changes = std::mem::take(&mut self.changes);
+        let is_complete = changes.len() <= MOST_NOTED;
+        changes.retain(|digest, reports| *reports != ENDED || self.listed.contains(digest));
+        if !is_current || !is_complete || changes.len() > MOST_CHANGES {
+            self.listed.clear();
             return None;
+        }
+        for (digest, reports) in &changes {
+            if *reports == ENDED {
+                self.listed.remove(digest);
+            } else {
+                self.listed.insert(*digest);
+            }
         }
         let changes = Vec::from_iter(changes.iter().map(|(digest, reports)| (watch_id(digest), *reports)));
         let signature = key.sign(Domain::Confirmation, &subject(network, self.serial, &changes));
@@ -102,7 +118,7 @@ impl Renewals {
     pub fn hear(&mut self, renewal: &Renewal, digest: &Hash, reports: u32) {
         let id = watch_id(&digest.0);
         let hers = Vec::from_iter(renewal.changes.iter().filter(|(watch, _)| *watch == id).map(|(_, count)| *count));
-        self.is_broken |= hers.iter().any(|count| *count == ENDED || u32::from(*count) > reports);
+        self.is_broken |= hers.iter().any(|count| u32::from(*count) > reports);
         match self.last {
             _ if self.is_broken => {}
             None if !hers.is_empty() => self.last = Some((renewal.serial, 0)),
