@@ -232,6 +232,34 @@ fn renewals_spare_an_idle_wallet_her_periodic_queries() {
     mesh.within(5, |mesh| mesh.is_final(STALL, &paid));
 }
 
+#[test]
+fn a_heartbeat_crosses_a_link_once_though_both_ends_get_it_together() {
+    let (mut mesh, crossings) = (village('G'), Rc::new(RefCell::new(0)));
+    mesh.join(PAYER, STALL);
+    mesh.wait(60);
+    let counter = crossings.clone();
+    mesh.meddle(move |from, to, message| {
+        let is_heartbeat = matches!(message, Message::Light(Light::Heartbeat(_)));
+        *counter.borrow_mut() += u32::from(is_heartbeat && from >= PAYER && to >= PAYER);
+        vec![message]
+    });
+    mesh.wait(250);
+    assert_eq!(crossings.take(), 10);
+}
+
+#[test]
+fn a_restored_wallet_asks_the_gateway_one_head_query_and_nothing_else() {
+    let mut mesh = village('G');
+    let paid = mesh.pay(PAYER, STALL, 5);
+    mesh.within(10, |mesh| mesh.is_final(PAYER, &paid));
+    mesh.wait(30);
+    let requests = watch_road(&mut mesh, |_, _, _| false);
+    mesh.lose_disk(PAYER);
+    mesh.join(PAYER, STALL);
+    mesh.within(20, |mesh| mesh[PAYER].may_sign());
+    assert!(matches!(requests.take()[..], [Request::Head { .. }]));
+}
+
 /// The junction keeps one report from the stall, and treats the renewals that would show that in one of three ways.
 #[test]
 fn a_relay_cannot_hide_a_report_behind_renewals() {

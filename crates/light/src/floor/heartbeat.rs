@@ -48,6 +48,8 @@ pub(super) struct Heartbeats {
 
 struct Newest {
     heartbeat: Heartbeat,
+    /// The one before it.
+    previous: Option<Number>,
     /// When it was first heard here, or signed.
     at: Duration,
     /// The link that brought it, until the ledger has had a finite distance.
@@ -59,6 +61,8 @@ struct Link {
     /// The last that have crossed it.
     heard: Number,
     told: Number,
+    /// Whether this end is the one to wait, if both get heartbeats from elsewhere. They would otherwise cross.
+    yields: bool,
     /// Set when it brings a false one, since each costs a signature check.
     ignored_until: Duration,
     /// At the ledger: whether it has had one that was signed after it came up.
@@ -67,9 +71,9 @@ struct Link {
 
 impl Heartbeats {
     /// It gets only later heartbeats. This device may have walked away from the ledger, and its old link not have timed out yet.
-    pub fn link_up(&mut self, peer: Peer) {
+    pub fn link_up(&mut self, peer: Peer, yields: bool) {
         let told = self.newest.as_ref().map(|newest| newest.heartbeat.number()).unwrap_or_default();
-        self.links.insert(peer, Link { told, ..Link::default() });
+        self.links.insert(peer, Link { told, yields, ..Link::default() });
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -113,7 +117,8 @@ impl Heartbeats {
             &subject(network, number, heartbeat.checkpoint),
             &heartbeat.signature,
         ) {
-            self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: Some(peer) });
+            let previous = self.newest.as_ref().map(|newest| newest.heartbeat.number());
+            self.newest = Some(Newest { heartbeat, previous, at: clock.now(), only_way: Some(peer) });
             self.streak = self.streak.saturating_add(1);
         } else {
             link.ignored_until = clock.now() + Timer::Heartbeat.period();
@@ -134,7 +139,7 @@ impl Heartbeats {
         let serial = last.filter(|last| last.heartbeat.minute == minute).map_or(0, |last| last.heartbeat.serial + 1);
         let signature = key.sign(Domain::Heartbeat, &subject(network, (minute, serial), checkpoint));
         let heartbeat = Heartbeat { minute, serial, checkpoint, signature };
-        self.newest = Some(Newest { heartbeat, at: clock.now(), only_way: None });
+        self.newest = Some(Newest { heartbeat, previous: None, at: clock.now(), only_way: None });
         for link in self.links.values_mut() {
             if link.has_had_new && !is_for_all {
                 link.told = heartbeat.number();
@@ -160,12 +165,14 @@ impl Heartbeats {
         }
     }
 
-    /// The live heartbeat, for each neighbour that has not had it.
-    pub fn take_due(&mut self) -> Vec<(Peer, Heartbeat)> {
+    /// The live heartbeat, for each neighbour that has not had it. One that sent the last gets a moment to send this too.
+    pub fn take_due(&mut self, clock: &Clock) -> Vec<(Peer, Heartbeat)> {
         let mut due = Vec::new();
-        let Some(heartbeat) = self.live() else { return due };
+        let (Some(heartbeat), Some(newest)) = (self.live(), &self.newest) else { return due };
         for (peer, link) in &mut self.links {
-            if link.told != heartbeat.number() && link.heard != heartbeat.number() {
+            let has_it = link.told == heartbeat.number() || link.heard == heartbeat.number();
+            let may_send_it = link.yields && newest.previous == Some(link.heard);
+            if !has_it && (!may_send_it || clock.expired(Timer::SharedAnswer, newest.at)) {
                 link.told = heartbeat.number();
                 due.push((*peer, heartbeat));
             }

@@ -105,11 +105,11 @@ impl Floor {
     }
 
     /// A link has come up.
-    pub fn link_up(&mut self, clock: &Clock, peer: Peer) {
+    pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
         let mut link = Link::new();
         self.lost_chains.iter().for_each(|key| link.wake(clock, *key));
         self.links.insert(peer, link);
-        self.heartbeats.link_up(peer);
+        self.heartbeats.link_up(peer, self.me > address);
     }
 
     /// A neighbour was told these distances before its link came up here. They are withdrawn if they are not true.
@@ -206,7 +206,7 @@ impl Floor {
             out.extend(link.announcer.poll(clock, distances).map(|distances| (peer, Message::Distances(distances))));
             out.extend(link.poll(clock, peer, &mut self.slots).into_iter().map(|message| (peer, message)));
         }
-        out.extend(self.heartbeats.take_due().into_iter().map(|(peer, it)| (peer, Message::Heartbeat(it))));
+        out.extend(self.heartbeats.take_due(clock).into_iter().map(|(peer, it)| (peer, Message::Heartbeat(it))));
         out
     }
 }

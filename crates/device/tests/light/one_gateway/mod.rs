@@ -276,7 +276,8 @@ impl Catchment {
     fn print(&self, phase: &str, began: Duration) {
         let (tally, seconds) = (self.tally.take(), (self.mesh.now - began).as_secs_f64());
         let busiest = tally.by_road.values().max().copied().unwrap_or(0) as f64 / seconds;
-        println!("== {phase}: {seconds:.0} s, busiest road link {busiest:.0} B/s");
+        let relay = tally.by_phone.range(GATEWAY + 1..).map(|(_, bytes)| *bytes).max().unwrap_or(0) as f64 / seconds;
+        println!("== {phase}: {seconds:.0} s, busiest road link {busiest:.0} B/s, busiest relay {relay:.0} B/s");
         println!("{:20}{:>12}{:>12}{:>12}{:>16}", "B/s", "trunks out", "trunks in", "a phone", "its messages");
         let phones = self.map.kinds.len() as f64;
         let total = tally.by_kind.values().fold([0; 4], |sum, row| std::array::from_fn(|i| sum[i] + row[i]));
