@@ -37,9 +37,6 @@ pub(crate) struct Circuits {
     ends: BTreeMap<Leg, End>,
     nonces: blake3::OutputReader,
     next_peer: u64,
-    /// The messages that wait to share a signature, and since when.
-    routine: Vec<Action>,
-    routine_since: Duration,
     parent: Parent,
     opener: Opener,
     /// What it has sent on circuits, if a test is watching.
@@ -77,8 +74,6 @@ impl Circuits {
             parent: Parent::default(),
             opener: Opener::default(),
             watched: None,
-            routine: Vec::new(),
-            routine_since: Duration::ZERO,
         }
     }
 
@@ -201,26 +196,7 @@ impl<D: Disk> Device<D> {
         let is_on_circuit =
             |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if peer.is_circuit());
         let mut batches = BTreeMap::<(Leg, Stream), Vec<u8>>::new();
-        if self.circuits.routine.is_empty() {
-            self.circuits.routine_since = self.cx.clock.now();
-        }
-        self.circuits.routine.extend(self.cx.actions.extract_if(.., is_on_circuit));
-        let design = std::env::var("X").unwrap_or_default();
-        let is_routine = |message: &Message| match message {
-            Message::Session(_) | Message::Gossip(kestrel_sync::gossip::Message::Tip { .. }) => {
-                design != "none" && message.can_wait()
-            }
-            Message::Feed(_) | Message::Light(kestrel_light::Message::Root(_)) => design == "feed",
-            _ => false,
-        };
-        let prompt = Vec::from_iter(self.circuits.routine.iter().filter_map(|action| match action {
-            Action::Send(peer, message) if !is_routine(message) => Some(*peer),
-            _ => None,
-        }));
-        let is_due =
-            !self.circuits.routine.is_empty() && self.cx.clock.expired(Timer::NewLink, self.circuits.routine_since);
-        let goes = |action: &mut Action| is_due || matches!(action, Action::Send(peer, _) if prompt.contains(peer));
-        for action in Vec::from_iter(self.circuits.routine.extract_if(.., goes)) {
+        for action in Vec::from_iter(self.cx.actions.extract_if(.., is_on_circuit)) {
             let Action::Send(peer, message) = action else { continue };
             let Some((&leg, _)) = self.circuits.ends.iter().find(|(_, end)| end.peer == Some(peer)) else { continue };
             let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
