@@ -25,7 +25,8 @@ tenth of it. Each full node then needs about 0.5 GB of --scratch and memory. `le
 Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
 Polling makes a time to start up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its
 busier way, and a phone's radio is all that it sends and receives. If `machine` shows little idle time or late packets,
-the run measured the machine. Needs Linux, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
+the run measured the machine. Wake-ups and heap are those of about 300 light wallets.
+Needs Linux, `chrt`, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
 The last line is JSON. Exits 1 on a wrong answer, and 2 if there were only misses.
 """
 
@@ -98,7 +99,7 @@ class Run:
     """The phases. Each returns its figures. What a phase has missed goes on in the background."""
 
     PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move")
-    TOLD = "verdict"
+    TOLD = "shown"
 
     def __init__(self, mesh: Mesh) -> None:
         self.mesh, self.args, self.rng = mesh, mesh.args, random.Random(mesh.args.seed)

@@ -42,6 +42,7 @@ NO_VILLAGE = -1
 # A port for each socket would use up the machine's. With one for all, Linux searches every socket for each datagram
 # to a phone that is off.
 PORTS = 256
+SAMPLED = 300
 STALLS, TO_STALLS, IN_VILLAGE = 5, 0.7, 0.85
 FUNDS, GRANT = 1_000_000, 5_000
 Json = dict[str, Any]
@@ -94,6 +95,11 @@ class Node:
     @property
     def address(self) -> str:
         return self.mesh.addresses[self.key]
+
+    @property
+    def is_sampled(self) -> bool:
+        """Reading every thread of a large mesh would stop the clients for seconds."""
+        return self.kind != "light" or int(self.key) % math.ceil(self.mesh.args.phones / SAMPLED) == 0
 
     def start(self) -> None:
         folder, place = self.mesh.folder, f"{self.ip}:{self.port}"
@@ -175,7 +181,7 @@ class Node:
         try:
             pid = used["pid"] = self.process.pid
             used["cpu_s"] = cpu_seconds(pid)
-            for task in os.listdir(f"/proc/{pid}/task"):
+            for task in os.listdir(f"/proc/{pid}/task") if self.is_sampled else []:
                 with open(f"/proc/{pid}/task/{task}/status") as file:
                     status = file.read()
                 used["heap_mb"] = int(status.partition("RssAnon:")[2].split(None, 1)[0]) / 1000
@@ -467,6 +473,7 @@ class Meter:
                     1000 * (late["cpu_s"] - early["cpu_s"]) / seconds,
                     (late["wakes"] - early["wakes"]) / seconds,
                     late["heap_mb"],
+                    node.is_sampled,
                 )
             )
         rates, busiest, idle = whole = self.between(self.samples[0], self.samples[-1])
@@ -497,5 +504,8 @@ class Meter:
             figures["sent_by_each"] = commonest(tallies)
             figures["sent_by_busiest"] = commonest([tallies[radio.index(max(radio))]])
         for column, name in enumerate(("cpu_ms_s", "wakes_s", "heap_MB")):
-            figures[name] = {kind: spread(row[column] for row in rows)[: len(rows)] for kind, rows in used.items()}
+            figures[name] = {
+                kind: spread(row[column] for row in rows if row[-1] or column == 0)[: len(rows)]
+                for kind, rows in used.items()
+            }
         return figures
