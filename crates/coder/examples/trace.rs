@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use kestrel_coder::{Bodies, Entry, STREAMS, Segment, decode, encode, stream_sizes};
+use kestrel_coder::{Bodies, Entry, STREAMS, Segment, decode, encode, end_of_day, stream_sizes};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
@@ -36,6 +36,12 @@ struct Args {
     /// A wrong clock is up to this many minutes fast or slow.
     #[arg(long, default_value_t = 1440)]
     skew: u64,
+    /// The percentage of payments that are dated by the day and claimed in batches, apart from each payer's first.
+    #[arg(long, default_value_t = 0)]
+    by_day: u64,
+    /// The most claims in a batch.
+    #[arg(long, default_value_t = usize::MAX)]
+    batch: usize,
 }
 
 fn main() -> Result<()> {
@@ -46,8 +52,13 @@ fn main() -> Result<()> {
         sides.extend(rows.iter().filter(|row| row.1 != "all").map(|row| row.1.clone()));
     }
     for side in sides {
+        let mut balances = BTreeMap::new();
+        for (_, _, payer, payee, amount, received) in rows.iter().filter(|row| row.1 == "all") {
+            *balances.entry(*payer).or_default() -= i128::from(*amount);
+            *balances.entry(*payee).or_default() += i128::from(*amount) * i128::from(*received);
+        }
         let rows: Vec<&Row> = rows.iter().filter(|row| side.split('+').any(|name| name == row.1)).collect();
-        let bodies = bodies_of(&rows, &args);
+        let bodies = bodies_of(&rows, balances, &args);
         let (bytes, encoding) = measure(|| encode(&bodies));
         let (decoded, decoding) = measure(|| decode(&bytes, bodies.entries.len()));
         ensure!(decoded? == bodies, "side {side} decodes to other bodies");
@@ -68,7 +79,7 @@ fn measure<T>(work: impl FnOnce() -> T) -> (T, String) {
 }
 
 /// A segment for each account on each side. Accounts are shuffled, as their addresses would be.
-fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
+fn bodies_of(rows: &[&Row], balances: BTreeMap<u32, i128>, args: &Args) -> Bodies {
     let mut accounts = Vec::from_iter(rows.iter().flat_map(|row| [row.2, row.3]).collect::<BTreeSet<_>>());
     accounts.sort_by_cached_key(|&account| dice(0, account.into()));
     let numbers: BTreeMap<u32, u32> = accounts.iter().copied().zip(0..).collect();
@@ -79,6 +90,17 @@ fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
         if *received == 1 {
             segments.entry((numbers[payee], side)).or_default().push((index, false));
         }
+    }
+    let mut is_by_day = vec![false; rows.len()];
+    for blocks in segments.values() {
+        for &(index, _) in blocks.iter().filter(|block| block.1).skip(1) {
+            is_by_day[index] = rows[index].5 == 1 && dice(5, index as u64) % 100 < args.by_day;
+        }
+    }
+    for (&(account, _), blocks) in &mut segments {
+        let balance = balances.get(&accounts[account as usize]).copied().unwrap_or(0);
+        let payer_of = |index: usize| numbers[&rows[index].2];
+        *blocks = in_batches(blocks, rows, &is_by_day, balance, args.batch, payer_of);
     }
     if args.lag + args.sleep > 0 {
         let delay = |index: usize| {
@@ -98,6 +120,9 @@ fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
         .filter(|(_, block)| block.1)
         .for_each(|(entry, block)| send_entries[block.0] = entry);
     let entry = |&(index, is_send): &(usize, bool)| match rows[index] {
+        &(time, _, _, to, amount, _) if is_send && is_by_day[index] => {
+            Entry::Send { to: numbers[&to], amount, minute: end_of_day(minute(time, 0)) }
+        }
         &(time, _, payer, to, amount, _) if is_send => {
             Entry::Send { to: numbers[&to], amount, minute: minute(time, payer) }
         }
@@ -111,6 +136,39 @@ fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
             .collect(),
         entries: segments.values().flatten().map(entry).collect(),
     }
+}
+
+/// One account's blocks, if it claims what is dated by the day when that day is over, or the batch is full or needed.
+fn in_batches(
+    blocks: &[(usize, bool)],
+    rows: &[&Row],
+    is_by_day: &[bool],
+    mut balance: i128,
+    most: usize,
+    payer_of: impl Fn(usize) -> u32,
+) -> Vec<(usize, bool)> {
+    let (mut signed, mut batch) = (Vec::new(), Vec::<(usize, bool)>::new());
+    let (day, cents) = (|index: usize| end_of_day((rows[index].0 / 60) as u32), |index: usize| i128::from(rows[index].4));
+    for block in blocks.iter().map(Some).chain([None]) {
+        let is_due = block.is_none_or(|&(index, is_send)| {
+            let is_over = batch.first().is_some_and(|first| day(first.0) != day(index));
+            is_over || batch.len() == most || is_send && balance < cents(index)
+        });
+        if is_due {
+            batch.sort_by_key(|claim| payer_of(claim.0));
+            balance += batch.iter().map(|claim| cents(claim.0)).sum::<i128>();
+            signed.append(&mut batch);
+        }
+        match block {
+            Some(&(index, false)) if is_by_day[index] => batch.push((index, false)),
+            Some(&(index, is_send)) => {
+                balance += if is_send { -cents(index) } else { cents(index) };
+                signed.push((index, is_send));
+            }
+            None => {}
+        }
+    }
+    signed
 }
 
 /// A large number that looks random, and is the same for the same purpose and subject.

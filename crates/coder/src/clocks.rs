@@ -6,7 +6,7 @@
 
 use crate::adaptive::octave;
 use crate::shape::{Sends, Shape, Spans};
-use crate::{Bodies, Entry};
+use crate::{Bodies, Entry, end_of_day};
 
 /// How many neighbours on each side judge an entry, and how far to look for them.
 const JUDGES: usize = 3;
@@ -33,7 +33,7 @@ struct Verdict {
 
 /// How fast each segment's clock is, or nothing if it does not pay to say.
 pub(crate) fn find(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<i32> {
-    if !is_disordered(bodies) {
+    if !is_disordered(bodies, shape) {
         return Vec::new();
     }
     let mut events = events(bodies, shape, sends);
@@ -73,9 +73,9 @@ pub(crate) fn find(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<i32> {
 }
 
 /// Whether, in a sample, minutes run backwards often enough to look for the cause.
-fn is_disordered(bodies: &Bodies) -> bool {
+fn is_disordered(bodies: &Bodies, shape: &Shape) -> bool {
     let minute = |index: u32| match bodies.entries[source(bodies, index) as usize] {
-        Entry::Send { minute, .. } => Some(minute),
+        Entry::Send { minute, .. } if !shape.has_days || minute != end_of_day(minute) => Some(minute),
         _ => None,
     };
     let (mut start, mut backwards) = (0u32, 0);
@@ -95,7 +95,9 @@ fn source(bodies: &Bodies, index: u32) -> u32 {
 fn events(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<Event> {
     let mut segment_of = vec![UNTIMED; bodies.entries.len()];
     for segment in 0..bodies.segments.len() {
-        sends.entries[shape.sends.of(segment)].iter().for_each(|&entry| segment_of[entry as usize] = segment as u32);
+        for send in shape.sends.of(segment).filter(|&send| !sends.is_by_day[send]) {
+            segment_of[sends.entries[send] as usize] = segment as u32;
+        }
     }
     let between = Event { segment: BETWEEN, minute: 0 };
     let mut events = Vec::with_capacity(bodies.entries.len() + bodies.segments.len());

@@ -22,6 +22,7 @@ mod adaptive;
 mod amounts;
 mod clocks;
 mod communities;
+mod days;
 mod fenwick;
 mod habits;
 mod heap;
@@ -35,6 +36,7 @@ mod shape;
 mod streams;
 
 pub use adaptive::{Bit, Number};
+pub use days::end_of_day;
 pub use heap::heap;
 pub use range::{CERTAIN, Coder, Reader, Writer};
 pub use streams::{STREAMS, decode, decode_within, encode, stream_sizes};

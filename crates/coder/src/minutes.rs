@@ -2,6 +2,7 @@
 //!
 //! First comes how many sends each minute has. Then each segment takes its share of those, earliest first. A segment
 //! with few sends left waits long for the next, so its count prices every gap; lifts then learn bursts and rests.
+//! The sends that are dated by the day have a calendar of their own.
 
 use crate::Error;
 use crate::adaptive::{Bit, Numbers, Rising, half_octave, octave};
@@ -9,19 +10,57 @@ use crate::fenwick::Fenwick;
 use crate::lift::Guess;
 use crate::queue::Queue;
 use crate::range::{CERTAIN, Coder, known};
-use crate::shape::Shape;
+use crate::shape::{Sends, Shape, Spans};
 
 /// After this many bands, they widen however likely they are, which bounds the work for one send.
 const NARROW_BANDS: usize = 16;
 
-/// A reader gets the minute of each send.
-pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Result<Vec<u32>, Error> {
-    let (minutes, free) = code_calendar(coder, shape.sends.total(), given)?;
+/// A reader gets the minute of each send, and whether it is dated by the day.
+pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &Sends) -> Result<(Vec<u32>, Vec<bool>), Error> {
+    if !shape.has_days {
+        return Ok((code_minutes(coder, &shape.sends, &given.minutes)?, vec![false; shape.sends.total()]));
+    }
+    let is_by_day = code_kinds(coder, &shape.sends, &given.is_by_day)?;
+    let mut read = vec![0; if C::READS { shape.sends.total() } else { 0 }];
+    for kind in [false, true] {
+        let of_kind = |send: &usize| is_by_day[*send] == kind;
+        let mut spans = Spans::default();
+        for segment in 0..shape.sends.len() {
+            spans.push(shape.sends.of(segment).filter(of_kind).count());
+        }
+        let minutes = Vec::from_iter((0..given.minutes.len()).filter(of_kind).map(|send| given.minutes[send]));
+        for (send, minute) in (0..read.len()).filter(of_kind).zip(code_minutes(coder, &spans, &minutes)?) {
+            read[send] = minute;
+        }
+    }
+    Ok((read, is_by_day))
+}
+
+/// Codes which sends are dated by the day, each in the context of the three before it in its segment.
+fn code_kinds(coder: &mut impl Coder, segments: &Spans, given: &[bool]) -> Result<Vec<bool>, Error> {
+    let (mut kinds, mut models) = (Vec::with_capacity(segments.total()), [Bit::default(); 16]);
+    for segment in 0..segments.len() {
+        // A one, and then a bit for each of those sends.
+        let mut history = 1;
+        for send in segments.of(segment) {
+            let is_by_day = models[history].code(coder, known(coder, || given[send]));
+            history = history << 1 | usize::from(is_by_day);
+            if history >= 16 {
+                history = 8 | history & 7;
+            }
+            kinds.push(is_by_day);
+        }
+    }
+    coder.check().map(|()| kinds)
+}
+
+fn code_minutes<C: Coder>(coder: &mut C, segments: &Spans, given: &[u32]) -> Result<Vec<u32>, Error> {
+    let (minutes, free) = code_calendar(coder, segments.total(), given)?;
     let mut urn = Urn { free, stops: Default::default() };
     let (mut queue, mut in_order) = (Queue::default(), [Bit::default(); 33]);
     let (mut read, mut sorted, mut places) =
-        (Vec::with_capacity(if C::READS { shape.sends.total() } else { 0 }), vec![], vec![]);
-    for sends in (0..shape.segments.total()).map(|segment| shape.sends.of(segment)) {
+        (Vec::with_capacity(if C::READS { segments.total() } else { 0 }), vec![], vec![]);
+    for sends in (0..segments.len()).map(|segment| segments.of(segment)) {
         let given = known(coder, || &given[sends.clone()]);
         sorted.clear();
         sorted.extend(given.iter().map(|minute| minutes.partition_point(|other| other < minute) as u32));

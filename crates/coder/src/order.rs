@@ -1,11 +1,15 @@
 //! Which sends each segment receives, and how those fall among its own sends.
 //!
 //! A segment mostly claims all that was sent to it, in the order of the minutes, and then this stream is nearly empty.
+//! It claims the sends that are dated by the day in [`Batches`].
 //! Any other entry is an *extra*: a mint, a claim on something outside, a second claim, or a claim on what is not its
 //! own.
 
+use std::ops::Range;
+
 use crate::adaptive::{Bit, Number, Numbers, octave};
 use crate::amounts::MOST_AMOUNT;
+use crate::days::{Batches, end_of_day};
 use crate::lift::Guess;
 use crate::queue::Queue;
 use crate::range::{Coder, known};
@@ -28,7 +32,7 @@ pub(crate) fn code<C: Coder>(
     }
     let mut inbox = Inbox::default();
     for member in (0..shape.members.len()).filter(|&member| !shape.segments.of(member).is_empty()) {
-        inbox.open(inboxes.of(member), &sends.minutes);
+        inbox.open(inboxes.of(member), sends);
         if !C::READS {
             inbox.find_claims(&given.segments[shape.segments.of(member)], interleaver.next, given, sends);
         }
@@ -57,7 +61,7 @@ const UNCLAIMED: u32 = u32::MAX;
 #[derive(Default)]
 struct Inbox<'a> {
     incoming: &'a [Incoming],
-    /// One for each of them at first. Once coded, only those claimed, by segment and then by minute.
+    /// One for each of them at first. Once coded, only those claimed, by segment, kind and minute.
     claims: Vec<Claim>,
     /// For a writer: the entry of each of those sends.
     sources: Vec<u32>,
@@ -67,6 +71,7 @@ struct Inbox<'a> {
 struct Claim {
     arrival: u32,
     minute: u32,
+    is_by_day: bool,
     /// Which of the member's segments.
     segment: u32,
     /// For a writer: the entry that claims it.
@@ -74,12 +79,13 @@ struct Claim {
 }
 
 impl<'a> Inbox<'a> {
-    fn open(&mut self, incoming: &'a [Incoming], minutes: &[u32]) {
+    fn open(&mut self, incoming: &'a [Incoming], sends: &Sends) {
         self.incoming = incoming;
         self.claims.clear();
         self.claims.extend((0..).zip(incoming).map(|(arrival, &Incoming { send, .. })| Claim {
             arrival,
-            minute: minutes[send as usize],
+            minute: sends.minutes[send as usize],
+            is_by_day: sends.is_by_day[send as usize],
             segment: UNCLAIMED,
             entry: 0,
         }));
@@ -138,12 +144,17 @@ struct Models {
     claimed: [[Bit; 8]; 4],
     same_segment: Bit,
     extras: Numbers,
-    is_extra: [[Guess; 2]; 4],
+    is_extra: [[Guess; 2]; LASTS],
     /// By how often the minutes have misled in this segment, the last entry, and how far apart the two minutes are.
-    receives: [[[Guess; 2 * FAR + 1]; 4]; 4],
+    receives: [[[Guess; 2 * FAR + 1]; LASTS]; 4],
+    /// The same, for a send that is dated by the day of the incoming one.
+    receives_of_day: [Guess; LASTS],
     queue: Queue,
-    /// For a writer: the segment's claims in the order of their entries, each with its place in the queue.
-    turns: Vec<(u32, u32)>,
+    batches: Batches,
+    /// By how the days of the next send and the next exact claim compare with the batch's, and the last entry.
+    batch_starts: [[[[[Bit; 8]; 8]; 2]; 3]; 3],
+    /// For a writer: the place among the segment's claims of each of its entries that is one.
+    places: Vec<Option<u32>>,
     outside: Bit,
     mint: Bit,
     same_mint: Bit,
@@ -162,7 +173,10 @@ enum Last {
     Send,
     Receive,
     Extra,
+    Batch,
 }
+
+const LASTS: usize = 5;
 
 impl Interleaver<'_> {
     fn code_claims(&mut self, coder: &mut impl Coder, inbox: &mut Inbox, segments: usize) {
@@ -180,8 +194,8 @@ impl Interleaver<'_> {
             claim.segment = if claimed { last_segment } else { UNCLAIMED };
         }
         inbox.claims.retain(|claim| claim.segment != UNCLAIMED);
-        if segments > 1 {
-            inbox.claims.sort_by_key(|claim| claim.segment);
+        if segments > 1 || self.shape.has_days {
+            inbox.claims.sort_by_key(|claim| (claim.segment, claim.is_by_day));
         }
     }
 
@@ -193,55 +207,82 @@ impl Interleaver<'_> {
         inbox: &Inbox,
         claims: &[Claim],
     ) -> Result<u32, Error> {
-        let (mut sends, mut receives) = (self.shape.sends.of(segment), claims.len());
-        let usual = sends.len() + receives;
+        let mut sends = self.shape.sends.of(segment);
+        let usual = sends.len() + claims.len();
         let room = (self.shape.entries - self.next).checked_sub(usual).ok_or(Error::Corrupt)?;
         let extras = known(coder, || self.given.segments[segment].len as usize - usual);
         let mut extras = self.models.extras.code(coder, octave(usual), extras, room)?;
         let len = Some(usual + extras).filter(|&len| len > 0).ok_or(Error::Corrupt)?;
 
+        let exact = claims.partition_point(|claim| !claim.is_by_day);
         let models = &mut self.models;
-        models.queue.refill(claims.iter().map(|claim| (claim.minute, inbox.incoming[claim.arrival as usize].segment)));
-        models.turns.clear();
-        models.turns.extend((0..).zip(claims).filter(|_| !C::READS).map(|(place, claim)| (claim.entry, place)));
-        models.turns.sort_unstable();
-        let (mut last, mut race) = (Last::None, Race::default());
-        for left in (1..=len).rev() {
+        let sender = |claim: &Claim| inbox.incoming[claim.arrival as usize].segment;
+        models.queue.refill(claims[..exact].iter().map(|claim| (claim.minute, sender(claim))));
+        models.batches.refill(claims[exact..].iter().map(|claim| claim.minute));
+        models.places.clear();
+        models.places.resize(known(coder, || len), None);
+        for (place, claim) in (0..).zip(claims).filter(|_| !C::READS) {
+            models.places[claim.entry as usize - self.next] = Some(place);
+        }
+        let receive = |place: usize| Entry::Receive { source: inbox.incoming[claims[place].arrival as usize].send };
+        let (mut last, mut race, mut receives) = (Last::None, Race::default(), exact);
+        for (nth, left) in (1..=len).rev().enumerate() {
             let given = if C::READS { Entry::ReceiveOutside } else { self.given.entries[self.next] };
-            let turn = self.models.turns.get(claims.len() - receives).filter(|turn| turn.0 as usize == self.next);
-            let place = turn.map(|turn| turn.1 as usize);
+            let place = known(coder, || self.models.places[nth]).map(|place| place as usize);
             let is_extra = place.is_none() && !matches!(given, Entry::Send { .. });
             let model = &mut self.models.is_extra[last as usize][usize::from(extras * 4 > left)];
             let entry;
-            (last, entry) = if extras == left || extras > 0 && model.code(coder, extras as u64, left as u64, is_extra) {
+            (last, entry) = if let Some(claim) = self.models.batches.pop() {
+                (Last::Batch, receive(exact + claim))
+            } else if extras == left || extras > 0 && model.code(coder, extras as u64, left as u64, is_extra) {
                 extras -= 1;
                 (Last::Extra, self.code_extra(coder, inbox, given)?)
+            } else if self.code_batch_starts(coder, &sends, receives, last, place.is_some_and(|place| place >= exact)) {
+                let places = self.models.places.iter().skip(nth);
+                self.models.batches.code(coder, places.map_while(|place| ((*place)? as usize).checked_sub(exact)))?;
+                (Last::Batch, receive(exact + self.models.batches.pop().expect("no batch is empty")))
             } else if sends.is_empty()
-                || receives > 0
-                    && race.code(
-                        coder,
-                        &mut self.models,
-                        &self.sends.minutes[sends.clone()],
-                        receives,
-                        last,
-                        place.is_some(),
-                    )
+                || receives > 0 && race.code(coder, &mut self.models, self.sends, &sends, receives, last, place.is_some())
             {
                 receives -= 1;
-                let claim = claims[self.models.queue.take(coder, place.unwrap_or(0))?];
-                (Last::Receive, Entry::Receive { source: inbox.incoming[claim.arrival as usize].send })
+                (Last::Receive, receive(self.models.queue.take(coder, place.unwrap_or(0))?))
             } else {
-                let to = self.shape.members[self.sends.payees[sends.start] as usize];
-                let skew = self.shape.skews.get(segment).copied().unwrap_or(0);
-                let minute = self.sends.minutes[sends.start].wrapping_add_signed(skew);
-                (sends.start, race.tied_sends) = (sends.start + 1, race.tied_sends.saturating_sub(1));
-                self.read.send_entries.extend(C::READS.then_some(self.next as u32));
-                (Last::Send, Entry::Send { to, amount: 0, minute })
+                race.tied_sends = race.tied_sends.saturating_sub(1);
+                (Last::Send, self.send::<C>(segment, sends.next().expect("a send is left")))
             };
             self.read.bodies.entries.extend(C::READS.then_some(entry));
             self.next += 1;
         }
         coder.check().map(|()| len as u32)
+    }
+
+    fn send<C: Coder>(&mut self, segment: usize, send: usize) -> Entry {
+        let to = self.shape.members[self.sends.payees[send] as usize];
+        let skew = if self.sends.is_by_day[send] { 0 } else { self.shape.skews.get(segment).copied().unwrap_or(0) };
+        self.read.send_entries.extend(C::READS.then_some(self.next as u32));
+        Entry::Send { to, amount: 0, minute: self.sends.minutes[send].wrapping_add_signed(skew) }
+    }
+
+    /// Codes whether a batch comes next. One usually does when its day is over, and now and then before a send that needs it.
+    fn code_batch_starts(
+        &mut self,
+        coder: &mut impl Coder,
+        sends: &Range<usize>,
+        receives: usize,
+        last: Last,
+        value: bool,
+    ) -> bool {
+        let Some((day, count)) = self.models.batches.peek() else { return false };
+        if sends.is_empty() && receives == 0 {
+            return true;
+        }
+        let compare = |minute: Option<u32>| minute.map_or(2, |it| (end_of_day(it).cmp(&day) as i8 + 1) as usize);
+        let send = compare(self.sends.minutes[sends.clone()].first().copied());
+        let receive = compare(if receives == 0 { None } else { Some(self.models.queue.peek().0) });
+        let (after_batch, size) = (usize::from(matches!(last, Last::Batch)), octave(count as usize).min(7));
+        let activity = octave(sends.len()).min(7);
+        let models = &mut self.models.batch_starts[send][receive][after_batch];
+        if send == 1 { models[size][activity].code(coder, value) } else { models[0][0].code(coder, value) }
     }
 
     fn code_extra(&mut self, coder: &mut impl Coder, inbox: &Inbox, given: Entry) -> Result<Entry, Error> {
@@ -281,23 +322,29 @@ struct Race {
 }
 
 impl Race {
-    /// Codes whether the receive comes first. `sends` holds the minutes of those left.
+    /// Codes whether the receive comes first. `left` are the segment's sends from the next on.
     fn code(
         &mut self,
         coder: &mut impl Coder,
         models: &mut Models,
-        sends: &[u32],
+        sends: &Sends,
+        left: &Range<usize>,
         receives: usize,
         last: Last,
         value: bool,
     ) -> bool {
+        let (is_by_day, sends) = (sends.is_by_day[left.start], &sends.minutes[left.clone()]);
         let (minute, tied_receives) = models.queue.peek();
+        if self.tied_sends == 0 {
+            self.tied_sends = sends.iter().take_while(|&&other| other == sends[0]).count();
+        }
+        if is_by_day && end_of_day(minute) == sends[0] {
+            let part = models.queue.open_until(sends[0]);
+            return models.receives_of_day[last as usize].code(coder, part, part + self.tied_sends as u64, value);
+        }
         let (older, distance) = (minute < sends[0], octave(minute.abs_diff(sends[0]) as usize).min(FAR));
         let doubt = (octave(self.misled as usize).saturating_sub(5)).min(3);
         let (part, rest) = if distance == 0 {
-            if self.tied_sends == 0 {
-                self.tied_sends = sends.iter().take_while(|&&other| other == minute).count();
-            }
             (tied_receives as usize, self.tied_sends)
         } else if doubt > 0 {
             (receives, sends.len())

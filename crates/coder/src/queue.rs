@@ -72,6 +72,11 @@ impl Queue {
         (slot.minute, slot.left)
     }
 
+    /// How many minutes up to this one still have items.
+    pub fn open_until(&self, minute: u32) -> u64 {
+        self.open.before(self.slots.partition_point(|slot| slot.minute <= minute))
+    }
+
     /// Codes which item is taken next. The queue must not be empty.
     pub fn take(&mut self, coder: &mut impl Coder, item: usize) -> Result<usize, Error> {
         let slot = self.code_slot(coder, known(coder, || self.items[item].slot as usize))?;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crate::adaptive::{Bit, Number, Numbers, Rising, octave};
 use crate::range::{CERTAIN, Coder, known};
-use crate::{Bodies, Entry, Error, clocks};
+use crate::{Bodies, Entry, Error, clocks, days};
 
 #[derive(Default)]
 pub(crate) struct Shape {
@@ -19,8 +19,10 @@ pub(crate) struct Shape {
     pub segments: Spans,
     /// Each segment's sends.
     pub sends: Spans,
-    /// How fast each segment's clock is, or nothing if none is. The other streams see the minutes with this taken off.
+    /// How fast each segment's clock is, or nothing if none is. The other streams see exact minutes with this taken off.
     pub skews: Vec<i32>,
+    /// Whether the sends that are dated by the day have models of their own. The frame says so, and not this stream.
+    pub has_days: bool,
 }
 
 /// The sends of some bodies, a column for each field.
@@ -29,6 +31,8 @@ pub(crate) struct Sends {
     pub entries: Vec<u32>,
     pub payees: Vec<u32>,
     pub minutes: Vec<u32>,
+    /// All false unless [`Shape::has_days`].
+    pub is_by_day: Vec<bool>,
 }
 
 impl Shape {
@@ -36,7 +40,7 @@ impl Shape {
         let mut shape = Self { accounts: bodies.accounts, entries: bodies.entries.len(), ..Self::default() };
         let count = bodies.entries.iter().filter(|entry| matches!(entry, Entry::Send { .. })).count();
         let [entries, payees, minutes] = [(); 3].map(|()| Vec::with_capacity(count));
-        let mut sends = Sends { entries, payees, minutes };
+        let mut sends = Sends { entries, payees, minutes, is_by_day: Vec::new() };
         let mut next = 0;
         for segment in &bodies.segments {
             assert!(segment.len > 0, "an empty segment");
@@ -64,11 +68,13 @@ impl Shape {
         }
         sends.payees.iter_mut().for_each(|payee| *payee = member_of[*payee as usize]);
 
+        shape.has_days = days::are_common(&sends.minutes);
+        sends.is_by_day = sends.minutes.iter().map(|&it| shape.has_days && it == days::end_of_day(it)).collect();
         shape.skews = clocks::find(bodies, &shape, &sends);
         for (segment, &skew) in shape.skews.iter().enumerate() {
-            sends.minutes[shape.sends.of(segment)]
-                .iter_mut()
-                .for_each(|minute| *minute = minute.wrapping_sub(skew as u32));
+            for send in shape.sends.of(segment).filter(|&send| !sends.is_by_day[send]) {
+                sends.minutes[send] = sends.minutes[send].wrapping_sub(skew as u32);
+            }
         }
         (shape, sends)
     }
@@ -88,7 +94,7 @@ pub(crate) fn code(coder: &mut impl Coder, given: &Shape, most_entries: usize) -
     }
     let members = sizes.code(coder, 0, given.members.len(), entries.saturating_mul(2).min(u32::MAX as usize))?;
     let idle = sizes.code(coder, 0, given.accounts as usize - given.members.len(), u32::MAX as usize - members)?;
-    let mut shape = Shape { accounts: (members + idle) as u32, entries, ..Shape::default() };
+    let mut shape = Shape { accounts: (members + idle) as u32, entries, has_days: given.has_days, ..Shape::default() };
     let mut accounts = Rising::default();
     for member in 0..members {
         let account = known(coder, || given.members[member].into());

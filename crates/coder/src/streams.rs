@@ -1,7 +1,7 @@
 //! The five streams, their frame, and which may be coded side by side.
 //!
 //! The bytes are the lengths of all streams but the last (seven bits a byte, least first), the streams, and zeros if
-//! the whole would otherwise be too short for its entries.
+//! the whole would otherwise be too short for its entries. [`WITH_DAYS`] may come before them.
 
 use crate::amounts::{self, Amounts};
 use crate::heap::Size;
@@ -14,6 +14,8 @@ pub const STREAMS: [&str; 5] = ["shape", "minutes", "payees", "amounts", "order"
 /// They follow the lengths of all but the last, as varints.
 type Lens = [u32; STREAMS.len() - 1];
 
+/// Starts bodies with many sends that are dated by the day. No others do, since only empty bodies have an empty shape.
+const WITH_DAYS: &[u8] = &[0, 1];
 /// Every entry costs at least a quarter of a bit, so a few bytes cannot ask for much work.
 const MOST_ENTRIES_A_BYTE: usize = 32;
 /// Fewer entries than this take less time than waiting for another thread might.
@@ -34,7 +36,7 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
         || {
             both(
                 &shape,
-                || write(|writer| minutes::code(writer, &shape, &sends.minutes)),
+                || write(|writer| minutes::code(writer, &shape, &sends)),
                 || write(|writer| payees::code(writer, &shape, &sends.payees)),
             )
         },
@@ -50,7 +52,8 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
     );
     let streams = [write(|writer| shape::code(writer, &shape, usize::MAX)), minutes, payees, amounts, order];
     let lens: Lens = std::array::from_fn(|index| u32::try_from(streams[index].len()).expect("a stream is under 4 GiB"));
-    let mut bytes = postcard::to_stdvec(&lens).expect("numbers always serialise");
+    let prefix = if shape.has_days { WITH_DAYS.to_vec() } else { Vec::new() };
+    let mut bytes = postcard::to_extend(&lens, prefix).expect("numbers always serialise");
     streams.iter().for_each(|stream| bytes.extend(stream));
     bytes.resize(bytes.len().max(shape.entries.div_ceil(MOST_ENTRIES_A_BYTE)), 0);
     bytes
@@ -68,7 +71,8 @@ pub fn decode(bytes: &[u8], most_entries: usize) -> Result<Bodies, Error> {
 pub fn decode_within(bytes: &[u8], most_entries: usize, most_heap: usize) -> Result<Bodies, Error> {
     let [mut shape, mut minutes, mut payees, mut amounts, mut order] = split(bytes)?.map(Reader::new);
     let most_entries = most_entries.min(bytes.len().saturating_mul(MOST_ENTRIES_A_BYTE));
-    let shape = shape::code(&mut shape, &Shape::default(), most_entries)?;
+    let blank = Shape { has_days: bytes.starts_with(WITH_DAYS), ..Shape::default() };
+    let shape = shape::code(&mut shape, &blank, most_entries)?;
     let most_sent = (0..shape.members.len()).map(|member| shape.sends_of(member).len()).max().unwrap_or(0);
     let fits = |most_paid| {
         let (sends, segments, accounts) = (shape.sends.total(), shape.segments.total(), shape.accounts as usize);
@@ -77,8 +81,9 @@ pub fn decode_within(bytes: &[u8], most_entries: usize, most_heap: usize) -> Res
     };
     fits(0)?;
     let (minutes, payees) =
-        both(&shape, || minutes::code(&mut minutes, &shape, &[]), || payees::code(&mut payees, &shape, &[]));
-    let sends = Sends { entries: Vec::new(), payees: payees?, minutes: minutes? };
+        both(&shape, || minutes::code(&mut minutes, &shape, &Sends::default()), || payees::code(&mut payees, &shape, &[]));
+    let (minutes, is_by_day) = minutes?;
+    let sends = Sends { entries: Vec::new(), payees: payees?, minutes, is_by_day };
     let inboxes = Inboxes::new(&shape, &sends.payees);
     fits((0..inboxes.spans.len()).map(|payee| inboxes.of(payee).len()).max().unwrap_or(0))?;
     let (amounts, order) = both(
@@ -101,6 +106,7 @@ pub fn stream_sizes(bytes: &[u8]) -> Result<[usize; STREAMS.len()], Error> {
 }
 
 fn split(bytes: &[u8]) -> Result<[&[u8]; STREAMS.len()], Error> {
+    let bytes = bytes.strip_prefix(WITH_DAYS).unwrap_or(bytes);
     let (lens, bytes): (Lens, _) = postcard::take_from_bytes(bytes).map_err(|_| Error::Corrupt)?;
     let mut streams = [bytes; STREAMS.len()];
     for (index, len) in lens.into_iter().enumerate() {
