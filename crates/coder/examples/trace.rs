@@ -148,7 +148,8 @@ fn in_batches(
     payer_of: impl Fn(usize) -> u32,
 ) -> Vec<(usize, bool)> {
     let (mut signed, mut batch) = (Vec::new(), Vec::<(usize, bool)>::new());
-    let (day, cents) = (|index: usize| end_of_day((rows[index].0 / 60) as u32), |index: usize| i128::from(rows[index].4));
+    let (day, cents) =
+        (|index: usize| end_of_day((rows[index].0 / 60) as u32), |index: usize| i128::from(rows[index].4));
     for block in blocks.iter().map(Some).chain([None]) {
         let is_due = block.is_none_or(|&(index, is_send)| {
             let is_over = batch.first().is_some_and(|first| day(first.0) != day(index));

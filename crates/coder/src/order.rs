@@ -242,7 +242,8 @@ impl Interleaver<'_> {
                 self.models.batches.code(coder, places.map_while(|place| ((*place)? as usize).checked_sub(exact)))?;
                 (Last::Batch, receive(exact + self.models.batches.pop().expect("no batch is empty")))
             } else if sends.is_empty()
-                || receives > 0 && race.code(coder, &mut self.models, self.sends, &sends, receives, last, place.is_some())
+                || receives > 0
+                    && race.code(coder, &mut self.models, self.sends, &sends, receives, last, place.is_some())
             {
                 receives -= 1;
                 (Last::Receive, receive(self.models.queue.take(coder, place.unwrap_or(0))?))

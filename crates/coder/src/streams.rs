@@ -80,8 +80,11 @@ pub fn decode_within(bytes: &[u8], most_entries: usize, most_heap: usize) -> Res
         if size.heap() <= most_heap { Ok(()) } else { Err(Error::TooLarge) }
     };
     fits(0)?;
-    let (minutes, payees) =
-        both(&shape, || minutes::code(&mut minutes, &shape, &Sends::default()), || payees::code(&mut payees, &shape, &[]));
+    let (minutes, payees) = both(
+        &shape,
+        || minutes::code(&mut minutes, &shape, &Sends::default()),
+        || payees::code(&mut payees, &shape, &[]),
+    );
     let (minutes, is_by_day) = minutes?;
     let sends = Sends { entries: Vec::new(), payees: payees?, minutes, is_by_day };
     let inboxes = Inboxes::new(&shape, &sends.payees);

@@ -11,6 +11,7 @@ use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
+use kestrel_wallet::note::RequestName;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Repayment, View};
 
@@ -47,8 +48,8 @@ pub(crate) struct Account<F> {
     pub long_pauses: u32,
     pub log: WalletLog<F>,
     last_signed: Option<BlockId>,
-    /// Whether a block has been signed since the log was last synced.
-    has_signed: bool,
+    /// Whether a block has been signed, or a send accepted for a batch, since the log was last synced.
+    pub has_signed: bool,
     /// The same for a payment that has become saved.
     has_saved: bool,
     /// Her blocks that other devices hold durably, each with such a device, while the log has no room to say so.
@@ -103,6 +104,16 @@ impl<D: Disk> Device<D> {
     /// [`Device::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
     /// payment. If this one is forgotten in its turn, it is the latest match, so even a retry of this call is refused.
     pub fn pay_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
+        self.pay_request(order, earlier, None)
+    }
+
+    /// [`Device::pay_distinct`] for an order that may answer one of its payee's requests.
+    pub fn pay_request(
+        &mut self,
+        order: &Order,
+        earlier: Option<BlockId>,
+        request: Option<RequestName>,
+    ) -> Result<BlockId, Refusal> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
@@ -118,7 +129,9 @@ impl<D: Disk> Device<D> {
             _ => {}
         }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
-        let entry = match self.propose(|owner, view| owner.pay(view, order)) {
+        self.claim_batch_for(order)?;
+        let offered = self.day_offered_by(order.to, request);
+        let entry = match self.propose(|owner, view| owner.pay(view, &owner.date(view, order, offered))) {
             // She may have been shown more money, on a lost disk or in the other role.
             Err(Refusal::TooLittle { .. }) if !self.has_compared() => return Err(Refusal::NotReady),
             Err(Refusal::CheckingPayee) if self.is_look_up_stalled(&order.to) => return Err(Refusal::NotReady),
@@ -397,6 +410,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn claim(&mut self) {
+        self.update_offered_day();
         let (hearsay, claimable, clock) = (self.hearsay(), self.role.take_claimable(), &self.cx.clock);
         let Some(account) = &mut self.account else { return };
         account.owner.poll(clock, &*self.role.view(), hearsay, claimable);
@@ -404,7 +418,7 @@ impl<D: Disk> Device<D> {
         if self.is_owner_closed() {
             return;
         }
-        let may_have_more = (0..CLAIMS_A_FLUSH).all(|_| self.claim_next());
+        let may_have_more = self.claim_some();
         let is_deferred = self.owner().is_some_and(Owner::defers_repaying);
         if may_have_more || !is_deferred && self.repay_due() {
             self.cx.clock.wake_after(Timer::FollowUp);
@@ -440,11 +454,19 @@ impl<D: Disk> Device<D> {
         true
     }
 
-    /// Says whether it has signed a receive.
+    /// Signs receives, or accepts their sends for a batch. Says whether there may be more to do.
+    pub(crate) fn claim_some(&mut self) -> bool {
+        (0..CLAIMS_A_FLUSH).all(|_| self.claim_next())
+    }
+
+    /// Says whether it has dealt with one.
     fn claim_next(&mut self) -> bool {
         let Some(account) = &mut self.account else { return false };
         let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return false };
-        let is_signed = self.sign(receive).is_ok();
+        let is_signed = match receive {
+            LogEntry::Batched(_) => self.log_batched(receive).is_ok(),
+            _ => self.sign(receive).is_ok(),
+        };
         if !is_signed {
             self.cx.clock.wake_after(Timer::Retry);
         }
@@ -487,6 +509,7 @@ impl<D: Disk> Device<D> {
         if let Some(send) = block.source_id() {
             account.requests.note_claim(send);
         }
+        account.owner.note_new_block(&*self.role.view(), id, block);
         let mut entries = account.owner.entries_before(&*self.role.view(), block);
         entries.push(entry);
         for entry in entries {

@@ -3,7 +3,7 @@
 //! A payment answers at most one request, and only one that was opened before the payment first reached any disk of the
 //! payee's. A note cannot prove that, since a payer can sign a new note for an old send. Any start may be from an old or an
 //! empty disk, so what arrives before the wallet is ready to sign may be a payment that it has had before. So may one that
-//! comes with its receive.
+//! comes with its receive, or that is dated by a day which no request of this run has offered.
 //!
 //! Arrivals are ordered by their numbers, which mean nothing after a restart. So only the answers are kept on disk.
 
@@ -91,7 +91,8 @@ impl<D: Disk> Device<D> {
             let Some(payment) = view.listed(number).filter(|payment| payment.repays.is_none()) else { continue };
             let id = view.id_of(number);
             let is_in_time = number >= first && requests.ready_from.is_some_and(|from| number >= from);
-            let was_claimed_before = payment.claimed_at.is_some() && !requests.claimed.contains(&id);
+            let was_claimed_before = payment.claimed_at.is_some() && !requests.claimed.contains(&id)
+                || account.owner.may_have_accepted_before(&*view, &id);
             let names = self.note(&id).and_then(|note| note.request);
             // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
             let may_be_old = entry.state.stage() == Stage::Rejected && entry.state.moved == 0 && names != Some(request);

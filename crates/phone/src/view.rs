@@ -151,6 +151,8 @@ pub struct HistoryEntry {
     pub repays: Option<BlockId>,
     /// The payer's clock, in seconds since 1970. A mint has none.
     pub time: Option<u64>,
+    /// Whether only the day of `time` is known, in UTC. The send is dated by the day, and this device lacks its note.
+    pub day_only: bool,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
     #[serde(serialize_with = "text")]
     #[schema(value_type = String)]
@@ -323,17 +325,24 @@ impl<'a> View<'a> {
         voided.filter_map(|send| Some((self.page.number_of(send)?, *send))).collect()
     }
 
+    /// The payer's clock, in seconds since 1970. For a send that is dated by the day, that is in its note.
+    pub fn time_of(&self, row: &Row) -> Option<u64> {
+        let Some(day) = row.day else { return row.minute.map(|minute| u64::from(minute) * 60) };
+        Some(self.device.note(&row.id).map_or(u64::from(day.start()) * 60, |note| note.time))
+    }
+
     /// Refuses one that is not final until the device has caught up: it may have been shown as final on a later disk.
     pub fn payment(&self, number: u32) -> Result<HistoryEntry, Error> {
-        let Row { id, number, turn, direction, with, cents, minute, repays, state, advice, is_withheld } =
-            self.page.row(number);
+        let row = self.page.row(number);
+        let Row { id, number, turn, direction, with, cents, repays, state, advice, is_withheld, .. } = row;
         if !state.status.is_final && !self.device.may_show_provisional(&id) {
             return Err(Error::NotCaughtUp);
         }
         let (trace, advice) = advice.unzip();
-        // A full node has a check only while it is behind.
+        // A full node has a check only while it is behind, or if a lost disk may have accepted the payment.
         let checked = trace.filter(|trace| {
-            self.device.owners_wallet().is_some() || matches!(trace.check, Check::Pending | Check::Unchecked)
+            self.device.owners_wallet().is_some()
+                || matches!(trace.check, Check::Pending | Check::Unchecked | Check::MaybeClaimed)
         });
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
@@ -349,7 +358,8 @@ impl<'a> View<'a> {
             due: state.owing.due,
             repaid: state.owing.repaid,
             repays,
-            time: minute.map(seconds),
+            time: self.time_of(&row),
+            day_only: row.day.is_some() && self.device.note(&id).is_none(),
             stage: state.stage(),
             verdict: if state.is_confirmed { Verdict::Waiting } else { state.status.verdict },
             shown: state.status.verdict,

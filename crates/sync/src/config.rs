@@ -40,6 +40,8 @@ pub struct Config {
     pub recent_blocks: u32,
     /// A full node that has been behind for this long starts a light wallet for its owner.
     pub stand_in_after: Duration,
+    /// A wallet that is cut off lets its payers date their sends by the day once it has run for this long.
+    pub offer_day_after: Duration,
     /// A backlog that arrives at this many bytes a second, or faster, goes on holding up the checks of new payments.
     pub least_backlog_rate: u32,
     /// A light wallet compacts once it has taken on this much heap, or written this many bytes, since it last did.
@@ -76,6 +78,7 @@ impl Config {
         snapshot_blocks: 4_000_000 / 3,
         recent_blocks: 8_000_000,
         stand_in_after: Timer::StandIn.period(),
+        offer_day_after: Timer::ExactMinutes.period(),
         least_backlog_rate: 2000,
         light_slack_bytes: 3 << 20,
         light_carried_bytes: 1 << 20,

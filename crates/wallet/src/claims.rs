@@ -63,6 +63,11 @@ impl Claims {
         self.withheld.contains(send)
     }
 
+    /// Has the next review look at a send.
+    pub fn trace_again(&mut self, send: BlockId) {
+        self.untraced.insert(send);
+    }
+
     /// Traces the sends that are new, and the others again if something has changed.
     pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
         for send in new {
@@ -106,12 +111,12 @@ impl Claims {
         }
     }
 
-    /// The next send to claim, from a payer whose turn it is. It stays due until it is seen to be claimed.
-    pub fn next(&mut self, clock: &Clock, view: &dyn View) -> Option<BlockId> {
+    /// The next send to claim, from a payer whose turn it is. It stays due until it is seen to be claimed or `accepted`.
+    pub fn next(&mut self, clock: &Clock, view: &dyn View, accepted: &BTreeSet<BlockId>) -> Option<BlockId> {
         let mut after = BlockId::FIRST;
         loop {
             let send = *self.due.range(after..).next()?;
-            if !is_claimable(view, &send) {
+            if !is_claimable(view, &send) || accepted.contains(&send) {
                 self.due.remove(&send);
             } else if self.rate.take(clock.now(), send.account) {
                 return Some(send);

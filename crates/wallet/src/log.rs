@@ -42,6 +42,8 @@ pub enum LogEntry {
     Lost(BlockId, Loss),
     /// She has said that this lost send was no purchase of its own, or was not hers, and is not to be asked again.
     Declined(BlockId),
+    /// She counts this send's money as hers, and will sign its receive with the rest of its batch.
+    Batched(BlockId),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

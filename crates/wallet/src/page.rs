@@ -1,11 +1,12 @@
 //! What an owner's page shows. The web pages and a phone library read this, and need not know the kind of device.
 
 use kestrel_lattice::debts::Liability;
-use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_lattice::{Address, BlockId, Day, Verdict};
 use kestrel_proof::Flag;
 
 use crate::claims::is_safe_to_claim;
 use crate::history::{Advice, AdviceContext, Direction, History, Money, Stage, State};
+use crate::owner::day_of;
 use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
 /// How much the owner will risk on provisional money, in cents.
@@ -69,6 +70,8 @@ pub struct Row {
     pub cents: u64,
     /// The payer's clock, in minutes since 1970. A mint or a repayment has none.
     pub minute: Option<u32>,
+    /// Its day, if the send says no more than that. Its note has the exact time.
+    pub day: Option<Day>,
     /// The rejected send that it makes good, if it is a repayment.
     pub repays: Option<BlockId>,
     /// How it stands.
@@ -173,6 +176,7 @@ impl<'a> Page<'a> {
             with: self.other_party(number),
             cents,
             minute,
+            day: day_of(&*self.view, &payment),
             repays,
             state,
             advice,
@@ -181,7 +185,10 @@ impl<'a> Page<'a> {
     }
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
-        let trace = self.view.trace(send);
+        let mut trace = self.view.trace(send);
+        if self.owner.may_have_accepted_before(&*self.view, send) {
+            trace.check = Check::MaybeClaimed;
+        }
         let may_lack_blocks = self.owner.readiness(&*self.view) != Readiness::Ready;
         // What she has claimed or is about to claim is counted already.
         let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;

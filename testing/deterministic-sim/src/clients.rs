@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Amount, Hash};
+use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{Order, Readiness, Refusal};
 
 use crate::world::World;
@@ -81,7 +82,8 @@ impl World {
 
     pub fn submit(&mut self, host: usize, order: Order) -> Checked {
         let order = Order { minute: self.hosts[host].minute(self.now), ..order };
-        let answer = self.hosts[host].process().device.pay(&order);
+        let request = self.read_request(host, &order);
+        let answer = self.hosts[host].process().device.pay_request(&order, None, request);
         trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);
         match answer {
             Ok(id) => {
@@ -108,6 +110,15 @@ impl World {
             Err(_) => {}
         }
         Ok(())
+    }
+
+    /// The payer reads a request of the payee's, if that is a wallet which is running and offers the day.
+    fn read_request(&mut self, payer: usize, order: &Order) -> Option<RequestName> {
+        let payee = (0..self.plan.wallets).find(|host| *host != payer && self.hosts[*host].address == order.to)?;
+        let day = self.hosts[payee].process.as_ref()?.device.owner()?.offered_day()?;
+        let name = RequestName::of_key(&order.request.0);
+        self.hosts[payer].process().device.note_offered_day(order.to, name, day);
+        Some(name)
     }
 
     pub fn new_order(&mut self, host: usize) -> Order {

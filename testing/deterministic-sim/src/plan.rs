@@ -11,6 +11,8 @@ use crate::random::Random;
 
 /// In these seeds a certified node lies, if there is one and a light wallet. All other seeds keep their meaning.
 pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
+/// In these, wallets soon offer the day and so claim in batches, and small bundles go in slices.
+const BATCH_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 
 /// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one, then liars.
 #[derive(Debug)]
@@ -118,6 +120,9 @@ impl Plan {
             plan.certified_liar = rare.pick(&plan.certified).copied();
             // Few proofs then fit, so most payments rest on a node's word.
             plan.config.proof_bytes = rare.within(1200..=3000) as usize;
+        }
+        if BATCH_SEEDS.contains(&seed) {
+            plan.config.offer_day_after = rare.millis(0..=4000);
         }
         (plan, random)
     }

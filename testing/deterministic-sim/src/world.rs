@@ -59,7 +59,12 @@ impl World {
                 _ => ("liar", resident(1 + index as u64)),
             };
             let is_poor = index < plan.wallets && random.percent(plan.poverty);
-            Host::new(format!("{role}{index}"), identity, is_poor, &mut random)
+            let mut host = Host::new(format!("{role}{index}"), identity, is_poor, &mut random);
+            if plan.config.offer_day_after < kestrel_sync::Config::DEFAULT.offer_day_after {
+                // A send is dated by the day only if both calendars show that day. It ends in a minute or two.
+                host.calendar = u64::from(kestrel_lattice::Day(20_833).minute_in_send()) - host.calendar % 2;
+            }
+            host
         };
         let cheat = |index| Cheat::new(resident(if index == 0 && plan.agency_cheats { 0 } else { 100 + index }));
         Self {

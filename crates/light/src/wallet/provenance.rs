@@ -98,6 +98,7 @@ impl Chains for LightChains<'_> {
     fn proof_date(&self, send: BlockId, (account, number): BaseId) -> Option<u32> {
         if account == self.0.me {
             let signed = self.held().terms(&account, &send).map_or(0, |terms| terms.minute);
+            let signed = kestrel_lattice::Day::of_send(signed).map_or(signed, kestrel_lattice::Day::start);
             return Some(signed.max(self.held().root(number).map_or(0, |root| root.minute)));
         }
         self.held().root(number).map_or_else(|| self.date_of_open(account), |root| Some(root.minute))

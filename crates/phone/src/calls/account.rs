@@ -55,7 +55,8 @@ impl Phone {
             if device.is_closed(&address) && !device.lattice_if_full().is_some_and(|it| it.is_closed(&address)) {
                 return Ok(account.map(|account| Account { balance: 0, shown: 0, final_balance: 0, ..account }));
             }
-            Ok(account)
+            let batched = if is_owners { device.batched_cents() } else { 0 };
+            Ok(account.map(|account| Account { balance: account.balance.saturating_add(batched), ..account }))
         });
         account.await?
     }

@@ -32,7 +32,7 @@ impl Phone {
             let (number, _) =
                 view.history().before(History::END).find(|(_, entry)| entry.direction == Direction::Out)?;
             let row = view.page.row(number);
-            let time = row.minute.map(|minute| u64::from(minute) * 60);
+            let time = view.time_of(&row);
             Some(LastKnownPayment { id: row.id, with: row.with, amount: row.cents, time })
         });
         last.await

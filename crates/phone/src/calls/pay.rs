@@ -107,7 +107,7 @@ impl Phone {
         let saved = self.handle.saved();
         let pay = move |device: &mut Device<Folder>| {
             let is_repeat = device.already_paid(&order)?.is_some();
-            let id = device.pay_distinct(&order, earlier)?;
+            let id = device.pay_request(&order, earlier, request)?;
             if request.is_some() || !words.as_str().is_empty() {
                 device.send_note(Note { send: id, payee: order.to, request, time, words });
             }

@@ -84,7 +84,7 @@ impl Phone {
                 if paid.payments.len() < LATEST {
                     let row = view.page.row(number);
                     let stage = if view.may_show(&row) { Some(row.state.stage()) } else { None };
-                    let time = row.minute.map(|minute| u64::from(minute) * 60);
+                    let time = view.time_of(&row);
                     paid.payments.push(PaymentToPayee { id: row.id, amount: row.cents, time, stage });
                 }
             }

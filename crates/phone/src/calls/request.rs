@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kestrel_lattice::{Address, Amount, BadText, Certificate, Signature};
+use kestrel_lattice::{Address, Amount, BadText, Certificate, Day, Signature};
 use kestrel_wallet::note::RequestName;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::{Error, PayeeCheck, Phone};
 
 const SCHEME: &str = "kestrel:";
 
-/// `kestrel:ADDRESS?amount=CENTS&request=NAME&voucher=HEX`. Any parameter may be missing, and a bare address is a request too.
+/// `kestrel:ADDRESS?amount=CENTS&request=NAME&day=DAY&voucher=HEX`. Any parameter may be missing, and a bare address is a request too.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
     /// The payee.
@@ -20,6 +20,8 @@ pub struct Request {
     pub amount: Option<Amount>,
     /// What the payment's note must name, for the till to count it by itself.
     pub name: Option<RequestName>,
+    /// The payment may be dated by this day alone. Without it, the payee asks for the exact minute.
+    day: Option<Day>,
     voucher: Option<Box<Voucher>>,
 }
 
@@ -54,6 +56,7 @@ impl fmt::Display for Request {
         let parameters = [
             self.amount.map(|amount| format!("amount={}", amount.cents())),
             self.name.map(|name| format!("request={name}")),
+            self.day.map(|day| format!("day={}", day.0)),
             self.voucher.as_ref().map(|voucher| format!("voucher={}", voucher.to_text())),
         ];
         for (index, parameter) in parameters.into_iter().flatten().enumerate() {
@@ -70,9 +73,9 @@ impl FromStr for Request {
         let text = text.trim().to_lowercase();
         let text = text.strip_prefix(SCHEME).unwrap_or(&text);
         let Some((to, parameters)) = text.split_once('?') else {
-            return Ok(Self { to: text.parse()?, amount: None, name: None, voucher: None });
+            return Ok(Self { to: text.parse()?, amount: None, name: None, day: None, voucher: None });
         };
-        let mut request = Self { to: to.parse()?, amount: None, name: None, voucher: None };
+        let mut request = Self { to: to.parse()?, amount: None, name: None, day: None, voucher: None };
         for parameter in parameters.split('&') {
             match parameter.split_once('=') {
                 Some(("amount", cents)) if request.amount.is_none() => {
@@ -80,6 +83,9 @@ impl FromStr for Request {
                 }
                 Some(("request", name)) if request.name.is_none() => {
                     request.name = Some(name.parse().map_err(|_| BadText::Address)?);
+                }
+                Some(("day", day)) if request.day.is_none() => {
+                    request.day = Some(Day(day.parse().map_err(|_| BadText::Address)?));
                 }
                 Some(("voucher", text)) if request.voucher.is_none() => {
                     request.voucher = Some(Box::new(Voucher::from_text(text).ok_or(BadText::Address)?));
@@ -95,9 +101,11 @@ impl Phone {
     /// A request for payment to the owner. `key` is that of [`Phone::open_request`], and a code that is printed for many
     /// sales has none. Without an amount, the payer says how much.
     pub async fn request(&self, key: Option<&[u8]>, amount: Option<Amount>) -> Result<Request, Error> {
-        let enrolment = self.handle.with(|device| device.identity().enrolment.clone()).await?;
+        let (enrolment, day) =
+            self.handle.with(|device| (device.identity().enrolment.clone(), device.day_to_offer())).await?;
+        let day = key.and(day);
         let voucher = enrolment.map(|it| Box::new(Voucher { registrar: it.registrar, signature: it.voucher }));
-        Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), voucher })
+        Ok(Request { to: self.owner, amount, name: key.map(RequestName::of_key), day, voucher })
     }
 
     /// [`Phone::check_payee`] for a request that the owner has scanned. If that proves its payee's enrolment, neither this call
@@ -106,6 +114,9 @@ impl Phone {
         let payee = request.to;
         if let Some(it) = request.voucher.clone() {
             self.handle.with(move |device| device.note_voucher(payee, it.registrar.as_ref(), &it.signature)).await?;
+        }
+        if let (Some(name), Some(day)) = (request.name, request.day) {
+            self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
         }
         self.check_payee(payee).await
     }
@@ -123,12 +134,12 @@ mod tests {
                 for voucher in [None, Some(None), Some(Some(Certificate::default()))] {
                     let voucher =
                         voucher.map(|registrar| Voucher { registrar, signature: Signature::default() }.into());
-                    let request = Request { to, amount, name, voucher };
+                    let request = Request { to, amount, name, day: name.map(|_| Day(20_826)), voucher };
                     assert_eq!(format!(" {request}\n").to_uppercase().parse(), Ok(request));
                 }
             }
         }
-        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None, name: None, voucher: None }));
+        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None, name: None, day: None, voucher: None }));
         for rest in [
             "?amount=0",
             "?amount=12.50",
@@ -136,6 +147,7 @@ mod tests {
             "?amount=1&amount=900",
             "?request=12",
             "?amount=1&x=2",
+            "?day=-1",
             "?voucher=00",
             "x",
         ] {

@@ -196,11 +196,13 @@ impl History {
     }
 
     /// Brings the payments that can change up to date, and with them the parts of the owner's balance.
-    /// `unlisted_losses` are cents that she has lost for good in payments that are not listed.
+    /// `unlisted_losses` are cents that she has lost for good in payments that are not listed, and `batched` those
+    /// that she has accepted and not yet claimed.
     pub(crate) fn review(
         &mut self,
         view: &dyn View,
         unlisted_losses: u64,
+        batched: u64,
         mut observe: impl FnMut(u32, &Entry) -> Observation,
     ) {
         let (next, mut money, mut incomes) = (self.version + 1, Money::default(), Vec::new());
@@ -238,7 +240,8 @@ impl History {
             entry.update(State { owing: observe(number, entry).state.owing, ..entry.state }, next);
         }
         money.count_unlisted(view.unlisted_provisional());
-        self.money = money.complete(view.balance().cents, self.lost_in_closed.saturating_add(unlisted_losses));
+        let balance = view.balance().cents.saturating_add(batched);
+        self.money = money.complete(balance, self.lost_in_closed.saturating_add(unlisted_losses));
     }
 
     /// The dormant debts that these payments could make good.

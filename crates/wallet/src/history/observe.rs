@@ -5,13 +5,15 @@ use kestrel_lattice::{BlockStatus, Verdict};
 use kestrel_proof::Judgement;
 
 use super::{Direction, Entry, Observation, State};
+use crate::owner::day_of;
 use crate::{Owner, Payment, View};
 
 /// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
 pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, is_durable: bool) -> Observation {
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
     let (Judgement { verdict, moved, is_final }, Payment { claimed_at, confirmed, .. }) = (payment.shown(), payment);
-    let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
+    let is_batched = entry.direction == Direction::In && owner.has_batch() && owner.has_accepted(&view.id_of(number));
+    let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some() || is_batched);
     let saved = if entry.direction == Direction::In {
         // A block is on its payer's disk before it leaves there.
         let was_saved = entry.state.saved == Some(true) && moved <= entry.state.moved;
@@ -43,7 +45,10 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
     }
     match claimed_at {
         Some(seq) => {
-            observation.turn = seq;
+            // A batch is in order of payer, which would shuffle a day's sales.
+            if day_of(view, &payment).is_none() {
+                observation.turn = seq;
+            }
             // Nearly every payment is fully relied on after its first review, and its id is then not worked out again.
             if entry.relied_on < entry.cents {
                 let send = view.id_of(number);
@@ -55,6 +60,7 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
                 observation.relied_on = relied_on.unwrap_or(entry.cents);
             }
         }
+        None if is_batched => observation.relied_on = entry.cents,
         None if moved > 0 && owner.is_due(&view.id_of(number)) => {
             // Until she has compared her chain she is shown no advice, and a start has forgotten which checks were pending.
             (observation.is_due, observation.relied_on) = (true, if owner.has_compared() { moved } else { 0 });

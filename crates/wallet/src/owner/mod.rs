@@ -1,6 +1,7 @@
 //! One account's owner: what she has signed, and what she would sign next.
 
 mod authorship;
+mod batching;
 mod chain;
 mod named;
 mod neighbours;
@@ -13,6 +14,9 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
 
 use self::authorship::Authorship;
+use self::batching::Batching;
+pub use self::batching::MOST_IN_BATCH;
+pub(crate) use self::batching::day_of;
 use self::repaying::OwnDebts;
 use crate::claims::Claims;
 use crate::history::{History, observe};
@@ -28,6 +32,7 @@ pub struct Owner {
     orders: Orders,
     comparison: Comparison,
     claims: Claims,
+    batching: Batching,
     debts: OwnDebts,
     witnesses: Witnesses,
     /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
@@ -75,6 +80,7 @@ impl Owner {
             orders: Orders::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
+            batching: Batching::default(),
             debts: OwnDebts::default(),
             witnesses: Witnesses::default(),
             not_yet_inserted: BTreeMap::new(),
@@ -135,6 +141,9 @@ impl Owner {
             LogEntry::Signed { block, signature, request, recovered } => {
                 let id = network.id(&block);
                 self.recovered.extend(block.source_id().zip(recovered));
+                if let Some(send) = block.source_id() {
+                    self.batching.accepted.remove(&send);
+                }
                 match (request, &block.body) {
                     (Some(request), &Body::Send { to, amount, .. }) => self.orders.add(request, id, to, amount),
                     (Some(request), &Body::Mint { amount, .. }) => self.orders.add(request, id, id.account, amount),
@@ -161,6 +170,7 @@ impl Owner {
             }
             LogEntry::UncheckedPayee(request) => _ = self.orders.unchecked.insert(request),
             LogEntry::Declined(send) => _ = self.debts.declined.insert(send),
+            LogEntry::Batched(send) => _ = self.batching.accepted.insert(send),
             LogEntry::Lost(send, loss) => _ = self.losses.insert(send, loss),
         }
         Vec::new()
@@ -238,7 +248,9 @@ impl Owner {
         let mut history = std::mem::take(&mut self.history);
         history.list(view, self.address, listing);
         let losses = self.unlisted_losses(view);
-        history.review(view, losses, |number, entry| observe(self, view, number, entry, is_durable));
+        history.review(view, losses, self.batched_cents(view), |number, entry| {
+            observe(self, view, number, entry, is_durable)
+        });
         self.history = history;
     }
 
@@ -274,12 +286,12 @@ impl Owner {
 
     /// Whether she is about to claim this send.
     pub(crate) fn is_due(&self, send: &BlockId) -> bool {
-        self.claims.is_due(send)
+        self.claims.is_due(send) && !self.has_accepted(send)
     }
 
     /// Whether she has left this send unclaimed because it is risky.
     pub(crate) fn is_withheld(&self, send: &BlockId) -> bool {
-        self.claims.is_withheld(send)
+        self.claims.is_withheld(send) && !self.has_accepted(send)
     }
 
     /// What a send recovered when she claimed it, if it was already rejected then.

@@ -63,11 +63,14 @@ impl Owner {
         self.unlogged_head = returned.filter(|id| view.unanchored(id).is_some());
     }
 
-    /// Proposes a receive of the next send that she should claim.
+    /// Proposes a receive of the next send that she should claim, or to accept that send for a batch.
     pub fn claim_next(&mut self, clock: &Clock, view: &dyn View) -> Option<LogEntry> {
         let head = self.ready_head(view).ok()?;
-        let send = self.claims.next(clock, view)?;
-        self.receive(view, head, send)
+        if let Some(receive) = self.claim_batched(view, head) {
+            return Some(receive);
+        }
+        let send = self.claims.next(clock, view, &self.batching.accepted)?;
+        self.accept(view, send).or_else(|| self.receive(view, head, send))
     }
 
     /// Proposes a receive of a send that she would not claim by herself until it is final.

@@ -54,9 +54,10 @@ export const change = (cents) => format(signed, cents);
 /** A count, with its thousands marked. */
 export const count = (number) => number.toLocaleString(locale);
 
-/** Seconds since 1970, as a time of day if that is today. */
-export function when(seconds) {
+/** Seconds since 1970, as a time of day if that is today. With `isDayOnly`, only their day in UTC is known. */
+export function when(seconds, isDayOnly = false) {
   const time = new Date(seconds * 1000);
+  if (isDayOnly) return time.toLocaleDateString(locale, { day: "numeric", month: "short", timeZone: "UTC" });
   const isToday = time.toDateString() === new Date().toDateString();
   return time.toLocaleString(locale, { ...(!isToday && { day: "numeric", month: "short" }), hour: "numeric", minute: "2-digit" });
 }

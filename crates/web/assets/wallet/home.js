@@ -123,7 +123,7 @@ function row(payment) {
       faceOf(payment.with),
       h("div.grow", {},
         h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("span.sums", {}, sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered"))),
-        h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
+        h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time, payment.day_only))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),

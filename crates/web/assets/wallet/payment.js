@@ -203,7 +203,7 @@ export function banner(tone, picture, words, payment) {
     h("h2", {}, icon(picture), words),
     payment && [
       h("p.total", {}, money(payment.amount)),
-      payment.time !== null && h("time", {}, when(payment.time)),
+      payment.time !== null && h("time", {}, when(payment.time, payment.day_only)),
       h("div.row.party", {}, person(payment.with), markOf(payment)),
     ],
   );

@@ -1,0 +1,82 @@
+//! When the owner's requests offer the day, and the offers in the requests that she has read.
+
+use kestrel_lattice::{Address, Day};
+use kestrel_light::Destination;
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+use kestrel_wallet::note::RequestName;
+use kestrel_wallet::{LogEntry, Order, Refusal};
+
+use crate::Device;
+
+#[derive(Default)]
+pub(crate) struct Calendar {
+    /// None until the device has been told the time of day.
+    pub today: Option<Day>,
+    /// The last request that the owner has read, if it offers a day.
+    read: Option<(Address, RequestName, Day)>,
+}
+
+impl<D: Disk> Device<D> {
+    /// The day for a new request of the owner's to offer. With none, it asks for the exact minute.
+    pub fn day_to_offer(&mut self) -> Option<Day> {
+        self.update_offered_day();
+        self.owner()?.offered_day()
+    }
+
+    /// The owner has read a request that offers this day.
+    pub fn note_offered_day(&mut self, payee: Address, request: RequestName, day: Day) {
+        self.calendar.read = Some((payee, request, day));
+    }
+
+    /// The cents that she has accepted and not yet claimed. They are part of her balance, though not of the rule's.
+    pub fn batched_cents(&self) -> u64 {
+        self.owner().map_or(0, |owner| owner.batched_cents(&*self.role.view()))
+    }
+
+    /// The day that this request of a payee offers.
+    pub(crate) fn day_offered_by(&self, payee: Address, request: Option<RequestName>) -> Option<Day> {
+        let (address, name, day) = self.calendar.read?;
+        if (address, Some(name)) == (payee, request) { Some(day) } else { None }
+    }
+
+    /// A lost disk may have accepted sends of the day of the start, so that day is never offered.
+    pub(crate) fn update_offered_day(&mut self) {
+        let destination = self.cx.router.route().map(|route| route.destination);
+        let is_cut_off = ![destination, self.cx.best_node_in_reach()].contains(&Some(Destination::Ledger));
+        let may_offer = is_cut_off && self.cx.clock.now() >= self.cx.config.offer_day_after;
+        let Some(account) = &mut self.account else { return };
+        account.owner.offer_day(if may_offer { self.calendar.today } else { None });
+        if account.owner.has_batch() {
+            self.cx.clock.wake_after(Timer::EndOfDay);
+        }
+    }
+
+    /// Claims her batch if this order needs its money. A large one takes a few calls.
+    pub(crate) fn claim_batch_for(&mut self, order: &Order) -> Result<(), Refusal> {
+        if !self.is_batch_needed_for(order) {
+            return Ok(());
+        }
+        self.claim_some();
+        self.sleep.has_news = true;
+        if self.may_sign() && self.is_batch_needed_for(order) { Err(Refusal::Checking) } else { Ok(()) }
+    }
+
+    fn is_batch_needed_for(&mut self, order: &Order) -> bool {
+        self.account.as_mut().is_some_and(|account| account.owner.close_batch_for(&*self.role.view(), order))
+    }
+
+    /// Records that she has accepted a send. The send is durable first, and the entry before any client hears of it.
+    pub(crate) fn log_batched(&mut self, entry: LogEntry) -> Result<(), Refusal> {
+        if !self.role.is_durable() {
+            self.keep_all();
+        }
+        let account = self.account.as_mut().expect("only an owner accepts");
+        if !self.cx.is_sound() || account.write(self.role.network(), entry).is_err() {
+            return Err(Refusal::StorageFull);
+        }
+        (account.has_signed, self.sleep.has_news) = (true, true);
+        self.cx.clock.wake_after(Timer::EndOfDay);
+        Ok(())
+    }
+}

@@ -1,0 +1,264 @@
+//! Sends that are dated by the day and claimed in batches lose nobody any money, on a full node or a light wallet.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Day, Verdict};
+use kestrel_sync::Config;
+use kestrel_wallet::Refusal;
+use kestrel_wallet::history::{Advice, Money};
+use kestrel_wallet::note::{Note, RequestName};
+use kestrel_wallet::page::{Limit, Row};
+
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
+
+const GATEWAY: usize = 1;
+const STALL: usize = 2;
+const PAYERS: [usize; 2] = [3, 4];
+const KINDS: [&str; 4] = ["LGFFF", "LGlll", "LGlFF", "LGFll"];
+/// Stands for the day that a wallet runs before its requests offer the day.
+const WARM_UP_SECONDS: u64 = 200;
+
+/// A village that has been cut off for so long, in which each payer has paid the stall one cent.
+fn village(kinds: &str) -> Mesh {
+    let mut mesh = Mesh::new(kinds);
+    for node in [STALL, PAYERS[0], PAYERS[1]] {
+        mesh.configure(node, Config { offer_day_after: Duration::from_secs(WARM_UP_SECONDS), ..Config::DEFAULT });
+    }
+    mesh.chain(&[PAYERS[0], STALL, PAYERS[1], PAYERS[0]]);
+    mesh.wait(5);
+    assert_eq!(mesh[STALL].day_to_offer(), None, "a lost disk may have offered the day of the start");
+    mesh.wait(WARM_UP_SECONDS);
+    for payer in PAYERS {
+        let first = buy(&mut mesh, payer, 1);
+        assert_eq!(row(&mut mesh, STALL, &first).minute, Some(MINUTE), "the first send after a start is exact");
+        assert!(mesh.is_claimed(STALL, &first));
+    }
+    mesh
+}
+
+/// Pays a new request of the stall's, and waits until the stall counts the money.
+#[track_caller]
+fn buy(mesh: &mut Mesh, payer: usize, cents: u64) -> BlockId {
+    let order = mesh.order(STALL, cents);
+    let name = RequestName::of_key(&order.request.0);
+    if let Some(day) = mesh[STALL].day_to_offer() {
+        mesh[payer].note_offered_day(order.to, name, day);
+    }
+    mesh.within(6, |mesh| {
+        !matches!(mesh[payer].pay_request(&order, None, Some(name)), Err(Refusal::Checking | Refusal::CheckingPayee))
+    });
+    let send = match mesh[payer].pay_request(&order, None, Some(name)) {
+        Err(Refusal::MaybePaid(earlier)) => mesh[payer].pay_request(&order, Some(earlier), Some(name)),
+        paid => paid,
+    };
+    mesh.wait(3);
+    send.unwrap()
+}
+
+const LIMIT: Limit = Limit { cents: 100, written_off: 0 };
+
+fn row(mesh: &mut Mesh, node: usize, send: &BlockId) -> Row {
+    while !mesh[node].review_history() {}
+    let page = mesh[node].page(LIMIT);
+    page.row(page.number_of(send).unwrap())
+}
+
+fn advice(mesh: &mut Mesh, send: &BlockId) -> Advice {
+    row(mesh, STALL, send).advice.unwrap().1
+}
+
+fn money(mesh: &mut Mesh) -> Money {
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].page(LIMIT).summary().money.unwrap()
+}
+
+fn claimed_at(mesh: &Mesh, send: &BlockId) -> Option<u32> {
+    mesh[STALL].view().unwrap().payment(send)?.claimed_at
+}
+
+fn reach_ledger(mesh: &mut Mesh) {
+    mesh.chain(&[LEDGER, GATEWAY, STALL]);
+}
+
+#[test]
+fn accepted_money_shows_and_counts_against_the_limit_at_once_and_is_claimed_in_order_when_the_day_ends() {
+    for kinds in KINDS {
+        let mut mesh = village(kinds);
+        let mut sends = [0, 1, 0, 1].map(|payer| buy(&mut mesh, PAYERS[payer], 20));
+        for send in &sends {
+            let row = row(&mut mesh, STALL, send);
+            assert_eq!((row.day, row.state.claimed), (Some(Day::of(MINUTE)), true), "{kinds}");
+            assert_eq!((claimed_at(&mesh, send), advice(&mut mesh, send)), (None, Advice::Accept), "{kinds}");
+        }
+        let accepted = money(&mut mesh);
+        assert_eq!((accepted.balance, accepted.provisional, accepted.at_risk), (BALANCE + 82, 82, 82), "{kinds}");
+        let too_much = buy(&mut mesh, PAYERS[0], 19);
+        assert_eq!(advice(&mut mesh, &too_much), Advice::Risky, "{kinds}");
+
+        let before = money(&mut mesh);
+        mesh[STALL].set_minute(MINUTE + 24 * 60);
+        mesh.within(65, |mesh| mesh.balance(STALL) == BALANCE + 101);
+        assert_eq!(money(&mut mesh), before, "{kinds}");
+        let history = mesh[STALL].owner().unwrap().history().before((u32::MAX, u32::MAX));
+        assert!(history.map(|(number, _)| number).is_sorted_by(|a, b| a > b), "the sales keep their order");
+        sends.sort();
+        assert!(sends.map(|send| claimed_at(&mesh, &send).unwrap()).is_sorted(), "{kinds}");
+    }
+}
+
+#[test]
+fn accepted_money_can_be_spent_at_once() {
+    for kinds in KINDS {
+        let mut mesh = village(kinds);
+        let income = buy(&mut mesh, PAYERS[0], 50);
+        mesh.pay(STALL, PAYERS[1], 2);
+        assert_eq!(claimed_at(&mesh, &income), None, "{kinds}");
+        let send = mesh.pay(STALL, PAYERS[1], BALANCE + 50);
+        mesh.within(5, |mesh| mesh.is_applied(PAYERS[1], &send));
+        assert_eq!(money(&mut mesh).balance, 0, "{kinds}");
+    }
+}
+
+#[test]
+fn with_the_ledger_in_reach_everything_is_exact_and_claimed_at_once() {
+    for kinds in KINDS {
+        let mut mesh = village(kinds);
+        let batched = buy(&mut mesh, PAYERS[0], 50);
+        mesh.is_settling = false;
+        reach_ledger(&mut mesh);
+        mesh.within(10, |mesh| mesh.is_claimed(STALL, &batched));
+        let send = buy(&mut mesh, PAYERS[0], 5);
+        assert_eq!(row(&mut mesh, STALL, &send).minute, Some(MINUTE), "{kinds}");
+        mesh.within(10, |mesh| mesh.is_claimed(STALL, &send));
+    }
+}
+
+#[test]
+fn a_power_cut_loses_no_accepted_money_even_if_the_payer_has_gone() {
+    for kinds in KINDS {
+        let mut mesh = village(kinds);
+        mesh.cut(PAYERS[0], PAYERS[1]);
+        mesh.cut(STALL, PAYERS[1]);
+        let send = buy(&mut mesh, PAYERS[0], 50);
+        assert_eq!((advice(&mut mesh, &send), claimed_at(&mesh, &send)), (Advice::Accept, None), "{kinds}");
+        mesh.cut_off(PAYERS[0]);
+        mesh.cut_power(STALL);
+        mesh.join(STALL, PAYERS[1]);
+        mesh.within(30, |mesh| mesh.balance(STALL) == BALANCE + 52);
+        assert_eq!((advice(&mut mesh, &send), money(&mut mesh).at_risk), (Advice::Accept, 52), "{kinds}");
+        reach_ledger(&mut mesh);
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &send) && mesh.is_claimed(LEDGER, &send));
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
+fn a_restored_payer_who_buys_the_same_thing_twice_pays_twice() {
+    for kinds in KINDS {
+        let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
+        mesh.cut(payer, other);
+        mesh.cut(STALL, other);
+        let old = mesh.backup(payer);
+        let mut sends = vec![buy(&mut mesh, payer, 30)];
+        assert!(row(&mut mesh, STALL, &sends[0]).day.is_some(), "{kinds}");
+        // Twice from one backup, each time after meeting only a phone that knows nothing of the earlier sales.
+        for later in 1..=2 {
+            let day = mesh[STALL].day_to_offer().unwrap();
+            mesh.cut_off(STALL);
+            mesh.start_from(payer, old.copy());
+            mesh.join(payer, other);
+            mesh.within(130, |mesh| mesh[payer].may_sign());
+            mesh.cut_off(payer);
+            mesh.wait(WARM_UP_SECONDS);
+            let order = kestrel_wallet::Order { minute: MINUTE + later, ..mesh.order(STALL, 30) };
+            let name = RequestName::of_key(&order.request.0);
+            mesh[payer].note_offered_day(order.to, name, day);
+            mesh.within(70, |mesh| mesh[payer].pay_request(&order, None, Some(name)).is_ok());
+            let send = mesh[payer].pay(&order).unwrap();
+            assert!(send.seq == sends[0].seq && !sends.contains(&send), "{kinds}");
+            sends.push(send);
+        }
+        mesh.join(payer, STALL);
+        mesh.wait(10);
+        reach_ledger(&mut mesh);
+        // The second sale was lost with its disk, and nobody saw it. The other two are a fork, whose loser is repaid.
+        mesh.within(300, |mesh| mesh.balance(STALL) == BALANCE + 62);
+        mesh.assert_nobody_cheated();
+    }
+}
+
+#[test]
+fn a_stall_on_an_old_disk_does_not_take_an_accepted_payment_for_a_new_one() {
+    for kinds in KINDS {
+        let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
+        mesh.cut(payer, other);
+        mesh.cut(STALL, other);
+        let old = mesh.backup(STALL);
+        let send = buy(&mut mesh, payer, 30);
+        assert_eq!(advice(&mut mesh, &send), Advice::Accept, "{kinds}");
+        mesh.start_from(STALL, old);
+        mesh.join(STALL, other);
+        mesh.within(130, |mesh| mesh[STALL].may_sign());
+        assert_eq!(mesh[STALL].day_to_offer(), None, "{kinds}");
+
+        let name = RequestName::of_key(b"second sale");
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(name);
+        let note = Note { send, payee: mesh.address(STALL), request: Some(name), time: 0, words: Default::default() };
+        mesh[payer].send_note(note);
+        mesh.join(payer, STALL);
+        mesh.within(30, |mesh| mesh.is_claimed(STALL, &send));
+        assert_eq!(advice(&mut mesh, &send), Advice::Risky, "{kinds}");
+        assert!(!mesh[STALL].answer_request(name, &send), "{kinds}");
+
+        let honest = buy(&mut mesh, other, 5);
+        assert_eq!(advice(&mut mesh, &honest), Advice::Accept, "{kinds}");
+        assert!(mesh[STALL].answer_request(name, &honest), "{kinds}");
+    }
+}
+
+#[test]
+fn an_old_disk_does_not_claim_its_batch_a_second_time() {
+    for kinds in KINDS {
+        let mut mesh = village(kinds);
+        let send = buy(&mut mesh, PAYERS[0], 30);
+        let old = mesh.backup(STALL);
+        reach_ledger(&mut mesh);
+        mesh.within(30, |mesh| mesh.is_claimed(LEDGER, &send));
+        mesh.pay(STALL, PAYERS[1], 7);
+        mesh.wait(30);
+        mesh.start_from(STALL, old);
+        mesh.chain(&[GATEWAY, STALL, PAYERS[0]]);
+        mesh.within(130, |mesh| mesh[STALL].may_sign());
+        mesh.wait(30);
+        assert_eq!(money(&mut mesh).balance, BALANCE + 25, "{kinds}");
+        mesh.assert_nobody_cheated();
+        assert!(!mesh[STALL].view().unwrap().is_forked(), "{kinds}");
+    }
+}
+
+#[test]
+fn an_accepted_payment_that_flips_counts_against_the_limit_across_a_restart() {
+    for kinds in KINDS {
+        let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
+        mesh.cut(payer, other);
+        mesh.cut(STALL, other);
+        let old = mesh.backup(payer);
+        let send = buy(&mut mesh, payer, 30);
+        mesh.start_from(payer, old);
+        mesh.chain(&[LEDGER, GATEWAY, payer]);
+        mesh.within(130, |mesh| mesh[payer].may_sign());
+        let rival = mesh.pay(payer, GATEWAY, BALANCE - 1);
+        mesh.within(30, |mesh| mesh.is_final(GATEWAY, &rival));
+        mesh.cut_off(LEDGER);
+        mesh.cut_off(payer);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(90, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Lost));
+        mesh.wait(3);
+        assert_eq!(money(&mut mesh).lost, 30, "{kinds}");
+        mesh.cut_power(STALL);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(130, |mesh| mesh[STALL].may_sign());
+        assert_eq!((money(&mut mesh).lost, money(&mut mesh).balance), (30, BALANCE + 2), "{kinds}");
+    }
+}

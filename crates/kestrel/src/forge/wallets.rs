@@ -1,0 +1,95 @@
+//! How wallets would date the payments of a trace, and when they would claim them.
+//!
+//! Every wallet starts with the trace's first row. A payment that is received answers a request of its payee's. So a day later, on a
+//! side that is cut off, it is dated by the day and claimed in a batch, unless it is its payer's first on that side.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{BlockId, Day};
+use kestrel_sync::Config;
+use kestrel_wallet::MOST_IN_BATCH;
+
+use super::AGENCY;
+use super::trace::Row;
+
+/// The wallets of one side, by account number.
+#[derive(Clone)]
+pub struct Wallets {
+    /// The second from which requests offer the day, if they ever do.
+    offers_from: Option<u64>,
+    started_at: u64,
+    today: Day,
+    have_sent: BTreeSet<u64>,
+    /// The money that each has claimed and not spent.
+    balances: BTreeMap<u64, i128>,
+    batches: BTreeMap<u64, Vec<(BlockId, u64)>>,
+}
+
+/// A receive that is to be signed now.
+pub struct Claim {
+    pub payee: u64,
+    pub send: BlockId,
+}
+
+impl Wallets {
+    pub fn new(started_at: u64) -> Self {
+        let (have_sent, balances, batches) = Default::default();
+        Self { offers_from: None, started_at, today: Day(0), have_sent, balances, batches }
+    }
+
+    /// The same wallets on a side that goes on from here. Any of them may be a restored phone there.
+    pub fn on_side(&self, offers_day: bool) -> Self {
+        let offers_from = self.started_at.saturating_add(Config::DEFAULT.offer_day_after.as_secs());
+        Self { offers_from: offers_day.then_some(offers_from), have_sent: BTreeSet::new(), ..self.clone() }
+    }
+
+    /// The claims that come before a row's send: all of them if a day has ended, and its payer's if it needs their money.
+    pub fn claims_before(&mut self, row: &Row) -> Vec<Claim> {
+        let day = Day::of(row.minute);
+        if std::mem::replace(&mut self.today, day) != day {
+            return self.claim_all();
+        }
+        let balance = self.balances.get(&row.payer).copied().unwrap_or(0);
+        if balance < row.amount.cents().into() { self.claim_batch(row.payer) } else { Vec::new() }
+    }
+
+    /// The minute that a row's send has.
+    pub fn minute(&self, row: &Row) -> u32 {
+        let is_offered = row.received && row.payer != row.payee && self.offers_from.is_some_and(|it| row.second >= it);
+        if is_offered && row.payer != AGENCY && self.have_sent.contains(&row.payer) {
+            self.today.minute_in_send()
+        } else {
+            Day::exact_minute(row.minute)
+        }
+    }
+
+    /// Takes a row's send, and returns the claims that follow it.
+    pub fn claims_after(&mut self, row: &Row, send: BlockId) -> Vec<Claim> {
+        let (is_by_day, cents) = (Day::of_send(self.minute(row)).is_some(), row.amount.cents());
+        self.have_sent.insert(row.payer);
+        *self.balances.entry(row.payer).or_default() -= i128::from(cents);
+        if !row.received {
+            return Vec::new();
+        }
+        if !is_by_day {
+            *self.balances.entry(row.payee).or_default() += i128::from(cents);
+            return vec![Claim { payee: row.payee, send }];
+        }
+        let batch = self.batches.entry(row.payee).or_default();
+        batch.push((send, cents));
+        if batch.len() == MOST_IN_BATCH { self.claim_batch(row.payee) } else { Vec::new() }
+    }
+
+    /// The claims at the end of a day.
+    pub fn claim_all(&mut self) -> Vec<Claim> {
+        let payees = Vec::from_iter(self.batches.keys().copied());
+        payees.into_iter().flat_map(|payee| self.claim_batch(payee)).collect()
+    }
+
+    fn claim_batch(&mut self, payee: u64) -> Vec<Claim> {
+        let mut batch = self.batches.remove(&payee).unwrap_or_default();
+        batch.sort_unstable();
+        *self.balances.entry(payee).or_default() += batch.iter().map(|(_, cents)| i128::from(*cents)).sum::<i128>();
+        batch.into_iter().map(|(send, _)| Claim { payee, send }).collect()
+    }
+}
