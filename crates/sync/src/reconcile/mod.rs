@@ -25,7 +25,7 @@ pub use frame::Message;
 use frame::Reassembly;
 use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
-use states::{Context, State};
+use states::{Context, Opening, State};
 
 use crate::MissingSet;
 
@@ -99,12 +99,23 @@ pub struct Reconciliation {
 impl Reconciliation {
     /// Starts one, and returns its first messages. One end leads and the other follows.
     pub fn lead(lattice: &Lattice<impl BlockStore>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, mark, key, asker, None)
+        Self::lead_in_slices(lattice, mark, key, asker, usize::MAX)
+    }
+
+    /// The same, [in slices](Reconciliation::in_slices_of) from the first step on. There may then be no message yet.
+    pub fn lead_in_slices(
+        lattice: &Lattice<impl BlockStore>,
+        mark: u32,
+        key: Key,
+        asker: Asker,
+        slice: usize,
+    ) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, mark, Opening { key, asker, cut: None }, slice)
     }
 
     /// Starts one at a given cut, for tests and measurements: 0 sends every height, and `u32::MAX` uses only the IBLT.
     pub fn lead_at(lattice: &Lattice<impl BlockStore>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, lattice.len(), key, Asker::Both, Some(cut))
+        Self::lead_with(lattice, lattice.len(), Opening { key, asker: Asker::Both, cut: Some(cut) }, usize::MAX)
     }
 
     /// Joins one whose first message is about to be given to [`Reconciliation::receive`].
@@ -126,7 +137,7 @@ impl Reconciliation {
             (Some(_), Some(context)) if context.unread.len() == MOST_UNREAD => return Err(Error::OutOfTurn),
             (Some(frame), Some(context)) => context.unread.push_back(frame),
             (Some(frame), None) => {
-                let (context, first) = Context::follow(lattice, self.mark, frame)?;
+                let (context, first) = Context::follow(lattice, self.mark, frame, self.slice)?;
                 (self.context, state) = (Some(context), first);
             }
         }
@@ -167,12 +178,11 @@ impl Reconciliation {
     fn lead_with(
         lattice: &Lattice<impl BlockStore>,
         mark: u32,
-        key: Key,
-        asker: Asker,
-        cut: Option<u32>,
+        opening: Opening,
+        slice: usize,
     ) -> (Self, Vec<Message>) {
-        let (context, state) = Context::lead(lattice, mark, key, asker, cut);
-        let mut leader = Self { context: Some(context), state: Some(state), ..Self::follow(mark) };
+        let (context, state) = Context::lead(lattice, mark, opening, slice);
+        let mut leader = Self { context: Some(context), state: Some(state), slice, ..Self::follow(mark) };
         let messages = leader.take_messages();
         (leader, messages)
     }

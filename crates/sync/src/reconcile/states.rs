@@ -50,6 +50,10 @@ pub(super) enum State {
 
 /// The steps that read the archive. For a peer that is a month behind they take seconds, so they go in slices.
 pub(super) enum Reading {
+    /// Every account's head, before the first frame.
+    LeadersTips(Opening),
+    /// The same, before the answer to the leader's digest and sketches.
+    FollowersTips(u64, Sketches),
     /// The suspects' fingerprints.
     Filter(Search),
     /// The blocks of those that may have forked.
@@ -58,32 +62,59 @@ pub(super) enum Reading {
     Missing(Listing, u32, Confirm, Outcome),
 }
 
+/// What the leader has chosen.
+pub(super) struct Opening {
+    pub key: Key,
+    pub asker: Asker,
+    pub cut: Option<u32>,
+}
+
 impl Context {
-    pub fn lead(
-        lattice: &Lattice<impl BlockStore>,
-        mark: u32,
-        key: Key,
-        asker: Asker,
-        cut: Option<u32>,
-    ) -> (Box<Self>, State) {
-        let mut context = Self::new(lattice, key, mark, Asks::of(asker, true));
-        let (digest, log) = (context.view.digest(lattice, |_| true), Log::new(lattice, &context.view));
-        let sketches = cut.map_or_else(|| log.sketches_about(first_cuts(mark)), |cut| log.sketches(&[cut]));
-        context.out.push(Frame::Open { key, asker, digest, hello: context.hello(lattice), sketches });
-        (context, State::Hello(log, digest))
+    pub fn lead(lattice: &Lattice<impl BlockStore>, mark: u32, opening: Opening, slice: usize) -> (Box<Self>, State) {
+        let mut context = Self::new(lattice, opening.key, mark, Asks::of(opening.asker, true), slice);
+        let state = context.open(lattice, opening);
+        (context, state)
     }
 
-    pub fn follow(lattice: &Lattice<impl BlockStore>, mark: u32, first: Frame) -> Result<(Box<Self>, State), Error> {
+    pub fn follow(
+        lattice: &Lattice<impl BlockStore>,
+        mark: u32,
+        first: Frame,
+        slice: usize,
+    ) -> Result<(Box<Self>, State), Error> {
         let Frame::Open { key, asker, digest, hello, sketches } = first else { return Err(Error::OutOfTurn) };
-        let mut context = Self::new(lattice, key, mark, Asks::of(asker, false));
-        let ours = (hello.blocks == context.view.blocks).then(|| context.view.digest(lattice, |_| true));
+        let mut context = Self::new(lattice, key, mark, Asks::of(asker, false), slice);
         context.peer = hello;
-        context.out.push(Frame::Hello(context.hello(lattice), ours));
-        let state = match context.without_a_cut(ours == Some(digest)) {
-            Some(state) => state,
-            None => context.choose_cut(lattice, Log::new(lattice, &context.view), &sketches)?,
-        };
+        let state = context.answer_opening(lattice, digest, sketches)?;
         Ok((context, state))
+    }
+
+    fn open(&mut self, lattice: &Lattice<impl BlockStore>, opening: Opening) -> State {
+        if !self.view.hash_tips(lattice, self.slice) {
+            return State::Reading(Reading::LeadersTips(opening));
+        }
+        let Opening { key, asker, cut } = opening;
+        let (digest, log) = (self.view.digest(lattice, |_| true), Log::new(lattice, &self.view));
+        let sketches = cut.map_or_else(|| log.sketches_about(first_cuts(self.view.mark)), |cut| log.sketches(&[cut]));
+        self.out.push(Frame::Open { key, asker, digest, hello: self.hello(lattice), sketches });
+        State::Hello(log, digest)
+    }
+
+    fn answer_opening(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        digest: u64,
+        sketches: Sketches,
+    ) -> Result<State, Error> {
+        if !self.view.hash_tips(lattice, self.slice) {
+            return Ok(State::Reading(Reading::FollowersTips(digest, sketches)));
+        }
+        let ours = (self.peer.blocks == self.view.blocks).then(|| self.view.digest(lattice, |_| true));
+        self.out.push(Frame::Hello(self.hello(lattice), ours));
+        match self.without_a_cut(ours == Some(digest)) {
+            Some(state) => Ok(state),
+            None => self.choose_cut(lattice, Log::new(lattice, &self.view), &sketches),
+        }
     }
 
     /// Reads a slice of the archive if that is due, and takes the frames that it then can.
@@ -162,9 +193,9 @@ impl Context {
         })
     }
 
-    fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32, asks: Asks) -> Box<Self> {
+    fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32, asks: Asks, slice: usize) -> Box<Self> {
         let (view, (peer, unread, out)) = (View::new(lattice, key, mark), Default::default());
-        Box::new(Self { view, asks, peer, slice: usize::MAX, unread, out })
+        Box::new(Self { view, asks, peer, slice, unread, out })
     }
 
     fn hello(&self, lattice: &Lattice<impl BlockStore>) -> Hello {
@@ -240,6 +271,8 @@ impl Context {
 
     fn read(&mut self, lattice: &Lattice<impl BlockStore>, reading: Reading) -> Result<State, Error> {
         Ok(match reading {
+            Reading::LeadersTips(opening) => self.open(lattice, opening),
+            Reading::FollowersTips(digest, sketches) => self.answer_opening(lattice, digest, sketches)?,
             Reading::Filter(mut search) => match search.filter(lattice, &self.view, self.slice) {
                 Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
                 None => State::Reading(Reading::Filter(search)),

@@ -20,6 +20,8 @@ pub(super) struct View {
     pub blocks: u32,
     hasher: SipHasher13,
     slots: Vec<Slot>,
+    /// The tips of so many slots have their fingerprints.
+    hashed: usize,
 }
 
 struct Slot {
@@ -46,9 +48,10 @@ pub(super) struct Part {
 }
 
 impl View {
+    /// It is of no use until [`View::hash_tips`] has said that it is done.
     pub fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32) -> Self {
         let blocks = mark - lattice.void_blocks_below(mark);
-        let mut view = Self { mark, blocks, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+        let mut view = Self { mark, blocks, hasher: SipHasher13::new_with_key(&key), slots: Vec::new(), hashed: 0 };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));
@@ -70,17 +73,29 @@ impl View {
                 slots[slot].tip = None;
             }
         }
-        let mut tips = Vec::new();
-        for batch in slots.chunks_mut(BATCH) {
+        view.slots = slots;
+        view
+    }
+
+    /// Gives more tips their fingerprints, and says whether that is all. It stops after about so many archived ones, whose
+    /// hashes have to be recomputed.
+    pub fn hash_tips(&mut self, lattice: &Lattice<impl BlockStore>, mut archived: usize) -> bool {
+        let (mut slots, mut tips) = (std::mem::take(&mut self.slots), Vec::new());
+        for batch in slots[self.hashed..].chunks_mut(BATCH) {
             tips.clear();
             tips.extend(batch.iter().filter_map(|slot| Some(slot.tip?.head)));
             lattice.store().warm(&tips);
             for tip in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()) {
-                tip.fingerprint = view.fingerprint(lattice, tip.head);
+                tip.fingerprint = self.fingerprint(lattice, tip.head);
+            }
+            self.hashed += batch.len();
+            archived = archived.saturating_sub(tips.iter().filter(|at| at.0 < lattice.store().archived()).count());
+            if archived == 0 {
+                break;
             }
         }
-        view.slots = slots;
-        view
+        self.slots = slots;
+        self.hashed == self.slots.len()
     }
 
     pub fn len(&self) -> usize {

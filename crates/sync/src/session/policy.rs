@@ -164,6 +164,9 @@ impl<D: PieceStore> Sessions<D> {
         } else if session.join(cx, mark).is_err() {
             self.abort(cx, peer);
         }
+        if self.links[&peer].session.is_reading() {
+            cx.clock.wake_after(Timer::NextSlice);
+        }
     }
 
     /// A reconciliation holds about 65 bytes for each account until it ends, which a peer can put off. So only a few may
