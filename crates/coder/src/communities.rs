@@ -29,13 +29,7 @@ pub(crate) fn find(shape: &Shape, payees: &[u32]) -> Vec<u32> {
     let mut count = members;
     let (mut best, mut most_saved) = (Vec::new(), 0);
     for resolution in RESOLUTIONS {
-        for _ in 0..MOST_LEVELS {
-            let before = count;
-            count = graph.merge(&mut homes, count, resolution);
-            if count > before - before / 4 || count == before {
-                break;
-            }
-        }
+        count = graph.merge_all(&mut homes, count, resolution);
         let mut polished = homes.clone();
         graph.polish(&mut polished, count, resolution);
         let kept = keep_largest(&mut polished, count, most(members));
@@ -45,6 +39,15 @@ pub(crate) fn find(shape: &Shape, payees: &[u32]) -> Vec<u32> {
         }
     }
     best
+}
+
+/// Each member's village, of at most so many, given who has paid whom in order of payer and payee.
+pub fn communities(members: usize, payments: &[(u32, u32)], most: usize) -> Vec<u32> {
+    let graph = Graph::new(members, payments.chunk_by(|a, b| a == b).map(|same| same[0]));
+    let mut homes: Vec<u32> = (0..members as u32).collect();
+    let count = graph.merge_all(&mut homes, members, RESOLUTIONS[0]);
+    keep_largest(&mut homes, count, most);
+    homes
 }
 
 fn distinct_payees(shape: &Shape, payees: &[u32]) -> (Spans, Vec<u32>) {
@@ -68,6 +71,18 @@ impl Graph {
     fn new(members: usize, pairs: impl Iterator<Item = (u32, u32)> + Clone) -> Self {
         let (spans, neighbours) = Spans::gather(members, pairs.flat_map(|(a, b)| [(a, b), (b, a)]));
         Self { spans, neighbours }
+    }
+
+    /// Merges while that does much, and returns how many communities are left.
+    fn merge_all(&self, homes: &mut [u32], mut count: usize, resolution: i128) -> usize {
+        for _ in 0..MOST_LEVELS {
+            let before = count;
+            count = self.merge(homes, count, resolution);
+            if count > before - before / 4 || count == before {
+                break;
+            }
+        }
+        count
     }
 
     /// Moves whole communities into one another, and returns how many are left.

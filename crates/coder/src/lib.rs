@@ -36,6 +36,7 @@ mod shape;
 mod streams;
 
 pub use adaptive::{Bit, Number};
+pub use communities::communities;
 pub use days::end_of_day;
 pub use heap::heap;
 pub use range::{CERTAIN, Coder, Reader, Writer};

@@ -28,6 +28,10 @@ pub struct Config {
     pub slice_blocks: usize,
     /// A large bundle holds about this many blocks at most. The default is what a phone has memory for.
     pub bundle_blocks: usize,
+    /// A slice of a bundle has at most so many blocks, unless they cannot be parted. It bounds a reader's memory.
+    pub bundle_slice_blocks: usize,
+    /// A bundle goes in slices only if those add no more than a byte for so many blocks.
+    pub blocks_a_slicing_byte: u64,
     /// How many heads go under one aggregate signature, or twice as many in a large bundle (`journal/signatures.md`).
     pub aggregate_heads: usize,
     /// A segment of the log is closed, and then compacted, once it has this many blocks. The default is eight hours
@@ -73,6 +77,8 @@ impl Config {
         gossip_blocks: 256,
         slice_blocks: 25_000,
         bundle_blocks: crate::bundle::MOST_BLOCKS,
+        bundle_slice_blocks: 1_400_000,
+        blocks_a_slicing_byte: 11,
         aggregate_heads: 64,
         segment_blocks: 4_000_000 / 3,
         snapshot_blocks: 4_000_000 / 3,

@@ -22,6 +22,8 @@ pub struct MissingSet {
     pub checkpoint: u64,
     /// Blocks that the peer may be missing too, and that are left for later. A bundle names them by their whole ids.
     pub deferred: BTreeSet<Ref>,
+    /// More of those, ascending: the blocks that come in later slices of the same bundle.
+    pub in_later_slices: Vec<Ref>,
     /// If this is set, the peer is far behind, and this is only a part of what it is missing: so many checkpoints,
     /// and the blocks that they anchor. Of the rest, `deferred` has just what those name.
     pub most_checkpoints: Option<usize>,

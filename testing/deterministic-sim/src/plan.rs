@@ -123,6 +123,8 @@ impl Plan {
         }
         if BATCH_SEEDS.contains(&seed) {
             plan.config.offer_day_after = rare.millis(0..=4000);
+            plan.config.bundle_slice_blocks = rare.skewed(4..=200) as usize;
+            plan.config.blocks_a_slicing_byte = 0;
         }
         (plan, random)
     }

@@ -9,6 +9,7 @@ mod floods;
 mod full_disk;
 mod old_disks;
 mod rig;
+mod slices;
 mod stale_bundles;
 mod uplinks;
 

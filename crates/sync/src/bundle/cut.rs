@@ -125,6 +125,7 @@ impl MissingSet {
             peer_only: self.peer_only.clone(),
             checkpoint: self.checkpoint,
             deferred: self.deferred.clone(),
+            in_later_slices: self.in_later_slices.clone(),
             most_checkpoints: self.most_checkpoints,
             has_long_names: self.has_long_names,
         }

@@ -37,6 +37,12 @@ pub struct Extraction {
     compactions: u64,
 }
 
+/// How many of these blocks can be read in the time of so many that are not archived.
+pub fn blocks_in(lattice: &Lattice<impl BlockStore>, blocks: &[Ref], slice: usize) -> usize {
+    let is_archived = blocks.first().is_some_and(|at| at.0 < lattice.store().archived());
+    if is_archived { slice.div_ceil(READS_AN_ARCHIVED_BLOCK) } else { slice }
+}
+
 impl Extraction {
     /// Starts on what the peer is missing, or the older part of that if it is more than one bundle holds.
     pub fn new(lattice: &Lattice<impl BlockStore>, missing: MissingSet) -> Self {
@@ -77,12 +83,6 @@ impl Extraction {
         &self.missing.blocks
     }
 
-    /// How many of those can be read in the time of so many blocks that are not archived.
-    pub fn blocks_in(&self, lattice: &Lattice<impl BlockStore>, slice: usize) -> usize {
-        let is_archived = self.missing.blocks.first().is_some_and(|at| at.0 < lattice.store().archived());
-        if is_archived { slice.div_ceil(READS_AN_ARCHIVED_BLOCK) } else { slice }
-    }
-
     /// Does about as much work as reading so many blocks. Returns the draft when that is all.
     pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, slice: usize) -> Option<Draft> {
         // The proofs that it had chosen may have been dropped.
@@ -90,7 +90,7 @@ impl Extraction {
             *self =
                 Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks, self.is_subset);
         }
-        let mut slice = self.blocks_in(lattice, slice);
+        let mut slice = blocks_in(lattice, &self.missing.blocks, slice);
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
             if let Some(&pass) = Pass::ALL.get(self.pass) {

@@ -39,6 +39,9 @@ impl Pass {
 /// What the passes so far have made. Blocks go by their place in the list of those missing.
 #[derive(Default)]
 pub(super) struct Copied {
+    /// For each 32 of the lattice's blocks from the first missing one on: how many before them are missing, and which of
+    /// them are. Empty if the missing blocks are so sparse that a search is quicker.
+    ranks: Vec<(u32, u32)>,
     /// The heads that checkpoints name and that are held here, each with its checkpoint.
     named: Vec<(u32, Ref)>,
     /// For each block, how far it is to a proof that covers it or else [`NONE`], and the block that goes on with its segment.
@@ -114,6 +117,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
     /// Stops short of `most` checkpoints and heads, but not of the first signature, without which no block is proved.
     fn copy_checkpoints(&mut self, most: usize) {
         let (store, mark) = (self.lattice.store(), self.missing.mark);
+        self.copied.ranks = ranks(&self.missing.blocks);
         let (mut last, mut size) = (None, 0);
         // How many checkpoints and heads had been copied when all of them last led up to a signature.
         let (mut chain, mut closed) = (Chain::default(), (0, 0));
@@ -423,12 +427,30 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         self.lattice.block(receive).source_id().expect("a receive has a source")
     }
 
-    /// A block's place among those missing. They are mostly consecutive, which leaves little to search.
+    /// A block's place among those missing.
     fn index(&self, at: Ref) -> Option<usize> {
-        let blocks = &self.missing.blocks;
-        let (from_first, to_last) = (at.0.checked_sub(blocks.first()?.0)?, blocks.last()?.0.checked_sub(at.0)?);
-        let (low, high) =
-            ((blocks.len() - 1).saturating_sub(to_last as usize), (blocks.len() - 1).min(from_first as usize));
-        blocks[low..=high].binary_search(&at).ok().map(|offset| low + offset)
+        let (blocks, ranks) = (&self.missing.blocks, &self.copied.ranks);
+        if ranks.is_empty() {
+            return blocks.binary_search(&at).ok();
+        }
+        let offset = at.0.checked_sub(blocks[0].0)?;
+        let (before, bits) = *ranks.get(offset as usize / 32)?;
+        let (bit, lower) = (1 << (offset % 32), (1 << (offset % 32)) - 1);
+        if bits & bit == 0 { None } else { Some((before + (bits & lower).count_ones()) as usize) }
     }
+}
+
+/// See [`Copied::ranks`].
+fn ranks(blocks: &[Ref]) -> Vec<(u32, u32)> {
+    let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Vec::new() };
+    let words = (last.0 - first.0) as usize / 32 + 1;
+    if words > blocks.len() {
+        return Vec::new();
+    }
+    let mut ranks = vec![(0, 0); words];
+    for (index, at) in blocks.iter().enumerate().rev() {
+        let (before, bits) = &mut ranks[(at.0 - first.0) as usize / 32];
+        (*before, *bits) = (index as u32, *bits | 1 << ((at.0 - first.0) % 32));
+    }
+    ranks
 }

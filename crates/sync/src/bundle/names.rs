@@ -67,7 +67,8 @@ impl<'a, S: BlockStore> Names<'a, S> {
         let peer_may_have_rival =
             self.missing.has_long_names || self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
         let is_contested = seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival());
-        if is_contested || self.missing.deferred.contains(&at) {
+        let is_unheld = self.missing.deferred.contains(&at) || self.missing.in_later_slices.binary_search(&at).is_ok();
+        if is_contested || is_unheld {
             Pointer::Whole(place, Box::new(self.lattice.record(at).hash))
         } else {
             Pointer::First(place)

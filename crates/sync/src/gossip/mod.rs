@@ -60,6 +60,8 @@ pub struct Gossip {
     sources: Sources,
     refusals: Refusals,
     paused: BTreeSet<Peer>,
+    /// The next slice of a bundle will bring most of the sources that are missing.
+    pub awaits_slice: bool,
     out: Vec<(Peer, Message)>,
 }
 
@@ -83,6 +85,7 @@ impl Gossip {
             sources: Sources::new(),
             refusals: Refusals::default(),
             paused: BTreeSet::new(),
+            awaits_slice: false,
             out: Vec::new(),
         }
     }
@@ -268,7 +271,8 @@ impl Gossip {
         let is_paused = |peer| self.paused.contains(&peer);
         self.checkpoints.poll(clock, lattice, &mut self.fetcher, is_paused, &mut self.out);
         self.announcer.poll(clock, lattice, upstream, &mut self.out);
-        self.sources.poll(clock, lattice, &mut self.fetcher, upstream.is_some(), is_paused);
+        self.sources
+            .poll(clock, lattice, &mut self.fetcher, upstream.is_some(), |peer| self.awaits_slice || is_paused(peer));
         self.fetcher.poll(clock, lattice, &mut self.out);
         std::mem::take(&mut self.out)
     }

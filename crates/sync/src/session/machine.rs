@@ -159,7 +159,8 @@ impl Session {
     pub fn start<S: BlockStore>(&mut self, cx: &mut Context<S>, mark: u32, key: reconcile::Key, asker: Asker) {
         let next = self.id.saturating_add(1);
         self.reset(next.saturating_add(u32::from((next % 2 == 1) != self.is_odd)));
-        let (reconciliation, messages) = Reconciliation::lead_in_slices(cx.lattice, mark, key, asker, cx.config.slice_blocks);
+        let (reconciliation, messages) =
+            Reconciliation::lead_in_slices(cx.lattice, mark, key, asker, cx.config.slice_blocks);
         self.begin(cx, mark, reconciliation, true);
         messages.into_iter().for_each(|message| self.send(cx, Frame::Reconcile(message)));
     }

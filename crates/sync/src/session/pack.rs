@@ -11,7 +11,8 @@ use siphasher::sip::SipHasher13;
 use super::job::{Job, Outcome, Permit};
 use super::message::Delivery;
 use super::{Context, Output};
-use crate::bundle::{Draft, Extraction};
+use crate::bundle::slices::{Slicer, Slicing};
+use crate::bundle::{Draft, Extraction, blocks_in};
 use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Sketcher, Transfers};
 use crate::{MissingSet, Peer, Timer};
 
@@ -65,6 +66,7 @@ pub(super) struct Order {
     pub offer: Offer,
     /// The peer is to get a manifest, however few the bytes.
     pub needs_manifest: bool,
+    pub may_slice: bool,
     pub _permit: Option<Permit>,
 }
 
@@ -75,9 +77,9 @@ impl Order {
     }
 
     /// See [`Cut::rest_from`].
-    fn rest_from(&self, draft: &Draft) -> Option<usize> {
+    fn rest_from(&self, mark: u32) -> Option<usize> {
         let all = &self.offer.missing.blocks;
-        let covered = all.partition_point(|at| at.0 < draft.mark());
+        let covered = all.partition_point(|at| at.0 < mark);
         (self.offer.is_large && (1..all.len()).contains(&covered)).then_some(covered)
     }
 }
@@ -87,8 +89,37 @@ impl Order {
 pub(super) enum Step {
     Queued(Order),
     Copying(Order, Extraction),
-    Sketching(Order, Extraction, Draft, Sketcher),
+    Slicing(Order, Slicer),
+    Sketching(Order, Copied, Sketcher),
     Coded(Order, Cut, Coded),
+}
+
+/// A bundle that is out of the lattice.
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
+pub(super) enum Copied {
+    Whole(Extraction, Draft),
+    Sliced(Slicer, Vec<u8>),
+}
+
+impl Copied {
+    /// The blocks that it was to have.
+    fn blocks(&self) -> &[Ref] {
+        match self {
+            Self::Whole(extraction, _) => extraction.blocks(),
+            Self::Sliced(slicer, _) => &slicer.missing().blocks,
+        }
+    }
+
+    /// How much of an order it holds.
+    fn cut(&self, order: &Order) -> Cut {
+        let (mark, blocks, checkpoints) = match self {
+            Self::Whole(_, draft) => (draft.mark(), draft.blocks(), draft.checkpoints() as u64),
+            Self::Sliced(slicer, _) => (slicer.missing().mark, slicer.missing().blocks.len(), 0),
+        };
+        let rest_from = order.rest_from(mark);
+        let omits_blocks = blocks < rest_from.unwrap_or(order.offer.missing.blocks.len());
+        Cut { blocks, checkpoints, rest_from, omits_blocks }
+    }
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
@@ -175,9 +206,30 @@ impl Packer {
         match step {
             Step::Queued(order) => {
                 let most = if order.offer.is_large { cx.config.bundle_blocks } else { usize::MAX };
-                let extraction = Extraction::new(cx.lattice, order.offer.missing.cut(cx.lattice, most));
-                self.advance(cx, transfers, Step::Copying(order, extraction))
+                let missing = order.offer.missing.cut(cx.lattice, most);
+                let step = match order.may_slice && Slicer::may_gain(cx.lattice, &missing, cx.config) {
+                    true => Step::Slicing(order, Slicer::new(cx.lattice, missing, *cx.config)),
+                    false => Step::Copying(order, Extraction::new(cx.lattice, missing)),
+                };
+                self.advance(cx, transfers, step)
             }
+            Step::Slicing(order, mut slicer) => match slicer.copy(cx.lattice, order.slice(cx)) {
+                Slicing::Unfinished => {
+                    cx.out.push(Output::Run(Job::new(1 + slicer.blocks_to_work_on() / 4096, || {
+                        slicer.work();
+                        Outcome::Pack(Step::Slicing(order, slicer))
+                    })));
+                    None
+                }
+                Slicing::Unprofitable => {
+                    drop(slicer);
+                    self.advance(cx, transfers, Step::Queued(Order { may_slice: false, ..order }))
+                }
+                Slicing::Packed(bytes) => {
+                    let sketcher = Sketcher::new(&slicer.missing().blocks);
+                    self.advance(cx, transfers, Step::Sketching(order, Copied::Sliced(slicer, bytes), sketcher))
+                }
+            },
             Step::Copying(order, mut extraction) => {
                 match extraction.advance(cx.lattice, order.slice(cx)) {
                     Some(draft) if draft.is_empty() => {
@@ -190,19 +242,23 @@ impl Packer {
                     }
                     Some(draft) => {
                         let sketcher = Sketcher::new(extraction.blocks());
-                        return self.advance(cx, transfers, Step::Sketching(order, extraction, draft, sketcher));
+                        return self.advance(
+                            cx,
+                            transfers,
+                            Step::Sketching(order, Copied::Whole(extraction, draft), sketcher),
+                        );
                     }
                     None => cx.out.push(Output::Run(Job::yielding(Outcome::Pack(Step::Copying(order, extraction))))),
                 }
                 None
             }
-            Step::Sketching(order, extraction, draft, mut sketcher) => {
-                let last = order.rest_from(&draft).and(order.offer.missing.blocks.last().copied());
-                let slice = extraction.blocks_in(cx.lattice, order.slice(cx));
-                match sketcher.advance(cx.lattice, extraction.blocks(), last, slice) {
-                    Some(sketch) => self.encode(cx, order, extraction.blocks(), draft, sketch),
+            Step::Sketching(order, copied, mut sketcher) => {
+                let last = copied.cut(&order).rest_from.and(order.offer.missing.blocks.last().copied());
+                let slice = blocks_in(cx.lattice, copied.blocks(), order.slice(cx));
+                match sketcher.advance(cx.lattice, copied.blocks(), last, slice) {
+                    Some(sketch) => self.encode(cx, order, copied, sketch),
                     None => {
-                        let step = Step::Sketching(order, extraction, draft, sketcher);
+                        let step = Step::Sketching(order, copied, sketcher);
                         cx.out.push(Output::Run(Job::yielding(Outcome::Pack(step))));
                     }
                 }
@@ -232,28 +288,26 @@ impl Packer {
         }
     }
 
-    fn encode<S: BlockStore>(
-        &mut self,
-        cx: &mut Context<S>,
-        order: Order,
-        blocks: &[Ref],
-        draft: Draft,
-        sketch: Sketch,
-    ) {
-        let (all, is_large) = (&order.offer.missing.blocks, order.offer.is_large);
-        let rest_from = order.rest_from(&draft);
-        let omits_blocks = draft.blocks() < rest_from.unwrap_or(all.len());
-        let cut = Cut { blocks: draft.blocks(), checkpoints: draft.checkpoints() as u64, rest_from, omits_blocks };
+    fn encode<S: BlockStore>(&mut self, cx: &mut Context<S>, order: Order, copied: Copied, sketch: Sketch) {
+        let (cut, blocks, is_large) = (copied.cut(&order), copied.blocks().len(), order.offer.is_large);
         if is_large {
-            let until = cx.clock.now() + Timer::Repack.period() * blocks.len() as u32 / 1000;
+            let until = cx.clock.now() + Timer::Repack.period() * blocks as u32 / 1000;
             self.limits.retain(|_, (_, until)| cx.clock.now() < *until);
-            self.limits.insert(order.peer, (blocks.len(), until));
+            self.limits.insert(order.peer, (blocks, until));
         }
-        let may_inline = rest_from.is_none() && !(is_large && order.needs_manifest);
+        let may_inline =
+            cut.rest_from.is_none() && matches!(copied, Copied::Whole(..)) && !(is_large && order.needs_manifest);
         let (network, key, enrolment, config) =
             (cx.lattice.network().clone(), self.key.clone(), self.enrolment.clone(), *cx.config);
-        cx.out.push(Output::Run(Job::new(1 + draft.blocks() / 4096, move || {
-            let coded = match draft.encode_at(config) {
+        cx.out.push(Output::Run(Job::new(1 + cut.blocks / 4096, move || {
+            let bytes = match copied {
+                Copied::Whole(extraction, draft) => {
+                    drop(extraction);
+                    draft.encode_at(config)
+                }
+                Copied::Sliced(_, bytes) => bytes,
+            };
+            let coded = match bytes {
                 bytes if may_inline && bytes.len() <= config.inline_bytes => Coded::Inline(bytes),
                 bytes => Coded::Signed(SignedBundle::new(&network, &key, enrolment, sketch, bytes, config.piece_bytes)),
             };

@@ -198,6 +198,7 @@ impl<D: PieceStore> Sessions<D> {
             self.may_have_news(cx, peer)
                 && self.transfers.overlapping_peers(cx.lattice, peer).filter(is_active).count() < SOURCES
         };
+        let is_slower = is_slower || self.transfers.shares_slices(cx.clock, peer);
         is_slower || self.transfers.is_introducing(cx.clock, peer) || self.is_busy_for(cx, peer) && !is_source()
     }
 
@@ -256,7 +257,10 @@ impl<D: PieceStore> Sessions<D> {
         let (offer, request) = session.begin_packing();
         // Another peer of ours may be packed the same blocks, and only manifests show the two that they are.
         let (is_large, needs_manifest) = (offer.is_large, has_others || request == Request::Manifest);
-        let step = pack::Step::Queued(Order { peer, session: session.id, offer, needs_manifest, _permit: permit });
+        // The ledger anchors a bundle as it goes in, and would anchor the receives that wait for later slices.
+        let may_slice = is_large && !Role::of(cx.lattice.network(), &session.address).anchors();
+        let step =
+            pack::Step::Queued(Order { peer, session: session.id, offer, needs_manifest, may_slice, _permit: permit });
         if is_large {
             // What has just been said should leave before the device is taken up with copying.
             cx.out.push(Output::Run(Job::yielding(Outcome::Pack(step))));

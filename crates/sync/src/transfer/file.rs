@@ -4,12 +4,14 @@
 //! is synced, and nothing records which pieces are there: every piece is checked against its hash whenever it is read.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use kestrel_lattice::Network;
 use serde::{Deserialize, Serialize};
 
 use super::pieces::Pieces;
 use super::{BundleId, Manifest, SignedBundle};
+use crate::bundle::slices;
 
 /// The room for the manifest and the memo at the start of the file, and where the memo is.
 const HEAD: usize = 2048;
@@ -83,7 +85,9 @@ pub(super) struct PieceFile {
     pub held: Pieces,
     /// How many pieces it had when it was last synced.
     pub synced: u32,
-    /// It is heavy, and was all here at the start. So the last run may have died of it.
+    /// Where its slices are, if piece 1 has arrived and shows that it has some.
+    slices: Vec<Range<usize>>,
+    /// It is heavy, and its first slice or all of it was here at the start. So the last run may have died of it.
     is_left_over: bool,
     /// Empty until piece 0 has arrived.
     index: Vec<u8>,
@@ -97,6 +101,7 @@ impl PieceFile {
             manifest,
             held: Pieces::default(),
             synced: 0,
+            slices: Vec::new(),
             is_left_over: false,
             index: Vec::new(),
         }
@@ -113,11 +118,11 @@ impl PieceFile {
         file.memo = postcard::from_bytes(&store.read(id, MEMO, HEAD - MEMO)?).unwrap_or_default();
         file.index = file.read(store, 0)?;
         for piece in 0..file.manifest.pieces() {
-            if file.read(store, piece).is_some() {
-                file.held.insert(piece);
+            if let Some(bytes) = file.read(store, piece) {
+                file.note_held(piece, &bytes);
             }
         }
-        file.is_left_over = file.is_complete() && file.manifest.size as usize >= HEAVY;
+        file.is_left_over = file.has_slice(0) && file.manifest.size as usize >= HEAVY;
         Some(file)
     }
 
@@ -165,8 +170,31 @@ impl PieceFile {
             self.index = bytes.to_vec();
         }
         store.write(self.id, HEAD + self.manifest.place(piece).start, bytes).then_some(()).ok_or(Unkept::NoRoom)?;
-        self.held.insert(piece);
+        self.note_held(piece, bytes);
         Ok(())
+    }
+
+    fn note_held(&mut self, piece: u32, bytes: &[u8]) {
+        self.held.insert(piece);
+        if piece == 1 && self.manifest.label.is_none() {
+            self.slices = slices::places(bytes, self.manifest.size as usize).unwrap_or_default();
+        }
+    }
+
+    /// A bundle that is not sliced is one slice.
+    pub fn slices(&self) -> usize {
+        self.slices.len().max(1)
+    }
+
+    /// The pieces that have any of a slice's bytes.
+    pub fn pieces_of(&self, slice: usize) -> Range<u32> {
+        let Some(place) = self.slices.get(slice) else { return 0..self.manifest.pieces() };
+        let size = self.manifest.piece as usize;
+        (1 + place.start / size) as u32..(1 + place.end.div_ceil(size)) as u32
+    }
+
+    pub fn has_slice(&self, slice: usize) -> bool {
+        self.is_complete() || !self.slices.is_empty() && self.pieces_of(slice).all(|piece| self.held.contains(piece))
     }
 
     /// A piece, if it is there and sound. If not, it no longer counts as held.
@@ -179,12 +207,19 @@ impl PieceFile {
         bytes
     }
 
-    pub fn read_bundle(&mut self, store: &impl PieceStore) -> Option<Vec<u8>> {
-        let mut bundle = Vec::with_capacity(self.manifest.size as usize);
-        for piece in 1..self.manifest.pieces() {
-            bundle.extend(self.read(store, piece).unwrap_or_default());
+    pub fn read_slice(&mut self, store: &impl PieceStore, slice: usize) -> Option<Vec<u8>> {
+        let place = self.slices.get(slice).cloned().unwrap_or(0..self.manifest.size as usize);
+        let (pieces, skipped) = (self.pieces_of(slice), place.start % self.manifest.piece as usize);
+        let mut bytes = Vec::with_capacity(place.len() + 2 * self.manifest.piece as usize);
+        for piece in pieces.start.max(1)..pieces.end {
+            bytes.extend(self.read(store, piece).unwrap_or_default());
         }
-        self.is_complete().then_some(bundle)
+        if !self.has_slice(slice) {
+            return None;
+        }
+        bytes.drain(..skipped);
+        bytes.truncate(place.len());
+        Some(bytes)
     }
 
     fn is_sound(&self, piece: u32, bytes: &[u8]) -> bool {

@@ -119,7 +119,10 @@ impl<D: PieceStore> Transfers<D> {
                     let packed_at = file.memo.packed_at.map(|mark| mark.min(lattice.len()));
                     file.remember(&mut transfers.store, Memo { packed_at, ..file.memo });
                     let packer = file.manifest.packer(lattice.network());
-                    transfers.insert(clock, file, packer).steady_until = clock.now();
+                    // Its sketch cannot tell the slices that are in from blocks that another bundle has brought.
+                    let is_begun = file.memo.is_due && file.slices() > 1 && file.has_slice(0);
+                    let swarm = transfers.insert(clock, file, packer);
+                    (swarm.steady_until, swarm.is_requested) = (clock.now(), is_begun);
                 }
                 None => transfers.store.remove(id),
             }
@@ -268,7 +271,7 @@ impl<D: PieceStore> Transfers<D> {
         self.choose(clock, lattice);
     }
 
-    /// A bundle that is needed and all here, with its packer. Unpack it, and then call [`Transfers::admitted`],
+    /// The next slice of a bundle, if that is needed and all here, with its packer. Unpack it, and then call [`Transfers::admitted`],
     /// [`Transfers::failed`] or [`Transfers::decline`]. `may_unpack` may pass a packer over.
     pub fn next_complete(
         &mut self,
@@ -276,35 +279,47 @@ impl<D: PieceStore> Transfers<D> {
         may_unpack: impl Fn(&Address) -> bool,
     ) -> Option<(BundleId, Address, Vec<u8>)> {
         let failed_at = |swarm: &Swarm| self.failures.iter().find(|it| it.packer == swarm.packer).map(|it| it.at);
-        let complete = self.swarms.values_mut().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete());
+        let complete = self.swarms.values_mut().filter(|swarm| swarm.is_ready());
         let rested = complete.filter(|swarm| failed_at(swarm).is_none_or(|at| clock.expired(Timer::FailedPacker, at)));
         let swarm = rested.filter(|swarm| may_unpack(&swarm.packer)).min_by_key(|swarm| failed_at(swarm))?;
         // If the disk has spoiled a piece, that must be asked for again.
         self.review.is_stale = true;
-        let bytes = swarm.file.read_bundle(&self.store)?;
+        let bytes = swarm.file.read_slice(&self.store, swarm.slices_in)?;
         swarm.file.set_unpacking(&mut self.store, true);
         Some((swarm.file.id, swarm.packer, bytes))
     }
 
     /// Drops the bundles that are all here and have yet to be unpacked.
     pub fn drop_complete(&mut self) {
-        let complete = self.swarms.values().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete());
+        let complete = self.swarms.values().filter(|swarm| swarm.is_ready());
         Vec::from_iter(complete.map(|swarm| swarm.file.id)).into_iter().for_each(|id| self.remove(id));
     }
 
-    /// A bundle's bytes, if they are all still here.
+    /// The bytes of the slice that is being unpacked, if they are all still here.
     pub fn bytes(&mut self, id: BundleId) -> Option<Vec<u8>> {
-        self.swarms.get_mut(&id)?.file.read_bundle(&self.store)
+        let swarm = self.swarms.get_mut(&id)?;
+        swarm.file.read_slice(&self.store, swarm.slices_in)
     }
 
-    /// A bundle of so many blocks is now in the lattice. It is kept for others.
+    /// The slice that has just been unpacked has brought many new blocks.
+    pub fn note_much_news(&mut self, clock: &Clock, id: BundleId) {
+        self.swarms.entry(id).and_modify(|swarm| swarm.news_at = Some(clock.now()));
+    }
+
+    /// A bundle's next slice, of so many blocks, is now in the lattice. The bundle is kept for others.
     pub fn admitted<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, id: BundleId, blocks: usize) {
         self.swarms.values_mut().for_each(|swarm| swarm.is_requested = false);
         match self.swarms.get_mut(&id) {
+            Some(swarm) if swarm.slices_in + 1 < swarm.file.slices() => {
+                (swarm.slices_in, swarm.blocks_in) = (swarm.slices_in + 1, swarm.blocks_in + blocks);
+                // Its sketch now says that little is missing, but few pieces are too.
+                swarm.is_requested = true;
+                swarm.file.set_unpacking(&mut self.store, false);
+            }
             // Its sketch was a lie.
             Some(swarm) if swarm.sketch().missing_percent(lattice) > 0 => return self.failed(clock, lattice, id),
             Some(swarm) => {
-                swarm.admitted = Some(blocks);
+                swarm.admitted = Some(swarm.blocks_in + blocks);
                 swarm.file.set_unpacking(&mut self.store, false);
             }
             None => {}

@@ -103,6 +103,23 @@ impl<D: PieceStore> Transfers<D> {
         ours.filter(is_fetched).map(|swarm| Upload { id: swarm.file.id, mark: swarm.file.memo.packed_at }).collect()
     }
 
+    /// Whether a slice of a bundle is going in or has lately brought much, and more are to come.
+    pub fn is_between_slices(&self, clock: &Clock) -> bool {
+        self.between_slices(clock).next().is_some()
+    }
+
+    /// Whether this peer is fetching such a bundle too. It may be a slice ahead or behind, and reconciling would be wasted.
+    pub fn shares_slices(&self, clock: &Clock, peer: Peer) -> bool {
+        self.between_slices(clock).any(|swarm| swarm.interest_of(peer) == Some(Interest::Fetch))
+    }
+
+    fn between_slices(&self, clock: &Clock) -> impl Iterator<Item = &Swarm> {
+        self.swarms.values().filter(move |swarm| {
+            let is_recent = || swarm.news_at.is_some_and(|at| !clock.expired(Timer::SlowPeer, at));
+            swarm.interest == Interest::Fetch && swarm.file.slices() > 1 && (swarm.is_ready() || is_recent())
+        })
+    }
+
     /// Whether this peer has whole bundles, and the blocks of them all and of their continuations seem to be held.
     pub fn has_given_all<S: BlockStore>(&self, lattice: &Lattice<S>, peer: Peer) -> bool {
         let theirs = || self.swarms.values().filter(|swarm| swarm.is_whole_at(peer));
@@ -133,7 +150,7 @@ impl<D: PieceStore> Transfers<D> {
 
     /// How many bundles are needed and all here.
     pub fn complete(&self) -> usize {
-        self.swarms.values().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete()).count()
+        self.swarms.values().filter(|swarm| swarm.is_ready()).count()
     }
 
     /// Whether some bundle is left unfetched because another has the same blocks.

@@ -9,6 +9,8 @@ use crate::{Clock, Peer, Requests, Timer};
 
 pub(super) const WIDEST_WINDOW: usize = 64;
 const PIECES_A_RELAY: usize = 2;
+/// Piece 1 says where the slices are, so it is fetched first if a bundle has so many bytes that it may have some.
+const LEAST_SLICED: u32 = 256 << 10;
 
 /// The pieces that one neighbour has been asked for, and how quickly it has answered.
 pub(super) struct Pipeline {
@@ -108,9 +110,7 @@ impl Swarm {
             coming.filter(|(piece, _)| !self.is_late(clock, **piece)).for_each(|(piece, _)| free.remove(*piece));
         }
         for _ in room {
-            // At random, so that two links which choose at the same moment seldom choose alike.
-            self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            let Some(piece) = free.pick((self.dice >> 32) as u32) else { return };
+            let Some(piece) = self.pick(&free) else { return };
             free.remove(piece);
             self.members.entry(peer).or_default().pipeline.requests.ask(clock, piece);
             out.push((peer, Message::Want(self.file.id, piece)));
@@ -121,6 +121,16 @@ impl Swarm {
                 self.tell_needy(peer, piece, Message::Coming, out);
             }
         }
+    }
+
+    /// A piece of the earliest slice. It is picked at random, so that two links which choose at one moment seldom choose alike.
+    fn pick(&mut self, free: &Pieces) -> Option<u32> {
+        self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        if self.file.manifest.size >= LEAST_SLICED && free.contains(1) && !free.contains(0) {
+            return Some(1);
+        }
+        let earliest = |slice| free.and(&Pieces::all(self.file.pieces_of(slice).end)).pick((self.dice >> 32) as u32);
+        (0..self.file.slices()).find_map(earliest)
     }
 
     /// The pieces that we want and this neighbour can supply.
