@@ -1,5 +1,7 @@
 //! When the owner's requests offer the day, and the offers in the requests that she has read.
 
+use std::time::Duration;
+
 use kestrel_lattice::{Address, Day};
 use kestrel_light::Destination;
 use kestrel_store::Disk;
@@ -13,8 +15,21 @@ use crate::Device;
 pub(crate) struct Calendar {
     /// None until the device has been told the time of day.
     pub today: Option<Day>,
+    /// The first day that this run has seen.
+    started_on: Option<Day>,
     /// The last request that the owner has read, if it offers a day.
     read: Option<(Address, RequestName, Day)>,
+}
+
+impl Calendar {
+    /// Today, once `wait` has passed since the start. A lost disk may have accepted sends of the day of the start, so the
+    /// calendar must show that too, even if it has been set back.
+    fn day_after(&mut self, wait: Duration, uptime: Duration) -> Option<Day> {
+        let today = self.today?;
+        let days_run = today.0.checked_sub(self.started_on.get_or_insert(today).0)?;
+        let days_to_wait = wait.as_secs() / (24 * 60 * 60);
+        if uptime >= wait && u64::from(days_run) >= days_to_wait { Some(today) } else { None }
+    }
 }
 
 impl<D: Disk> Device<D> {
@@ -40,13 +55,13 @@ impl<D: Disk> Device<D> {
         if (address, Some(name)) == (payee, request) { Some(day) } else { None }
     }
 
-    /// A lost disk may have accepted sends of the day of the start, so that day is never offered.
+    /// The day is offered only while the ledger is out of reach.
     pub(crate) fn update_offered_day(&mut self) {
         let destination = self.cx.router.route().map(|route| route.destination);
         let is_cut_off = ![destination, self.cx.best_node_in_reach()].contains(&Some(Destination::Ledger));
-        let may_offer = is_cut_off && self.cx.clock.now() >= self.cx.config.offer_day_after;
+        let day = self.calendar.day_after(self.cx.config.offer_day_after, self.cx.clock.now());
         let Some(account) = &mut self.account else { return };
-        account.owner.offer_day(if may_offer { self.calendar.today } else { None });
+        account.owner.offer_day(if is_cut_off { day } else { None });
         if account.owner.has_batch() {
             self.cx.clock.wake_after(Timer::EndOfDay);
         }
@@ -78,5 +93,21 @@ impl<D: Disk> Device<D> {
         (account.has_signed, self.sleep.has_news) = (true, true);
         self.cx.clock.wake_after(Timer::EndOfDay);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_day_of_the_start_is_never_offered() {
+        let wait = kestrel_sync::Config::DEFAULT.offer_day_after;
+        let mut calendar = Calendar::default();
+        // The day that the calendar shows, the hours since the start, and the day offered.
+        for (today, hours, offered) in [(7, 0, None), (8, 23, None), (7, 25, None), (6, 50, None), (8, 51, Some(8))] {
+            calendar.today = Some(Day(today));
+            assert_eq!(calendar.day_after(wait, Duration::from_secs(3600 * hours)), offered.map(Day), "{hours}");
+        }
     }
 }

@@ -7,7 +7,7 @@ use kestrel_wallet::note::RequestName;
 use kestrel_wallet::{Order, Readiness, Refusal};
 
 use crate::world::World;
-use crate::{Checked, Event};
+use crate::{Checked, Event, Violation};
 
 impl World {
     pub fn burst(&mut self) -> Checked {
@@ -82,13 +82,17 @@ impl World {
 
     pub fn submit(&mut self, host: usize, order: Order) -> Checked {
         let order = Order { minute: self.hosts[host].minute(self.now), ..order };
-        let request = self.read_request(host, &order);
+        let request = self.read_request(host, &order)?;
+        let is_new = self.hosts[host].process().device.already_paid(&order) == Ok(None);
         let answer = self.hosts[host].process().device.pay_request(&order, None, request);
         trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);
         match answer {
             Ok(id) => {
                 self.hosts[host].unanswered.push(order);
                 self.check_answer(host, &order, id)?;
+                if is_new {
+                    self.check_date(host, &id, request.is_some())?;
+                }
             }
             Err(Refusal::NotReady) => self.coverage.note(Event::NotReady),
             Err(Refusal::Checking | Refusal::CheckingPayee) => {
@@ -113,12 +117,14 @@ impl World {
     }
 
     /// The payer reads a request of the payee's, if that is a wallet which is running and offers the day.
-    fn read_request(&mut self, payer: usize, order: &Order) -> Option<RequestName> {
-        let payee = (0..self.plan.wallets).find(|host| *host != payer && self.hosts[*host].address == order.to)?;
-        let day = self.hosts[payee].process.as_ref()?.device.owner()?.offered_day()?;
+    fn read_request(&mut self, payer: usize, order: &Order) -> Result<Option<RequestName>, Violation> {
+        let payee = (0..self.plan.wallets).find(|host| *host != payer && self.hosts[*host].address == order.to);
+        let day = payee.and_then(|payee| self.hosts[payee].process.as_ref()?.device.owner()?.offered_day());
+        let (Some(payee), Some(day)) = (payee, day) else { return Ok(None) };
+        self.check_may_offer_day(payee)?;
         let name = RequestName::of_key(&order.request.0);
         self.hosts[payer].process().device.note_offered_day(order.to, name, day);
-        Some(name)
+        Ok(Some(name))
     }
 
     pub fn new_order(&mut self, host: usize) -> Order {

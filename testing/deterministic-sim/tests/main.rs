@@ -1,5 +1,6 @@
 //! The crate's integration tests. They are one binary, so that the crate's generic code is compiled and linked once.
 #![allow(clippy::unwrap_used)]
 
+mod days;
 mod notaries;
 mod seeds;

@@ -62,6 +62,11 @@ impl Owner {
         !self.batching.accepted.is_empty()
     }
 
+    /// Those payments.
+    pub fn batch(&self) -> &BTreeSet<BlockId> {
+        &self.batching.accepted
+    }
+
     /// The money of those.
     pub fn batched_cents(&self, view: &dyn View) -> u64 {
         let payments = self.batching.accepted.iter().filter_map(|send| view.payment(send));
