@@ -92,6 +92,7 @@ fn accepted_money_shows_and_counts_against_the_limit_at_once_and_is_claimed_in_o
         }
         let accepted = money(&mut mesh);
         assert_eq!((accepted.balance, accepted.provisional, accepted.at_risk), (BALANCE + 82, 82, 82), "{kinds}");
+        assert_eq!(mesh[STALL].page(LIMIT).summary().proved_balance, BALANCE + 82, "{kinds}");
         let too_much = buy(&mut mesh, PAYERS[0], 19);
         assert_eq!(advice(&mut mesh, &too_much), Advice::Risky, "{kinds}");
 

@@ -159,8 +159,12 @@ fn reconcile(
     key: [u8; 16],
     steps: &mut Steps,
 ) -> (MissingSet, usize) {
-    let (ours, first) = steps.time(|| Reconciliation::lead(lattice, lattice.len(), key, Asker::Both));
-    let mut ours = ours.in_slices_of(Config::DEFAULT.slice_blocks);
+    let lead =
+        || Reconciliation::lead_in_slices(lattice, lattice.len(), key, Asker::Both, Config::DEFAULT.slice_blocks);
+    let (mut ours, mut first) = steps.time(lead);
+    while ours.is_reading() {
+        first.extend(steps.time(|| ours.advance(lattice)).unwrap());
+    }
     let (mut theirs, mut bytes) = (Reconciliation::follow(peer.len()), 0);
     let mut messages: VecDeque<_> = first.into_iter().map(|message| (false, message)).collect();
     while let Some((is_for_us, message)) = messages.pop_front() {

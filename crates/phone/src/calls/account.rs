@@ -56,7 +56,7 @@ impl Phone {
                 return Ok(account.map(|account| Account { balance: 0, shown: 0, final_balance: 0, ..account }));
             }
             let batched = if is_owners { device.batched_cents() } else { 0 };
-            Ok(account.map(|account| Account { balance: account.balance.saturating_add(batched), ..account }))
+            Ok(account.map(|account| Account { shown: account.shown.saturating_add(batched), ..account }))
         });
         account.await?
     }
