@@ -105,7 +105,11 @@ impl<'a> Page<'a> {
         };
         Summary {
             money,
-            proved_balance: if flag == Some(Flag::Closed) { 0 } else { self.view.balance().proved },
+            proved_balance: if flag == Some(Flag::Closed) {
+                0
+            } else {
+                self.view.balance().proved.saturating_add(self.owner.batched_cents(&*self.view))
+            },
             owed: self.debts().map(Liability::owed).fold(0, u64::saturating_add),
             due: self.debts().map(|debt| debt.due).fold(0, u64::saturating_add),
             readiness: self.owner.readiness(&*self.view),
