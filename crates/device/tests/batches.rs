@@ -76,6 +76,11 @@ fn claimed_at(mesh: &Mesh, send: &BlockId) -> Option<u32> {
     mesh[STALL].view().unwrap().payment(send)?.claimed_at
 }
 
+fn is_claimed_at_ledger(mesh: &Mesh, send: &BlockId) -> bool {
+    let lattice = mesh[LEDGER].lattice();
+    lattice.find(send).is_some_and(|at| lattice.claim(at).is_some())
+}
+
 fn reach_ledger(mesh: &mut Mesh) {
     mesh.chain(&[LEDGER, GATEWAY, STALL]);
 }
@@ -148,7 +153,7 @@ fn a_power_cut_loses_no_accepted_money_even_if_the_payer_has_gone() {
         mesh.within(30, |mesh| mesh.balance(STALL) == BALANCE + 52);
         assert_eq!((advice(&mut mesh, &send), money(&mut mesh).at_risk), (Advice::Accept, 52), "{kinds}");
         reach_ledger(&mut mesh);
-        mesh.within(30, |mesh| mesh.is_final(LEDGER, &send) && mesh.is_claimed(LEDGER, &send));
+        mesh.within(30, |mesh| mesh.is_final(LEDGER, &send) && is_claimed_at_ledger(mesh, &send));
         mesh.assert_nobody_cheated();
     }
 }
@@ -182,9 +187,14 @@ fn a_restored_payer_who_buys_the_same_thing_twice_pays_twice() {
         mesh.join(payer, STALL);
         mesh.wait(10);
         reach_ledger(&mut mesh);
-        // The second sale was lost with its disk, and nobody saw it. The other two are a fork, whose loser is repaid.
-        mesh.within(300, |mesh| mesh.balance(STALL) == BALANCE + 62);
-        mesh.assert_nobody_cheated();
+        // The second sale was lost with its disk, and nobody saw it. The other two are rivals at one price, so she is asked.
+        let question = |mesh: &Mesh| mesh[payer].owner().unwrap().debts().find(|it| it.is_question()).map(|it| it.send);
+        mesh.within(200, |mesh| mesh[payer].may_sign() && question(mesh).is_some());
+        while !mesh[payer].review_history() {}
+        let loser = question(&mesh).unwrap();
+        mesh[payer].repay(&loser).unwrap();
+        mesh.within(100, |mesh| mesh.balance(STALL) == BALANCE + 62);
+        assert_eq!(mesh[LEDGER].lattice().conflicted().len(), 1, "only the payer has forked: {kinds}");
     }
 }
 
@@ -225,7 +235,7 @@ fn an_old_disk_does_not_claim_its_batch_a_second_time() {
         let send = buy(&mut mesh, PAYERS[0], 30);
         let old = mesh.backup(STALL);
         reach_ledger(&mut mesh);
-        mesh.within(30, |mesh| mesh.is_claimed(LEDGER, &send));
+        mesh.within(30, |mesh| is_claimed_at_ledger(mesh, &send));
         mesh.pay(STALL, PAYERS[1], 7);
         mesh.wait(30);
         mesh.start_from(STALL, old);
