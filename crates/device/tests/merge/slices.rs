@@ -68,10 +68,13 @@ fn a_restart_or_another_packer_goes_on_after_the_slices_that_are_in() {
     for (restarts, packer) in [(&[1][..], 0), (&[0], 2), (&[0, 1], 2)] {
         let mut mesh = mesh(&[false, true]);
         let size = until_first_slice(&mut mesh);
+        // The pieces that are in flight are counted already, and go with the link.
+        let (before, left) = (mesh.bytes_to(1), size - mesh.phones[1].merge_progress().unwrap().held as usize);
         restarts.iter().for_each(|phone| mesh.restart(*phone));
         mesh.join(packer, 1, SLOW);
         mesh.until(|mesh| mesh.agrees());
-        assert!(mesh.bytes_to(1) < size + size / 10, "{restarts:?}: {} for {size}", mesh.bytes_to(1));
+        let sent = mesh.bytes_to(1) - before;
+        assert!(sent < left + left / 20, "{restarts:?}: {sent} for {left}");
     }
 }
 

@@ -130,7 +130,8 @@ impl Trade {
             trade[a][b] += 1;
             trade[b][a] += 1;
         }
-        let (most, mut group_of) = (sizes.iter().sum::<u64>() / crate::trial("TRY_GROUPS", GROUPS), Vec::from_iter(0..count));
+        let (most, mut group_of) =
+            (sizes.iter().sum::<u64>() / crate::trial("TRY_GROUPS", GROUPS), Vec::from_iter(0..count));
         loop {
             let pairs = (0..count).flat_map(|a| (0..a).map(move |b| (a, b)));
             let fitting = pairs.filter(|&(a, b)| sizes[a] > 0 && sizes[b] > 0 && sizes[a] + sizes[b] <= most);

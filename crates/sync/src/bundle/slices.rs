@@ -66,7 +66,9 @@ impl Slicer {
     /// False if the blocks are too few, or need checkpoints, each of which would name blocks of every slice.
     pub fn may_gain(lattice: &Lattice<impl BlockStore>, missing: &MissingSet, config: &Config) -> bool {
         let has_checkpoints = lattice.provable_checkpoints_after(missing.checkpoint).next().is_some();
-        crate::trial("TRY_WHOLE", 0) == 0 && !has_checkpoints && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
+        crate::trial("TRY_WHOLE", 0) == 0
+            && !has_checkpoints
+            && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
     }
 
     /// Starts on blocks that may gain.
