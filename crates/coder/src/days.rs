@@ -21,7 +21,7 @@ pub fn end_of_day(minute: u32) -> u32 {
 
 /// Whether enough of these minutes are ends of days to give them models of their own. One in 1,440 is so by chance.
 pub(crate) fn are_common(minutes: &[u32]) -> bool {
-    minutes.iter().filter(|&&minute| minute == end_of_day(minute)).count() > minutes.len() / 32
+    minutes.iter().filter(|&&minute| minute % MINUTES_A_DAY == MINUTES_A_DAY - 1).count() > minutes.len() / 32
 }
 
 /// One segment's claims of such sends, numbered by day, payer and sequence number.
