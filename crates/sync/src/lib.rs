@@ -40,8 +40,3 @@ impl Peer {
         self >= Self::FIRST_CIRCUIT
     }
 }
-
-/// A setting of the trials in `journal/slices.md`.
-pub(crate) fn trial(name: &str, usual: u64) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
-}

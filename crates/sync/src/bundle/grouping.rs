@@ -80,7 +80,7 @@ impl Trade {
         let blocks = self.renumber();
         let villages = kestrel_coder::communities(blocks.len(), &self.payments, MOST_VILLAGES);
         let groups = self.join_villages(&villages, &blocks);
-        let mut slices = cut(&groups, &blocks, crate::trial("TRY_SLICE", config.bundle_slice_blocks as u64));
+        let mut slices = cut(&groups, &blocks, config.bundle_slice_blocks as u64);
         (0..SWEEPS).for_each(|_| self.move_strays(&mut slices));
         // An aggregate goes whole with any of its heads, and would name those of other slices.
         for accounts in self.aggregates.values() {
@@ -94,7 +94,7 @@ impl Trade {
         let mut used = slices.clone();
         used.sort_unstable();
         used.dedup();
-        if used.len() < 2 || bytes * crate::trial("TRY_BYTE", config.blocks_a_slicing_byte) > self.owners.len() as u64 {
+        if used.len() < 2 || bytes * config.blocks_a_slicing_byte > self.owners.len() as u64 {
             return None;
         }
         // Every `open` goes first, since any slice may name its account.
@@ -130,8 +130,7 @@ impl Trade {
             trade[a][b] += 1;
             trade[b][a] += 1;
         }
-        let (most, mut group_of) =
-            (sizes.iter().sum::<u64>() / crate::trial("TRY_GROUPS", GROUPS), Vec::from_iter(0..count));
+        let (most, mut group_of) = (sizes.iter().sum::<u64>() / GROUPS, Vec::from_iter(0..count));
         loop {
             let pairs = (0..count).flat_map(|a| (0..a).map(move |b| (a, b)));
             let fitting = pairs.filter(|&(a, b)| sizes[a] > 0 && sizes[b] > 0 && sizes[a] + sizes[b] <= most);
@@ -172,10 +171,10 @@ fn cut(groups: &[u32], blocks: &[u64], most_blocks: u64) -> Vec<u8> {
     groups.iter().zip(blocks).for_each(|(group, blocks)| *sizes.entry(*group).or_default() += blocks);
     let mut smallest_first = Vec::from_iter(sizes.into_iter().map(|(group, size)| (size, group)));
     smallest_first.sort_unstable();
-    let mut room = most_blocks.min(blocks.iter().sum::<u64>() / crate::trial("TRY_GROUPS", GROUPS));
+    let mut room = most_blocks.min(blocks.iter().sum::<u64>() / GROUPS);
     let (mut from_last, mut slice, mut size) = (BTreeMap::new(), 0, 0);
     for (blocks, group) in smallest_first {
-        if size > 0 && size + blocks > room && usize::from(slice) + 1 < crate::trial("TRY_MOST", 8) as usize {
+        if size > 0 && size + blocks > room && usize::from(slice) + 1 < MOST_SLICES {
             (slice, room, size) = (slice + 1, most_blocks.min(GROWTH * size + size / 4), 0);
         }
         size += blocks;

@@ -13,7 +13,7 @@ use crate::{Config, MissingSet};
 
 /// No other bundle starts with this.
 const SLICED: u8 = 0x80;
-pub(super) const MOST_SLICES: usize = 32;
+pub(super) const MOST_SLICES: usize = 8;
 /// A bundle is sliced only if it has one part in so many of the blocks that a slice may have.
 const LEAST_PART: usize = 16;
 
@@ -66,9 +66,7 @@ impl Slicer {
     /// False if the blocks are too few, or need checkpoints, each of which would name blocks of every slice.
     pub fn may_gain(lattice: &Lattice<impl BlockStore>, missing: &MissingSet, config: &Config) -> bool {
         let has_checkpoints = lattice.provable_checkpoints_after(missing.checkpoint).next().is_some();
-        crate::trial("TRY_WHOLE", 0) == 0
-            && !has_checkpoints
-            && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
+        !has_checkpoints && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
     }
 
     /// Starts on blocks that may gain.

@@ -289,7 +289,6 @@ impl Session {
         }
         self.upload = match (std::mem::take(&mut self.upload), request) {
             (Upload::Offered(_) | Upload::Paused(_), Request::Nothing) => Upload::Idle,
-            (Upload::Offered(offer), _) if crate::trial("TRY_FORKS", 0) > 0 => Upload::Queued(offer, request),
             (Upload::Offered(offer), _) => {
                 let forks = forks::pack(cx.lattice, &offer.missing, &offer.fork_points, cx.config.large_blocks);
                 forks.into_iter().for_each(|bundle| cx.send(self.peer, Message::Forks(bundle)));

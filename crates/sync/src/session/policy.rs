@@ -243,13 +243,6 @@ impl<D: PieceStore> Sessions<D> {
         let has_others = self.links.len() > 1;
         let session = &mut self.links.get_mut(&peer).expect("the link is up").session;
         let Upload::Queued(offer, _) = &mut session.upload else { return };
-        if crate::trial("TRY_FORKS", 0) > 0 && !offer.fork_points.is_empty() {
-            let points = offer.fork_points.split_off(offer.fork_points.len().saturating_sub(64));
-            for bundle in super::forks::pack(cx.lattice, &offer.missing, &points, cx.config.large_blocks) {
-                cx.send(peer, Message::Forks(bundle));
-            }
-            return cx.clock.wake_after(Timer::NextSlice);
-        }
         let mut permit = None;
         if offer.is_large {
             let refusal =
