@@ -243,7 +243,7 @@ impl Interleaver<'_> {
                 (Last::Batch, receive(exact + self.models.batches.pop().expect("no batch is empty")))
             } else if sends.is_empty()
                 || receives > 0
-                    && race.code(coder, &mut self.models, self.sends, &sends, receives, last, place.is_some())
+                    && race.code(coder, &mut self.models, (self.sends, &sends), receives, last, place.is_some())
             {
                 receives -= 1;
                 (Last::Receive, receive(self.models.queue.take(coder, place.unwrap_or(0))?))
@@ -328,8 +328,7 @@ impl Race {
         &mut self,
         coder: &mut impl Coder,
         models: &mut Models,
-        sends: &Sends,
-        left: &Range<usize>,
+        (sends, left): (&Sends, &Range<usize>),
         receives: usize,
         last: Last,
         value: bool,
