@@ -119,11 +119,11 @@ fn bodies_of(rows: &[&Row], balances: BTreeMap<u32, i128>, args: &Args) -> Bodie
         .zip(segments.values().flatten())
         .filter(|(_, block)| block.1)
         .for_each(|(entry, block)| send_entries[block.0] = entry);
-    let entry = |&(index, is_send): &(usize, bool)| match rows[index] {
-        &(time, _, _, to, amount, _) if is_send && is_by_day[index] => {
+    let entry = |&(index, is_send): &(usize, bool)| match *rows[index] {
+        (time, _, _, to, amount, _) if is_send && is_by_day[index] => {
             Entry::Send { to: numbers[&to], amount, minute: end_of_day(minute(time, 0)) }
         }
-        &(time, _, payer, to, amount, _) if is_send => {
+        (time, _, payer, to, amount, _) if is_send => {
             Entry::Send { to: numbers[&to], amount, minute: minute(time, payer) }
         }
         _ => Entry::Receive { source: send_entries[index] },

@@ -172,6 +172,8 @@ kinds! {
     Unproved: "payments shown on a certified node's word, with no proof",
     FalseConfirmation: "payments that a lying certified node called applied, and that were not",
     Accepted: "provisional payments that a page advised accepting",
+    DatedByDay: "payments dated by the day",
+    Batched: "payments that were in a batch at a flush",
     NotAccepted: "applied payments that it did not",
     OwnerCleared: "honest owners who forked, and ended in good standing",
     DebtorFlagged: "accounts that ended flagged for an unpaid purchase",
@@ -210,7 +212,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 20] = [
+const RARE: [Event; 22] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -231,6 +233,9 @@ const RARE: [Event; 20] = [
     Event::SavedLost,
     Event::SharedBlock,
     Event::GoneWithLyingWitness,
+    // Only the seeds of `tests/days.rs` have these.
+    Event::DatedByDay,
+    Event::Batched,
 ];
 
 /// How often each kind of event happened.

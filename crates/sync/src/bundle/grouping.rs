@@ -137,8 +137,8 @@ impl Trade {
             let density = |&(a, b): &(usize, usize)| (u128::from(trade[a][b]) << 64) / u128::from(sizes[a] * sizes[b]);
             let Some((gone, kept)) = fitting.max_by_key(density) else { break };
             sizes[kept] += std::mem::take(&mut sizes[gone]);
-            for other in 0..count {
-                trade[kept][other] += trade[gone][other];
+            for (other, payments) in trade[gone].clone().into_iter().enumerate() {
+                trade[kept][other] += payments;
                 trade[other][kept] = trade[kept][other];
             }
             group_of.iter_mut().filter(|group| **group == gone).for_each(|group| *group = kept);

@@ -2,8 +2,8 @@
 
 use kestrel_lattice::{BlockId, Day};
 
-use crate::Checked;
 use crate::world::World;
+use crate::{Checked, Event};
 
 impl World {
     /// A wallet has just signed this payment. Were its first since a start dated by the day, a lost disk could have signed the same.
@@ -12,6 +12,7 @@ impl World {
         let minute = process.device.view().and_then(|view| view.payment(send)?.minute);
         let has_paid = std::mem::replace(&mut process.observed.has_paid, true);
         if minute.and_then(Day::of_send).is_some() {
+            self.coverage.note(Event::DatedByDay);
             let name = &self.hosts[host].name;
             trace!(self, "{name} dates {send:?} by the day");
             ensure!(has_paid, "{name} has dated {send:?} by the day, though it is its first payment since its start");
@@ -34,7 +35,7 @@ impl World {
         for send in owner.map(|owner| owner.batch().clone()).unwrap_or_default() {
             let is_durable = self.is_durable_for_owner(host, &send.hash);
             let name = &self.hosts[host].name;
-            trace!(self, "{name} has {send:?} in its batch");
+            self.coverage.note(Event::Batched);
             let is_lost_to_fault = self.hosts[host].forgotten.contains(&send.hash);
             ensure!(is_durable || is_lost_to_fault, "{name} has accepted {send:?}, which a power cut would take");
         }
