@@ -113,7 +113,8 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
         let slice = 8 * Config::DEFAULT.slice_blocks;
         let draft = std::iter::repeat_with(|| steps.time(|| extraction.advance(lattice, slice))).flatten().next();
         let copying = std::mem::take(&mut steps.longest);
-        let (mut sketcher, slice) = (Sketcher::new(extraction.blocks()), extraction.blocks_in(lattice, slice));
+        let (mut sketcher, slice) =
+            (Sketcher::new(extraction.blocks()), kestrel_sync::bundle::blocks_in(lattice, extraction.blocks(), slice));
         while steps.time(|| sketcher.advance(lattice, extraction.blocks(), None, slice)).is_none() {}
         let bytes = draft.unwrap().encode();
         let checked = Decoded::decode(&bytes).unwrap().resolve(&peer).unwrap().verify().unwrap();
