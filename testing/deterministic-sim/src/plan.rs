@@ -13,6 +13,8 @@ use crate::random::Random;
 pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
 /// In these, wallets soon offer the day and so claim in batches, and small bundles go in slices.
 const BATCH_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
+/// These have more payments too, since few of a usual seed's reach a payee who is cut off.
+const BUSY_SEEDS: std::ops::Range<u64> = 1_500_000_000..2_000_000_000;
 
 /// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one, then liars.
 #[derive(Debug)]
@@ -125,6 +127,10 @@ impl Plan {
             plan.config.offer_day_after = rare.millis(0..=4000);
             plan.config.bundle_slice_blocks = rare.skewed(4..=200) as usize;
             plan.config.blocks_a_slicing_byte = 0;
+        }
+        if BUSY_SEEDS.contains(&seed) {
+            plan.bursts += 30;
+            plan.fault_phase += Duration::from_secs(15);
         }
         (plan, random)
     }
