@@ -150,7 +150,7 @@ The first three failed just after 916983ac, the second and third among 4,800 fre
 ## A leaf that passes a payment just after a pause
 A stall that wakes may get a payer's newer leaf, in the proof of another payment, before the proof that settles an earlier one. The earlier one was then `outdated` for a second.
 The ledger has decided such a send, so its check now begins again if a certified node may be in reach, and the advice is "Wait". With none in reach, or no answer, it is `outdated` as before.
-The test is `a_stall_that_wakes_in_reach_of_a_gateway…`.
+`a_payment_that_a_leaf_has_passed_is_not_outdated…` fails without this. The 20 random stories of `a_stall_that_wakes_in_reach_of_a_gateway…` pass either way.
 
 ## A kiosk whose gateway restarts
 Seed 106235206 of `bench/history.py` broke P53 once: a kiosk that was behind accepted an honest payment unchecked, 0.2 s after its gateway was killed. Its wait lasted only while a route was claimed.

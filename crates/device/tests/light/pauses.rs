@@ -237,3 +237,30 @@ fn a_stall_that_wakes_in_reach_of_a_gateway_calls_no_honest_payment_outdated() {
         });
     }
 }
+
+/// The proof of the friend's second payment has a leaf that has passed the first, and comes before the gateway's answer.
+#[test]
+fn a_payment_that_a_leaf_has_passed_is_not_outdated_while_the_gateway_s_answer_is_on_its_way() {
+    let mut mesh = road();
+    mesh.cut(RELAY, STALL);
+    mesh.join(FRIEND, STALL);
+    mesh.wait(30);
+    let first = mesh.pay(FRIEND, STALL, 7);
+    mesh.within(5, |mesh| mesh.is_applied(STALL, &first));
+    mesh.cut_off(STALL);
+    mesh.join(FRIEND, GATEWAY);
+    for _ in 0..4 {
+        mesh.pay(FRIEND, GATEWAY, 7);
+        mesh.pause(STALL, 8);
+    }
+    mesh.cut(FRIEND, GATEWAY);
+    let second = mesh.pay(FRIEND, STALL, 7);
+    mesh.delay(GATEWAY, RELAY, Duration::from_secs(3));
+    mesh.join(RELAY, STALL);
+    mesh.within(2, |mesh| mesh.route(STALL).is_some());
+    mesh.join(FRIEND, STALL);
+    mesh.within(60, |mesh| {
+        assert_ne!(mesh.check(STALL, &first), Check::Outdated);
+        mesh.is_final(STALL, &first) && mesh.is_final(STALL, &second)
+    });
+}
