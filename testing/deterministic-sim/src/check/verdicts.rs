@@ -39,6 +39,7 @@ impl World {
     }
 
     pub(super) fn check_verdicts(&mut self, host: usize) -> Checked {
+        self.check_order_behind_waiting_send(host)?;
         let name = self.hosts[host].name.clone();
         let on_host = |why: Violation| Violation(format!("on {name}, {why}"));
         let process = self.hosts[host].process();
