@@ -297,7 +297,10 @@ impl LightWallet {
             if is_stranded && is_applied && is_unawaited && self.watches.are_many() {
                 return Timer::IdleQuery.period();
             }
-            return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();
+            // The nearest node reports finality by itself. A new query would only cancel that report on its way.
+            let is_settling = is_applied && self.queries.is_on_shortcut();
+            let pause = if is_settling { Timer::SettlementStall } else { Timer::QueryAgain };
+            return pause.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();
         }
         // The owner's next leaf is likely to prove finality, and the blocks that are on their way to end a wait.
         let is_decided_here = self.payments.get(id).is_none_or(|entry| entry.judgement != Judgement::WAITING);
