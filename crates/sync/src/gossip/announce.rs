@@ -154,7 +154,10 @@ impl Announcer {
             }
             link.is_paced &= upstream.is_some();
             // What is not urgent shares a datagram with the `Tip` of the next checkpoint.
+            let is_parent = upstream == Some(peer) && peer.is_circuit();
             let timer = match (link.is_urgent, link.is_paced, is_wide) {
+                // This wait comes again at each level of the tree.
+                (true, ..) if is_parent => Timer::FollowUp,
                 (false, true, _) => Timer::LazyUpload,
                 (false, false, true) => Timer::LazyAnnounce,
                 _ => Timer::Announce,
@@ -164,7 +167,6 @@ impl Announcer {
                 continue;
             }
             if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
-                let is_parent = upstream == Some(peer) && peer.is_circuit();
                 let is_unasked = is_parent || link.uploads.as_ref().is_some_and(Uploads::are_welcome);
                 let (names, wants) = link.take(lattice, &self.salt_key, most_far, is_unasked);
                 (link.told_at, link.is_urgent) = (Some(clock.now()), !link.queue.is_empty());
