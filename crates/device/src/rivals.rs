@@ -179,7 +179,7 @@ fn screen(
         Message::Gossip(gossip::Message::Runs(answers)) => {
             for (name, answer) in answers {
                 let block = match answer {
-                    Answer::Full(run) => first_loser(lattice, run),
+                    Answer::Full(run) | Answer::ForPayee(run) => first_loser(lattice, run),
                     Answer::Compact(_) => name.find(lattice),
                     Answer::Nothing | Answer::Again => None,
                 };

@@ -317,3 +317,21 @@ fn a_new_wallet_does_not_ask_an_uncertified_node_for_the_root_that_it_awaits() {
     mesh.join(PAYER, JUNCTION);
     mesh.within(20, |mesh| mesh[PAYER].has_compared());
 }
+
+#[test]
+fn a_payee_at_another_node_has_the_proof_before_finality_and_without_asking() {
+    let (mut mesh, payer, payee) = (Mesh::new("LGllGlllGl"), 5, 9);
+    mesh.chain(&[LEDGER, GATEWAY, 2, 3, 4, payer]);
+    mesh.chain(&[GATEWAY, 6, 7, 8, payee]);
+    mesh.wait(130);
+    // Gossip would take the payment everywhere if no checkpoints came.
+    let warm_up = mesh.pay(GATEWAY, 2, 1);
+    mesh.within(3, |mesh| mesh.is_final(8, &warm_up));
+    mesh.is_settling = false;
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Query { .. }) if from == payee => Vec::new(),
+        _ => vec![message],
+    });
+    let paid = mesh.pay(payer, payee, 5);
+    mesh.within(1, |mesh| mesh.is_applied(payee, &paid));
+}

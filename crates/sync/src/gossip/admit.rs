@@ -37,7 +37,7 @@ impl<S: BlockStore> Admission<'_, S> {
             self.link().requests.answered(clock, &name);
             let run = match answer {
                 Answer::Compact(compact) => compact.expand(self.lattice, &name.slot().0, name.slot().1, &mut earlier),
-                Answer::Full(run) => Some(run),
+                Answer::Full(run) | Answer::ForPayee(run) => Some(run),
                 Answer::Nothing | Answer::Again => None,
             };
             match (run, name) {

@@ -77,6 +77,8 @@ pub enum Answer {
     Nothing,
     /// The answers before this one have been all the work that one request may cause. Ask again.
     Again,
+    /// Nobody has asked for it. It ends at a send, and is to be passed on until it gets to the node that serves the payee.
+    ForPayee(Run),
 }
 
 /// What no honest peer sends.

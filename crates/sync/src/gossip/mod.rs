@@ -62,6 +62,7 @@ pub struct Gossip {
     paused: BTreeSet<Peer>,
     /// The next slice of a bundle will bring most of the sources that are missing.
     pub awaits_slice: bool,
+    for_payees: Vec<(Ref, Peer)>,
     out: Vec<(Peer, Message)>,
 }
 
@@ -86,6 +87,7 @@ impl Gossip {
             refusals: Refusals::default(),
             paused: BTreeSet::new(),
             awaits_slice: false,
+            for_payees: Vec::new(),
             out: Vec::new(),
         }
     }
@@ -114,6 +116,11 @@ impl Gossip {
         // What a peer has brought in some other way is old news, and may have come any distance.
         let hops = if from.is_some() { u8::MAX } else { 0 };
         self.announcer.add(News { at, hops, holders: from.into_iter().collect() });
+    }
+
+    /// The held blocks that have come as [`Answer::ForPayee`] since the last call, each with its link.
+    pub fn take_for_payees(&mut self) -> Vec<(Ref, Peer)> {
+        std::mem::take(&mut self.for_payees)
     }
 
     /// Asks a peer for a block by its whole id, and for all that it takes to check and hold it.
@@ -230,7 +237,9 @@ impl Gossip {
                         self.out.push((peer, Message::Have(held)));
                     }
                 }
-                self.admit(clock, lattice, sender, |it| it.take_answers(answers))?
+                let pushed = answers.iter().find(|(_, answer)| matches!(answer, Answer::ForPayee(_))).map(|it| it.0);
+                self.admit(clock, lattice, sender, |it| it.take_answers(answers))?;
+                self.for_payees.extend(pushed.and_then(|name| name.find(lattice)).map(|at| (at, peer)));
             }
             Message::Refused { opens, block } => {
                 self.admit(clock, lattice, sender, |it| it.take_refused(opens, *block))?
