@@ -154,7 +154,7 @@ impl Announcer {
             }
             link.is_paced &= upstream.is_some();
             // What is not urgent shares a datagram with the `Tip` of the next checkpoint.
-            let is_parent = upstream.is_some() && peer.is_circuit();
+            let is_parent = upstream == Some(peer) && peer.is_circuit();
             let timer = match (link.is_urgent, link.is_paced, is_wide) {
                 // This wait comes again at each level of the tree.
                 (true, ..) if is_parent => Timer::FollowUp,
@@ -195,15 +195,6 @@ impl Announcer {
                 // Nobody waits for a receive to be final.
                 let can_wait = link.is_paced && !is_fork && matches!(record.body, LocalBody::Receive { .. });
                 link.add(news.at, news.hops, !can_wait);
-            } else if payee.is_some() && peer.is_circuit() && upstream.is_some() {
-                link.add(news.at, 0, true);
-                if let Some((first, ..)) = link
-                    .left_to_feed
-                    .iter()
-                    .find(|(at, ..)| lattice.fields(*at).account == record.account && !lattice.is_anchored(*at))
-                {
-                    link.add(*first, 0, true);
-                }
             } else if is_deferred {
                 continue;
             } else if !peer.is_circuit() || upstream.is_none() {
