@@ -29,7 +29,6 @@ pub(crate) struct Outbox {
     unsent: usize,
     /// The bytes that QUIC had lost at the last look. It sends those again.
     lost: u64,
-    pub(crate) had_urgent: bool,
 }
 
 struct Waiting {
@@ -45,13 +44,7 @@ impl Outbox {
             connection.send_stream(stream).set_priority(priority).ok()?;
             Some(Waiting { stream, messages: VecDeque::new(), bytes: 0 })
         };
-        Some(Self {
-            lanes: [open(2)?, open(1)?, open(0)?],
-            shares: Shares::default(),
-            unsent: 0,
-            lost: 0,
-            had_urgent: false,
-        })
+        Some(Self { lanes: [open(2)?, open(1)?, open(0)?], shares: Shares::default(), unsent: 0, lost: 0 })
     }
 
     pub(crate) fn queued(&self) -> [usize; 3] {
@@ -78,7 +71,6 @@ impl Outbox {
             let Some((lane, bytes)) = self.write_next(connection, window)? else { break };
             self.shares.charge(lane, bytes);
             self.unsent += bytes;
-            self.had_urgent |= lane == 0 && bytes > 120;
         }
         Ok(())
     }
