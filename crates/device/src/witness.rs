@@ -12,8 +12,9 @@ use kestrel_wallet::{Answer, Keep, KeepRequest, Keeping, Message, Receipt, Store
 use crate::role::Role;
 use crate::{Action, Context, Device, Offence};
 
-/// A larger proof of funds is not sent while a certified node is in reach, whose confirmation gets to the payee sooner.
-const CONFIRMABLE_BYTES: usize = 16 << 10;
+/// A larger proof of funds is not sent unasked. A certified node's confirmation gets to the payee sooner, and if none is in
+/// reach, she asks for the part that she lacks.
+const UNASKED_PROOF_BYTES: usize = 16 << 10;
 
 /// The payer's side.
 impl<D: Disk> Device<D> {
@@ -83,8 +84,7 @@ pub(crate) fn evidence<D>(cx: &Context<D>, prover: &impl Prover, request: &KeepR
     }
 
     let add_funds = |builder: &mut Builder<_>| builder.add_payment(&witness.address, &id, Sources::Fewest);
-    let has_certified_node = cx.router.is_working() && cx.router.route().is_some_and(|it| it.destination.is_trusted());
-    let most = if has_certified_node { cx.config.proof_bytes.min(CONFIRMABLE_BYTES) } else { cx.config.proof_bytes };
+    let most = cx.config.proof_bytes.min(UNASKED_PROOF_BYTES);
     let funds = if request.is_payee { builder.whole(most, add_funds) } else { Err(TooLarge) };
     if funds.is_err()
         && let Ok(page_end) = add_chain(&mut builder)

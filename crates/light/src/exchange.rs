@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_proof::{Evidence, StateRoot};
+use kestrel_proof::{Evidence, HeldChains, StateRoot};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use crate::item_queue::ItemQueue;
@@ -32,8 +32,13 @@ pub trait Host {
     /// See [`Want::known`].
     fn known(&self, item: &Item) -> Option<BlockId>;
 
-    /// The evidence for a neighbour's request.
-    fn supply(&self, want: &Want) -> Evidence;
+    /// What an [`Item::ProofPage`] need not bring.
+    fn held_chains(&self) -> HeldChains {
+        HeldChains::default()
+    }
+
+    /// The evidence for a neighbour's request. `held` is what came before a request for an [`Item::ProofPage`].
+    fn supply(&self, want: &Want, held: &HeldChains) -> Evidence;
 
     /// How many blocks it has read to supply that. A store that is small need not count.
     fn steps(&self) -> u64 {
@@ -60,6 +65,8 @@ struct Link {
     asked: BTreeMap<Item, (Fetch, Duration)>,
     /// What it has asked for.
     wants: VecDeque<Want>,
+    /// What it holds, for the next of those that is an [`Item::ProofPage`].
+    held: HeldChains,
     /// The number of the last state root that it was sent, and when.
     root: Option<(u64, Duration)>,
 }
@@ -83,8 +90,8 @@ impl Default for Exchange {
 impl Exchange {
     /// A link has a light wallet at one end or both. `is_light` says whether the neighbour is one.
     pub fn link_up(&mut self, peer: Peer, address: Address, is_light: bool) {
-        let (offers, offered_at, offered_once, available, asked, wants, root) = Default::default();
-        let link = Link { address, is_light, offers, offered_at, offered_once, available, asked, wants, root };
+        let (offers, offered_at, offered_once, available, asked, wants, held, root) = Default::default();
+        let link = Link { address, is_light, offers, offered_at, offered_once, available, asked, wants, held, root };
         self.links.insert(peer, link);
     }
 
@@ -172,6 +179,13 @@ impl Exchange {
         }
     }
 
+    /// Takes a neighbour's word on the chains that it holds.
+    pub fn hear_holding(&mut self, peer: Peer, held: HeldChains) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.held = held;
+        }
+    }
+
     /// Takes note of a neighbour's answer. Returns whether the item was needed, or None if it was not asked for.
     pub fn hear_supply(&mut self, peer: Peer, item: &Item, page_end: Option<BlockId>) -> Option<bool> {
         let link = self.links.get_mut(&peer)?;
@@ -203,7 +217,9 @@ impl Exchange {
             while self.supplied.left(clock.now(), &link.address) > 0
                 && let Some(want) = link.wants.pop_front()
             {
-                let (first_step, evidence) = (host.steps(), host.supply(&want));
+                let is_page = matches!(want.item, Item::ProofPage(_));
+                let held = if is_page { std::mem::take(&mut link.held) } else { HeldChains::default() };
+                let (first_step, evidence) = (host.steps(), host.supply(&want, &held));
                 let work = (host.steps() - first_step) / STEPS_A_BYTE;
                 self.supplied.spend(clock.now(), link.address, kilobytes(evidence.bytes() + work as usize));
                 messages.push(Message::Supply(want.item, evidence));
@@ -278,6 +294,9 @@ impl Link {
                 awaited.entry(*item).or_insert(clock.now());
                 self.asked.insert(*item, (*fetch, clock.now()));
                 clock.wake_after(Timer::ItemRequest);
+                if let Item::ProofPage(_) = item {
+                    messages.push(Message::Holding(host.held_chains()));
+                }
                 messages.push(Message::Want(Want { item: *item, known: fetch.after.or_else(|| host.known(item)) }));
             }
         }

@@ -1,13 +1,15 @@
 //! What one device can ask another to prove, directly or in a query.
 
-use kestrel_lattice::{Address, BlockId, Body, Purpose, Verdict};
-use kestrel_proof::{Builder, Conflict, Evidence, Prover, Sources, TooLarge};
+use kestrel_lattice::{Address, BlockId, Body, Network, Purpose, Verdict};
+use kestrel_proof::{Builder, Conflict, Evidence, HeldChains, Prover, Sources, TooLarge, prove};
 use serde::{Deserialize, Serialize};
 
 /// The bytes that the evidence for one item may take by the builder's count, which leaves room for its error.
 const SUPPLY_BYTES: usize = Evidence::MOST_BYTES * 3 / 4;
 /// The bytes that a page of a chain may take, with an aggregate signature at its end.
 const PAGE_BYTES: usize = 160 << 10;
+/// The bytes of a proof of funds that is sent in pages. A larger one would not fit in a wallet's heap.
+const PAGED_PROOF_BYTES: usize = 1536 << 10;
 /// The bytes that the leaves about one send may take.
 const LEAVES_BYTES: usize = 6 << 10;
 /// So many items of each list are shown of a leaf that a carrier takes back to its owner.
@@ -33,6 +35,8 @@ pub enum Item {
     /// The bare sends that the receives name in a [page](Item::CLAIM_PAGE) of the asker's chain, up to this block. A certified
     /// node gives their verdicts in [`crate::Statement::claims`].
     Claims(BlockId),
+    /// The next page of a send's proof of funds, without the chains that the asker has just said that it holds.
+    ProofPage(BlockId),
 }
 
 /// A request for an item.
@@ -54,7 +58,7 @@ impl Item {
             Self::Conflict(conflict) => conflict.account(),
             Self::NewerLeaf(account, _) => *account,
             Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
-            Self::Proof(id, _) | Self::Claims(id) => id.account,
+            Self::Proof(id, _) | Self::Claims(id) | Self::ProofPage(id) => id.account,
         }
     }
 }
@@ -85,7 +89,7 @@ impl Want {
         let known = self.known;
         builder.skip(move |id| Some(*id) == known);
         _ = match self.item {
-            Item::Conflict(_) => Err(TooLarge),
+            Item::Conflict(_) | Item::ProofPage(_) => Err(TooLarge),
             Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
             Item::Proof(send, kilobytes) => {
                 let most = payment_cap(prover, &send, proof_bytes.min(usize::from(kilobytes) << 10));
@@ -105,6 +109,14 @@ impl Want {
             }
         };
     }
+}
+
+/// The evidence for [`Item::ProofPage`]. It is empty if the prover cannot judge the send herself.
+pub fn proof_page(network: &Network, prover: &impl Prover, send: &BlockId, held: &HeldChains) -> Evidence {
+    if prover.judge(&payee_of(prover, send), send).verdict == Verdict::Waiting {
+        return Evidence::default();
+    }
+    prove(prover, send, PAGED_PROOF_BYTES).map(|proof| held.next_page(network, &proof)).unwrap_or_default()
 }
 
 fn add_payment<P: Prover>(

@@ -56,6 +56,26 @@ fn a_proof_leaves_out_the_hashes_and_addresses_that_its_reader_can_work_out() {
 }
 
 #[test]
+fn a_proof_leaves_out_the_chains_that_the_payee_holds() {
+    let mut mesh = alone_with_a_large_proof();
+    bytes_to_pay(&mut mesh, 3 * BALANCE);
+    // The payer's next income follows both long chains, and needs blocks that the stall lacks.
+    let [one, other] = TRADERS;
+    mesh.cut_off(PAYER);
+    mesh.town.pay(0, other, 100);
+    mesh.town.pay(other, one, 100);
+    let income = mesh.town.send(one, PAYER, 100);
+    mesh.publish_to(KIOSK);
+    mesh.join(KIOSK, PAYER);
+    mesh.within(30, |mesh| mesh.is_applied(PAYER, &income) && mesh.is_claimed(PAYER, &income));
+    mesh.cut_off(KIOSK);
+    mesh.join(PAYER, STALL);
+    mesh.wait(30);
+    let (_, plain) = bytes_to_pay(&mut mesh, 100);
+    assert!(plain < 5000, "{plain} bytes");
+}
+
+#[test]
 fn a_damaged_packed_proof_is_refused_or_gives_only_signed_blocks() {
     let (mut mesh, mut dice) = (alone_with_a_large_proof(), Dice::new(1));
     let (link, tip) = (mesh.link_between(PAYER, STALL), mesh.town.heads[TRADERS[0]]);

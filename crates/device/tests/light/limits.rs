@@ -197,7 +197,9 @@ fn a_payment_with_a_large_proof(payer_gives_pages: bool) -> (Mesh, BlockId) {
 
     // The payee has not carried any of this, and hears only what goes with the request for a receipt.
     let payer = mesh.address(PAYER);
-    let is_withheld = move |want: &kestrel_light::Want| !payer_gives_pages && want.item.account() != payer;
+    let is_withheld = move |want: &kestrel_light::Want| {
+        !payer_gives_pages && (want.item.account() != payer || matches!(want.item, kestrel_light::Item::ProofPage(_)))
+    };
     mesh.meddle(move |_, _, message| match &message {
         kestrel_device::Message::Light(kestrel_light::Message::Offer(_)) => Vec::new(),
         kestrel_device::Message::Light(kestrel_light::Message::Want(want)) if is_withheld(want) => Vec::new(),
@@ -213,8 +215,7 @@ fn a_payment_with_a_large_proof(payer_gives_pages: bool) -> (Mesh, BlockId) {
 #[test]
 fn a_payee_fetches_a_proof_of_funds_over_the_cap_in_pages() {
     let (mut mesh, send) = a_payment_with_a_large_proof(true);
-    mesh.throughout(1, |mesh| mesh.verdict(WALLET, &send) == Some(Verdict::Waiting));
-    mesh.within(5, |mesh| mesh.is_claimed(WALLET, &send));
+    mesh.within(1, |mesh| mesh.is_claimed(WALLET, &send));
     mesh.cut_power(WALLET);
     assert_eq!(mesh.balance(WALLET), 2 * BALANCE + 100);
 }

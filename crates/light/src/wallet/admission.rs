@@ -272,7 +272,7 @@ impl LightWallet {
             self.claimable.insert(*send);
         }
         if send.account != self.me && verdict == Judgement::WAITING {
-            self.paging.add(clock, *send);
+            self.seek_sources(clock, *send);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! How a payee fetches a proof of funds that is too large for one message.
 //!
-//! She then gets only the payer's chain, and the payment is `waiting`. That chain's receives name the sends that she lacks.
+//! She then gets only the payer's chain, and the payment is `waiting`. A payer in range supplies the rest, less what the payee
+//! holds. Failing that, the chain's receives name the sends that she lacks.
 //! She asks her neighbours for the chains of those, then for the sends that these name, and so on until the payment is
 //! decided. So each page proves itself, and she fetches nothing that she holds.
 //!
@@ -109,11 +110,6 @@ impl Paging {
         has_budget
     }
 
-    /// A payment to the owner is waiting. A report, or the neighbours' offers, get a moment to bring its sources.
-    pub fn add(&mut self, clock: &Clock, send: BlockId) {
-        self.waiting.entry(send).or_insert((clock.now() + Timer::SourceSearch.period(), 0));
-    }
-
     /// A certified node has confirmed a payment, so nobody is waiting for its proof.
     pub fn remove(&mut self, send: &BlockId) {
         self.waiting.remove(send);
@@ -129,6 +125,14 @@ impl Paging {
 }
 
 impl LightWallet {
+    /// A payment to the owner is waiting. If its payer is a neighbour and no certified node is in reach, she is asked at once.
+    /// Otherwise a report, or the neighbours' offers, get a moment to bring its sources.
+    pub(super) fn seek_sources(&mut self, clock: &Clock, send: BlockId) {
+        let is_urgent = self.reach.claimed.is_none() && self.contacts.is_neighbour(&send.account);
+        let delay = if is_urgent { Duration::ZERO } else { Timer::SourceSearch.period() };
+        self.paging.waiting.entry(send).or_insert((clock.now() + delay, 0));
+    }
+
     /// Asks for the next pages, if that is due. Where the ledger is in reach, finality will soon do as well.
     pub(super) fn fetch_sources(&mut self, clock: &Clock, exchange: &mut Exchange) {
         if self.reach.is_working && self.claims_want().is_some() {
@@ -198,7 +202,10 @@ impl LightWallet {
 
     /// A neighbour's answer has taken so much heap. If it is a page, it may stay, up to the room that its payer has.
     pub(super) fn note_arriving(&mut self, item: &Item, heap: usize) {
-        let Some(search) = &self.paging.search else { return };
+        let Some(search) = &mut self.paging.search else { return };
+        if matches!(item, Item::ProofPage(_)) && heap > 0 {
+            search.tried.retain(|(_, tried)| tried != item);
+        }
         if self.paging.requested.contains_key(item) {
             let most = self.holdings.most_for_payer(&search.send.account, &self.config) / BLOCK_BYTES * BLOCK_HEAP;
             self.paging.arriving_heap = most.min(self.paging.arriving_heap + heap);
@@ -273,9 +280,15 @@ impl Search {
             && self.page_at.is_some_and(|at| !clock.expired(Timer::ItemRequest, at))
     }
 
-    /// One request for each of a few accounts. The payer is asked first, since she holds the whole proof. An account's
-    /// latest send goes first, since its chain has the earlier ones.
+    /// The payer knows which sources will do, so she is asked for pages of her proof while those bring anything. After that there
+    /// is one request for each of a few accounts. An account's latest send goes first, since its chain has the earlier ones.
     fn next_pages(&self, held: &PartialLattice, mut links: Vec<(Peer, Address)>) -> Vec<(Peer, Item)> {
+        let page = Item::ProofPage(self.send);
+        if let Some((payer, _)) = links.iter().rfind(|(_, address)| *address == self.send.account)
+            && !self.tried.contains(&(*payer, page))
+        {
+            return vec![(*payer, page)];
+        }
         // The others take turns at being first, or one that is slow to answer would use up the time of every search.
         let first = self.number as usize % links.len().max(1);
         links.rotate_left(first);

@@ -132,7 +132,7 @@ impl LightWallet {
                 self.records.push(record);
                 self.keep_signed(send, signed_send);
                 self.review(clock, false);
-                self.paging.add(clock, send);
+                self.seek_sources(clock, send);
             }
         }
     }
