@@ -1,6 +1,8 @@
 // The wallet's page on a light wallet.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
@@ -119,4 +121,33 @@ test("a payment whose check fails is left unclaimed, and the stall can take it a
   await shot(arabic, "light-withheld-ar");
   await tap(arabic, "استلمها رغم ذلك");
   await sees(till, ".part.provisional", "12.00");
+});
+
+test("the page says whether a payment is proved, confirmed or still waiting", async (t) => {
+  // Account 1 has been paid at the end of a chain that is too long for any proof.
+  const rig = new Rig(t);
+  const rows = ["all,0,1,500,1", "all,0,2,500,1", "all,0,4,9000,1", ...Array(3000).fill("east,4,5,1,0"), "east,4,1,3000,1"];
+  writeFileSync(join(rig.dir, "trace.csv"), ["time,side,payer,payee,amount,received", ...rows.map((row) => `${TODAY},${row}`), ""].join("\n"));
+  rig.run("forge trace.csv net --keys 1,2,3 --certify 3 --settled-all");
+  const kiosk = await rig.phone(3, { side: "east" });
+  const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [kiosk] });
+  const resident = await rig.phone(1, { side: null, flags: ["--light"], peers: [kiosk, stall] });
+  for (const wallet of [stall, resident]) await wallet.overrule();
+  await Promise.all([stall.ready(), resident.ready()]);
+  const [till, purse] = await Promise.all([rig.open(stall.link), rig.open(resident.link)]);
+  await sees(purse, ".balance .total", "35.00");
+  await sees(purse, ".balance", /30\.00.? of this is confirmed, but not proved/);
+
+  const sell = async (cents, advice, funds, words) => {
+    await resident.pay(stall, cents);
+    await till.locator(".history a", { hasText: `${cents / 100}.00` }).tap();
+    await sees(till, `.banner.${advice}`);
+    await sees(till, `.checks .${funds}`, words);
+    await shot(till, `light-${funds}`);
+    await till.goBack();
+  };
+  await sell(400, "accept", "proved", "Proved:");
+  await sell(700, "accept", "confirmed", "Confirmed:");
+  await kiosk.stop();
+  await sell(900, "wait", "waiting", "Still waiting:");
 });
