@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_device::Message;
 use kestrel_light::Message as Light;
 
-use crate::rig::{BALANCE, Dice, Mesh};
+use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 const KIOSK: usize = 1;
 const PAYER: usize = 2;
@@ -26,10 +26,6 @@ fn alone_with_a_large_proof() -> Mesh {
     mesh.join(KIOSK, PAYER);
     mesh.within(30, |mesh| mesh.is_applied(PAYER, &income) && mesh.is_claimed(PAYER, &income));
     mesh.cut_off(KIOSK);
-    // Otherwise the stall would fetch those chains anyway, to carry them.
-    mesh.meddle(
-        |_, _, message| if matches!(message, Message::Light(Light::Offer(_))) { vec![] } else { vec![message] },
-    );
     mesh.join(PAYER, STALL);
     mesh.wait(30);
     mesh
@@ -90,4 +86,28 @@ fn a_damaged_packed_proof_is_refused_or_gives_only_signed_blocks() {
         let verified = mesh[STALL].light_wallet().unwrap().held().verify(evidence).unwrap_or_default();
         assert!(verified.runs().iter().all(|run| mesh.town.lattice.find(&run.last()).is_some()));
     }
+}
+
+#[test]
+fn a_proof_stops_at_a_final_send_of_the_agency() {
+    let mut mesh = Mesh::new("LGll");
+    let grants = Vec::from_iter((0..900).map(|turn| mesh.town.send(0, if turn == 450 { PAYER } else { 4 }, 1)));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.is_settling = false;
+    mesh.join(LEDGER, PAYER);
+    mesh.within(10, |mesh| mesh.is_claimed(PAYER, &grants[450]));
+    mesh.cut_off(LEDGER);
+    mesh.join(PAYER, STALL);
+    mesh.wait(30);
+    let (_, plain) = bytes_to_pay(&mut mesh, BALANCE + 1);
+    assert!(plain < 3000, "{plain} bytes");
+}
+
+#[test]
+fn the_chains_that_were_fetched_for_a_proof_are_not_offered_to_carriers() {
+    let mesh = alone_with_a_large_proof();
+    let held = mesh[STALL].light_wallet().unwrap().held();
+    let carries = [PAYER, TRADERS[1]].map(|account| held.blocks_of(mesh.address(account)).count() > 0);
+    assert_eq!(carries, [true, false]);
 }

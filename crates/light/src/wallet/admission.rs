@@ -238,7 +238,11 @@ impl LightWallet {
     /// Brings the owner's payments up to date with the evidence.
     pub(super) fn review(&mut self, clock: &Clock, is_starting: bool) {
         self.revision += 1;
+        let listed = self.payments.next_number();
         let records = self.payments.review(&mut self.holdings, &self.config, is_starting);
+        if self.payments.next_number() > listed {
+            self.confirmations.note_trade(clock);
+        }
         for record in &records {
             if let Record::Entry(send, entry) = record {
                 self.note_unproved(send, entry);

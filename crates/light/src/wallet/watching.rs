@@ -257,8 +257,11 @@ impl LightWallet {
     /// A certified node's verdict will do for a new payment whose proof is not small, so that is tried first.
     fn proof_item(&self, send: &BlockId, watch: &Watch) -> Item {
         let is_new = self.payments.get(send).is_none_or(|it| it.judgement == Judgement::WAITING && it.claim.is_none());
-        let is_first_try = watch.theirs().is_none_or(|theirs| theirs.verdict == Verdict::Applied && !theirs.is_final);
-        if is_new && is_first_try && watch.repeats == 0 && send.account != self.me && self.reach.claimed.is_some() {
+        let may_be_confirmed = match watch.theirs() {
+            None => true,
+            Some(theirs) => theirs.verdict == Verdict::Applied && !theirs.is_final && watch.repeats == 0,
+        };
+        if is_new && may_be_confirmed && send.account != self.me && self.reach.claimed.is_some() {
             Item::Proof(*send, SMALL_PROOF_KB)
         } else {
             Item::Payment(*send)

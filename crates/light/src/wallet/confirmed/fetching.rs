@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
-use kestrel_sync::{Clock, Meter};
+use kestrel_proof::Verified;
+use kestrel_sync::{Clock, Meter, Timer};
 
 use crate::query::MOST_WANTS;
 use crate::relay::kilobytes;
@@ -31,6 +32,10 @@ pub(super) struct ProofQueue {
     /// The last send of the owner's whose proof has been asked for.
     own_send: Option<BlockId>,
     fetched: Meter<()>,
+    /// When the owner last paid or was paid. A large proof holds up the next check for seconds, so it waits for a lull.
+    pub traded_at: Duration,
+    /// The last blocks of the chains that have come only for these proofs.
+    tips: BTreeSet<BlockId>,
     /// Whether claims have come back in this run, and the budget has yet to be used on their proofs.
     pub is_first_pass: bool,
 }
@@ -38,7 +43,8 @@ pub(super) struct ProofQueue {
 impl Default for ProofQueue {
     fn default() -> Self {
         let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
-        Self { small: BTreeSet::new(), large: BTreeSet::new(), own_send: None, fetched, is_first_pass: false }
+        let (small, large, own_send, traded_at, tips, is_first_pass) = Default::default();
+        Self { small, large, own_send, fetched, traded_at, tips, is_first_pass }
     }
 }
 
@@ -62,11 +68,13 @@ impl LightWallet {
         }
         let want = |send, kilobytes| Want { item: Item::Proof(send, kilobytes), known: self.last_held_up_to(&send) };
         let left = queue.fetched.left(clock.now(), &());
+        let may_fetch_large =
+            left >= LARGE_PROOF_KB.into() && (queue.is_first_pass || clock.expired(Timer::QueryAgain, queue.traded_at));
         // Until the owner's last send is proved, none that follows it can be.
         if let Some((send, _)) = self.payments.last_sent()
             && queue.own_send != Some(*send)
             && self.confirmed_verdict(send).is_some()
-            && left >= LARGE_PROOF_KB.into()
+            && may_fetch_large
         {
             return vec![want(*send, LARGE_PROOF_KB)];
         }
@@ -74,13 +82,19 @@ impl LightWallet {
             return queue.small.iter().take(MOST_WANTS).map(|(_, send)| want(*send, SMALL_PROOF_KB)).collect();
         }
         match queue.large.first() {
-            Some((_, send)) if left >= LARGE_PROOF_KB.into() => vec![want(*send, LARGE_PROOF_KB)],
+            Some((_, send)) if may_fetch_large => vec![want(*send, LARGE_PROOF_KB)],
             _ => Vec::new(),
         }
     }
 
     /// Takes note of the answer to those, whose evidence has been admitted.
-    pub(in crate::wallet) fn note_fetched_proofs(&mut self, clock: &Clock, wants: &[Want], bytes: usize) {
+    pub(in crate::wallet) fn note_fetched_proofs(
+        &mut self,
+        clock: &Clock,
+        wants: &[Want],
+        evidence: &Verified,
+        bytes: usize,
+    ) {
         let queue = &mut self.confirmations.proofs;
         let mut unproved = Vec::new();
         for want in wants {
@@ -97,7 +111,15 @@ impl LightWallet {
         }
         if !wants.is_empty() {
             queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB));
+            queue.tips.extend(evidence.runs().iter().filter(|run| run.run().proof.is_some()).map(|run| run.last()));
+            queue.tips.retain(|tip| self.holdings.held.is_tip(tip));
         }
+    }
+
+    /// Whether a block ends a chain that a full node has supplied for such a proof. Its own payer and witnesses offer it
+    /// to carriers. If every payee did too, each wallet of a village would come to hold all its proofs.
+    pub(in crate::wallet) fn is_only_fetched(&self, tip: &BlockId) -> bool {
+        self.confirmations.proofs.tips.contains(tip) && !self.is_answerable_for(&tip.account)
     }
 
     /// Ends the first pass once nothing more can be asked for at once.

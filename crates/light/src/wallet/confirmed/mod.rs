@@ -64,6 +64,11 @@ impl Confirmations {
         self.signed_sends.remove(send);
     }
 
+    /// The owner has paid, or has been paid.
+    pub fn note_trade(&mut self, clock: &Clock) {
+        self.proofs.traded_at = clock.now();
+    }
+
     pub fn signed_sends(&self) -> &BTreeMap<BlockId, Evidence> {
         &self.signed_sends
     }
@@ -130,6 +135,7 @@ impl LightWallet {
                 && let Some(record) = self.payments.list_signed(send, Terms { to, amount, minute })
             {
                 self.records.push(record);
+                self.confirmations.note_trade(clock);
                 self.keep_signed(send, signed_send);
                 self.review(clock, false);
                 self.seek_sources(clock, send);
