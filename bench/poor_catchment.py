@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """catchment.py's peak, among people who have only a grant of 50.00 and three days of unsettled trade behind them.
 
-    poor_catchment.py KESTREL --phases peak [catchment.py's options]
+    poor_catchment.py KESTREL --phases peak --limit 180 [catchment.py's options]
 
 The wallets join while the uplink is down. The peak is run once like that, and again as the uplink returns.
 """
@@ -76,10 +76,10 @@ class PoorRun(Run):
         self.ready_at[phone] = now()
         return now() - began
 
-    async def join(self) -> Json:
+    async def all(self) -> Json:
         self.funds = {phone.key: cents for phone, cents in self.mesh.balances.items()}
         self.mesh.switch([self.mesh.uplink], False)
-        return await super().join()
+        return await super().all()
 
     async def trade(self, rate: float, seconds: float) -> dict[Payment, asyncio.Task]:
         """Nobody spends what she is paid meanwhile, since she may not have claimed it yet."""
@@ -91,7 +91,6 @@ class PoorRun(Run):
         return started
 
     async def peak(self, share: float = 1) -> Json:
-        self.mesh.switch([self.mesh.uplink], False)
         earlier = await self.trade(self.args.rate * share, self.args.seconds)
         await asyncio.sleep(20)
         while_cut = {name: self.times(earlier)[name] for name in ("payments", "saved_s", "told_s")}
