@@ -215,7 +215,8 @@ fn a_payment_with_a_large_proof(payer_gives_pages: bool) -> (Mesh, BlockId) {
 #[test]
 fn a_payee_fetches_a_proof_of_funds_over_the_cap_in_pages() {
     let (mut mesh, send) = a_payment_with_a_large_proof(true);
-    mesh.within(1, |mesh| mesh.is_claimed(WALLET, &send));
+    mesh.throughout(1, |mesh| mesh.verdict(WALLET, &send) == Some(Verdict::Waiting));
+    mesh.within(5, |mesh| mesh.is_claimed(WALLET, &send));
     mesh.cut_power(WALLET);
     assert_eq!(mesh.balance(WALLET), 2 * BALANCE + 100);
 }

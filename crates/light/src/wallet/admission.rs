@@ -276,7 +276,7 @@ impl LightWallet {
             self.claimable.insert(*send);
         }
         if send.account != self.me && verdict == Judgement::WAITING {
-            self.seek_sources(clock, *send);
+            self.paging.add(clock, *send);
         }
     }
 }

@@ -110,6 +110,23 @@ impl Paging {
         has_budget
     }
 
+    /// A payment to the owner is waiting. A report, or the neighbours' offers, get a moment to bring its sources.
+    pub fn add(&mut self, clock: &Clock, send: BlockId) {
+        self.waiting.entry(send).or_insert((clock.now() + Timer::SourceSearch.period(), 0));
+    }
+
+    /// Whether a payment's proof will be searched for.
+    pub fn has(&self, send: &BlockId) -> bool {
+        self.waiting.contains_key(send)
+    }
+
+    /// Its payer has offered that proof.
+    pub fn note_offer(&mut self, clock: &Clock, send: &BlockId) {
+        if let Some((due_at, 0)) = self.waiting.get_mut(send) {
+            *due_at = clock.now();
+        }
+    }
+
     /// A certified node has confirmed a payment, so nobody is waiting for its proof.
     pub fn remove(&mut self, send: &BlockId) {
         self.waiting.remove(send);
@@ -125,14 +142,6 @@ impl Paging {
 }
 
 impl LightWallet {
-    /// A payment to the owner is waiting. If its payer is a neighbour and no certified node is in reach, she is asked at once.
-    /// Otherwise a report, or the neighbours' offers, get a moment to bring its sources.
-    pub(super) fn seek_sources(&mut self, clock: &Clock, send: BlockId) {
-        let is_urgent = self.reach.claimed.is_none() && self.contacts.is_neighbour(&send.account);
-        let delay = if is_urgent { Duration::ZERO } else { Timer::SourceSearch.period() };
-        self.paging.waiting.entry(send).or_insert((clock.now() + delay, 0));
-    }
-
     /// Asks for the next pages, if that is due. Where the ledger is in reach, finality will soon do as well.
     pub(super) fn fetch_sources(&mut self, clock: &Clock, exchange: &mut Exchange) {
         if self.reach.is_working && self.claims_want().is_some() {

@@ -138,7 +138,7 @@ impl LightWallet {
                 self.confirmations.note_trade(clock);
                 self.keep_signed(send, signed_send);
                 self.review(clock, false);
-                self.seek_sources(clock, send);
+                self.paging.add(clock, send);
             }
         }
     }
