@@ -9,7 +9,7 @@ use kestrel_light::{Confirmation, Message as Light, Report};
 use kestrel_proof::{Evidence, Judgement};
 use kestrel_wallet::history::{Advice, Money};
 use kestrel_wallet::page::Limit;
-use kestrel_wallet::{Check, Payment};
+use kestrel_wallet::{Check, Payment, Refusal};
 
 use super::reports::{FORGERIES, forge, only_when_true};
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
@@ -349,4 +349,75 @@ fn a_busy_stall_soon_hears_of_a_loser_that_it_claimed_long_ago() {
     mesh.town.fork(PAYER, &send, true);
     mesh.publish_to(KIOSK);
     mesh.within(2, |mesh| payment(mesh, STALL, &send).unwrap().shown().verdict == Verdict::Lost);
+}
+
+/// The stall has claimed one payment by the kiosk's word. The other kiosk holds another to her, after so many blocks of a rival branch.
+fn one_half_at_each_kiosk(blocks_before: usize, cents: u64) -> (Mesh, [BlockId; 2]) {
+    let (mut mesh, first) = village_after_sale(HUGE);
+    let mut elsewhere = Mesh::new("LGllG").town;
+    (0..HUGE).for_each(|_| _ = elsewhere.send(TRADER, 0, 1));
+    elsewhere.pay(TRADER, PAYER, 100);
+    (0..blocks_before).for_each(|_| _ = elsewhere.send(PAYER, 0, 1));
+    let second = elsewhere.send(PAYER, STALL, cents);
+    mesh.town = elsewhere;
+    mesh.publish_to(OTHER_KIOSK);
+    mesh.wait(10);
+    mesh.cut_off(KIOSK);
+    mesh.join(OTHER_KIOSK, STALL);
+    (mesh, [first, second])
+}
+
+#[test]
+fn two_nodes_cannot_confirm_both_halves_of_a_double_spend_to_one_stall() {
+    for (blocks_before, cents) in [(0, PRICE + 1), (0, PRICE + 2), (0, PRICE + 3), (1, PRICE), (5, PRICE)] {
+        println!("{blocks_before} blocks before, {cents} cents");
+        let (mut mesh, [first, second]) = one_half_at_each_kiosk(blocks_before, cents);
+        mesh.throughout(30, |mesh| {
+            advice(mesh, &second, u64::MAX) != Some(Advice::Accept) && !mesh.is_claimed(STALL, &second)
+        });
+        let said = [first, second].map(|send| advice(&mut mesh, &send, u64::MAX).unwrap());
+        assert!(said.contains(&Advice::Refuse) && said.contains(&Advice::Risky), "{said:?}");
+        assert!(mesh[STALL].light_wallet().unwrap().flagged().contains(&first.account));
+    }
+}
+
+/// The kiosk is still cut off, so the send would wait for days.
+#[test]
+fn money_that_the_ledger_lacks_is_not_spent_beside_a_gateway() {
+    let (mut mesh, send) = village_after_sale(HUGE);
+    mesh.cut_off(KIOSK);
+    mesh.chain(&[LEDGER, OTHER_KIOSK, STALL, NEIGHBOUR]);
+    mesh.wait(10);
+    assert_ne!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Accept));
+    let order = mesh.order(NEIGHBOUR, BALANCE + 1);
+    assert_eq!(mesh.submit(STALL, &order), Err(Refusal::Waiting));
+    let settled = mesh.pay(STALL, NEIGHBOUR, 1);
+    mesh.within(10, |mesh| mesh.is_final(NEIGHBOUR, &settled));
+
+    mesh.cut(OTHER_KIOSK, STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.wait(30);
+    assert!(mesh.submit(STALL, &order).is_ok());
+}
+
+/// The stall has seen the trader's fork elsewhere, and the kiosk has not.
+#[test]
+fn a_fork_that_only_the_stall_knows_of_makes_the_confirmed_money_risky() {
+    let mut mesh = Mesh::new("LGllG");
+    let first = mesh.town.send(TRADER, 0, 2);
+    (0..HUGE).for_each(|_| _ = mesh.town.send(TRADER, 0, 1));
+    mesh.town.pay(TRADER, PAYER, 100);
+    let send = mesh.town.send(PAYER, STALL, PRICE);
+    mesh.publish_to(KIOSK);
+    let mut elsewhere = Mesh::new("LGllG").town;
+    elsewhere.send(TRADER, 0, 2);
+    elsewhere.fork(TRADER, &first, false);
+    mesh.town = elsewhere;
+    mesh.publish_to(OTHER_KIOSK);
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(10, |mesh| !mesh[STALL].light_wallet().unwrap().flagged().is_empty());
+    mesh.cut_off(OTHER_KIOSK);
+    mesh.join(KIOSK, STALL);
+    mesh.throughout(30, |mesh| advice(mesh, &send, u64::MAX) != Some(Advice::Accept));
+    assert_eq!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Risky));
 }

@@ -156,6 +156,7 @@ impl LightWallet {
         }
         for account in &changes.accounts {
             self.watch_tips(clock, *account);
+            self.note_signed_rivals(*account);
         }
         // A payment from or to the owner was watched by the review already, so `watch_tips` took it for old.
         for id in &changes.blocks {

@@ -177,6 +177,12 @@ impl Payments {
         send.account != self.owner && self.open.contains(send) && !self.entries[send].judgement.is_final
     }
 
+    /// Those of one payer.
+    pub fn open_from(&self, payer: Address) -> impl DoubleEndedIterator<Item = (&BlockId, &Entry)> {
+        let last = BlockId { account: payer, seq: u32::MAX, hash: Hash::MAX };
+        self.open.range(BlockId { account: payer, ..BlockId::FIRST }..=last).map(|send| (send, &self.entries[send]))
+    }
+
     /// The owner's sends and claims in her open payments.
     pub fn open_own_blocks(&self) -> impl Iterator<Item = BlockId> {
         let blocks = self.open_entries().flat_map(|(send, entry)| [Some(*send), entry.claim]).flatten();

@@ -111,6 +111,9 @@ impl Owner {
         if is_short {
             return Err(Refusal::TooLittle { balance: balance.cents });
         }
+        if order.amount.cents() > balance.cents.saturating_sub(view.cents_unknown_to_ledger()) {
+            return Err(Refusal::Waiting);
+        }
         let available = balance.cents.saturating_sub(self.held_back());
         if order.amount.cents() > available {
             return Err(Refusal::HeldBack { available });

@@ -7,6 +7,7 @@
 mod fetching;
 mod old_claims;
 mod replay;
+mod rivals;
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -112,6 +113,20 @@ impl LightWallet {
         if self.confirmations.verdicts.is_empty() { None } else { Some(self.replayed_chain().balance) }
     }
 
+    /// While the ledger is in reach, the confirmed cents that have yet to get there. No payee could use a send that needs them.
+    pub(super) fn cents_unknown_to_ledger(&self) -> u64 {
+        if !self.reaches_ledger() {
+            return 0;
+        }
+        let is_unknown = |send: &BlockId| {
+            let Some(standing) = self.watches.get(send).and_then(|watch| watch.standing) else { return false };
+            let is_claimed = self.payments.get(send).is_some_and(|entry| entry.claim.is_some());
+            is_claimed && standing.judgement.is_none_or(|theirs| theirs.verdict == Verdict::Waiting)
+        };
+        let unknown = self.confirmations.verdicts.iter().filter(|(send, _)| is_unknown(send));
+        unknown.map(|(_, verdict)| verdict.moved).fold(0, u64::saturating_add)
+    }
+
     fn replayed_chain(&self) -> Ref<'_, Replay> {
         let Confirmations { replay, verdicts, .. } = &self.confirmations;
         if replay.borrow().as_ref().is_none_or(|(revision, _)| *revision != self.revision) {
@@ -159,6 +174,7 @@ impl LightWallet {
             }
             if is_claimed || self.confirmations.signed_sends.contains_key(&send) {
                 self.confirm(clock, send, verdict, signed);
+                self.note_signed_rivals(send.account);
             }
         }
     }
@@ -172,6 +188,7 @@ impl LightWallet {
             self.records.push(Record::SignedSend(send, signed_send));
             self.claimable.insert(send);
             self.revision += 1;
+            self.note_signed_rivals(send.account);
         }
     }
 
