@@ -1,8 +1,8 @@
 //! Attacks that need the ledger's checkpoints in an exact order. The rest are in `kestrel/tests/light_attacks.rs`.
 
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Run, Verdict};
-use kestrel_light::{Item, LightWallet, Question, Request, Want, WatchRequest};
+use kestrel_lattice::{Address, Aggregate, BlockId, BlsSignature, Body, Keyring, MemoryStore, Proof, Run, Verdict};
+use kestrel_light::{Item, LightWallet, Question, Record, Request, Want, WatchRequest};
 use kestrel_proof::{
     Base, Builder, Evidence, FullProver, Judgement, MerkleProof, PartialLattice, Prover, Sources, State, StateRoot,
 };
@@ -183,4 +183,25 @@ fn leaves_with_long_lists_do_not_take_a_proof_over_its_cap() {
     let whole = supply(&town, send, Evidence::MOST_BYTES);
     assert!(has_proof_of_funds(&whole, &send));
     assert!(!has_proof_of_funds(&supply(&town, send, whole.bytes() - 1), &send));
+}
+
+/// Damage to the log has taken the record with the other signer's enrolment, and left the one with the run.
+#[test]
+fn a_block_under_an_aggregate_is_read_back_only_with_all_its_signers() {
+    let mut town = Town::new(&[100, 100, 100]);
+    let mut signed = [PAYER, 3].map(|payer| (town.send(payer, OWNER, 1), payer));
+    let send = signed[0].0;
+    signed.sort();
+    let shares = signed.iter().map(|(head, payer)| town.keys[*payer].sign_block(head).bls.unwrap());
+    let aggregate = Aggregate { sum: BlsSignature::sum(shares).unwrap(), heads: signed.map(|(head, _)| head).into() };
+    let mut run = evidence(&town, |builder, _| _ = builder.add_tail(&send, send.seq)).runs.remove(0);
+    run.proof = Some(Proof::Aggregated(aggregate));
+
+    for (signers, is_held) in [(vec![PAYER, 3], true), (vec![PAYER], false)] {
+        let bases = signers.into_iter().map(|it| Base::Open(town.fixture.enrolment(it as u64).into())).collect();
+        let log = vec![Record::Evidence(Evidence { bases, ..Evidence::of_run(run.clone()) })];
+        let (key, enrolment) = (town.keys[OWNER].clone(), town.fixture.enrolment(OWNER as u64));
+        let wallet = LightWallet::open(&town.fixture.network, key, enrolment, log, [0; 32]);
+        assert_eq!(wallet.held().holds(&send), is_held);
+    }
 }

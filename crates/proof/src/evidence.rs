@@ -191,8 +191,8 @@ impl Evidence {
         verify_bases(reader.network(), &roots, &bases)?;
 
         // Whoever holds an aggregate must be able to pass it on to a full node that has never heard of its signers.
-        let opened: BTreeSet<Address> = bases.iter().filter_map(Base::enrolment).map(|it| it.key.address()).collect();
-        runs.retain(|run| run.seq > 0 && signers(run).all(|signer| opened.contains(&signer)));
+        drop_unknown_signers(&mut runs, &bases);
+        runs.retain(|run| run.seq > 0);
 
         let vouched = vouched_for(reader.network(), &bases, &runs, is_authentic);
         let keys = Keys { reader, brought: bases.iter().map(|base| (base.key().address(), *base.key())).collect() };
@@ -222,6 +222,12 @@ impl Evidence {
     pub fn trusted(self, network: &Network) -> Verified {
         let runs = self.runs.into_iter().filter_map(|run| run.trusted(network)).collect();
         Verified { roots: self.roots, bases: self.bases, runs, had_replaced_leaves: false }
+    }
+
+    /// Drops each run whose aggregate signature lacks the `open` of a signer. No full node could be given such a run.
+    pub fn without_unknown_signers(mut self) -> Self {
+        drop_unknown_signers(&mut self.runs, &self.bases);
+        self
     }
 
     /// Cuts it into pieces that can be read back. They must be joined again with [`Evidence::append`] before any use.
@@ -296,6 +302,11 @@ impl Verified {
         heads.retain(|at| at.0 >= known);
         heads
     }
+}
+
+fn drop_unknown_signers(runs: &mut Vec<Run>, bases: &[Base]) {
+    let opened: BTreeSet<Address> = bases.iter().filter_map(Base::enrolment).map(|it| it.key.address()).collect();
+    runs.retain(|run| signers(run).all(|signer| opened.contains(&signer)));
 }
 
 /// The accounts under a run's aggregate signature, if it has one.

@@ -190,7 +190,8 @@ impl LightWallet {
             Record::EvidencePart(part) => evidence.append(part),
             Record::Evidence(last) => {
                 evidence.append(last);
-                self.hold(&std::mem::take(evidence).trusted(self.held().network()));
+                // Damage to the log may have taken an earlier part, with the signers' enrolments.
+                self.hold(&std::mem::take(evidence).without_unknown_signers().trusted(self.held().network()));
             }
             Record::Entry(send, entry) => {
                 self.payments.store(send, entry);
