@@ -263,6 +263,12 @@ impl Link {
         self.asked.range(earlier).any(|(_, (_, at))| !clock.expired(Timer::ItemRequest, *at))
     }
 
+    /// The proof of one payment brings its payer's chain, so the request for another waits and starts where that one ends.
+    fn awaits_payment_by(&self, clock: &Clock, payer: Address) -> bool {
+        let is_by_payer = |item: &Item| matches!(item, Item::Payment(send) if send.account == payer);
+        self.asked.iter().any(|(item, (_, at))| is_by_payer(item) && !clock.expired(Timer::ItemRequest, *at))
+    }
+
     fn ask(&mut self, clock: &Clock, host: &impl Host, awaited: &mut Awaited) -> Vec<Message> {
         if self.asked.len() >= WINDOW && !self.available.is_empty() {
             self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
@@ -283,7 +289,8 @@ impl Link {
             }
             // A neighbour that offers an item and stalls must not hold up one that somebody waits for.
             let is_turn = match (item, awaited.get(item)) {
-                (_, None) | (Item::Payment(_), _) => true,
+                (Item::Payment(send), _) => !self.awaits_payment_by(clock, send.account),
+                (_, None) => true,
                 (Item::Conflict(_), Some(first)) => clock.expired(Timer::ConflictRequest, *first),
                 (_, Some(_)) => fetch.is_needed,
             };
