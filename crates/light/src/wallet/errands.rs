@@ -1,7 +1,7 @@
 //! The leaves that a wallet fetches for others when it next reaches the ledger.
 //!
-//! A walker fetches the leaf of every block that she carries. That leaves out a payee who has signed nothing, such as one
-//! who waits for a first grant, and a neighbour whose block is older than the walker's own leaf of that account.
+//! A walker fetches the leaf of every block that she carries, and of every account in her [lists](super::errand_lists). That leaves
+//! out a neighbour whose block is older than the walker's own leaf of that account, and who needs the blocks between the two.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const ERRANDS_A_QUERY: usize = 8;
 const ERRANDS_A_NEIGHBOUR: u32 = 16;
 
 pub(super) struct Errands {
-    /// Of each block's account the newest leaf is wanted. Unless the block is an `open`, so are the blocks between the two.
+    /// Of each block's account the newest leaf is wanted, and the blocks between the two.
     open: VecDeque<BlockId>,
     offered_by: Meter,
 }
@@ -33,16 +33,11 @@ impl Errands {
         Self { open: VecDeque::new(), offered_by }
     }
 
-    /// Returns whether it is new.
-    pub fn add(&mut self, id: BlockId) -> bool {
-        if self.open.contains(&id) {
-            return false;
-        }
+    pub fn add(&mut self, id: BlockId) {
         if self.open.len() == MOST_ERRANDS {
             self.open.pop_front();
         }
         self.open.push_back(id);
-        true
     }
 
     /// Returns whether there was such an errand.
@@ -62,24 +57,14 @@ impl Errands {
 }
 
 impl LightWallet {
-    /// A light neighbour has said hello. It may have been paid since it last reached the ledger.
-    pub(super) fn add_errand_for_neighbour(&mut self, neighbour: Address) {
-        self.add_errand(self.held().network().open_id(neighbour));
-    }
-
     /// A neighbour has offered a block that is older than the wallet's own leaf of that account.
     pub(super) fn add_errand_for_offer(&mut self, clock: &Clock, from: Address, id: BlockId) {
+        // With the ledger in reach, the neighbour can ask by itself.
         if self.reaches_ledger() || self.errands.open.contains(&id) {
             return;
         }
         if self.errands.offered_by.take(clock.now(), from) {
-            self.add_errand(id);
-        }
-    }
-
-    /// Takes on an errand, unless the ledger is in reach. Then the neighbour can ask by itself.
-    fn add_errand(&mut self, id: BlockId) {
-        if !self.reaches_ledger() && self.errands.add(id) {
+            self.errands.add(id);
             self.records.push(Record::Errand(id));
         }
     }
@@ -90,12 +75,11 @@ impl LightWallet {
         if !self.reaches_ledger() {
             return self.end_page_fetching();
         }
-        if self.errands.is_empty() && self.errand_lists.is_empty() {
+        if self.errand_lists.is_empty() {
             return;
         }
         for (_, neighbour) in exchange.light_links() {
             self.drop_errand_lists_of(neighbour);
-            self.end_errand(self.held().network().open_id(neighbour));
         }
     }
 
@@ -106,10 +90,9 @@ impl LightWallet {
         }
         let want = |id: BlockId| Want { item: Item::Leaf(id), known: if id.seq == 0 { None } else { Some(id) } };
         // The blocks up to a leaf can fill a report, and the node then leaves out the wants after them.
-        let (met, offered): (Vec<BlockId>, Vec<BlockId>) = self.errands.open.iter().partition(|id| id.seq == 0);
         let listed = self.errand_lists.accounts().map(|account| self.held().network().open_id(account));
         let mut wants = Vec::new();
-        for want in met.into_iter().chain(listed).chain(offered).map(want) {
+        for want in listed.chain(self.errands.open.iter().copied()).map(want) {
             if wants.len() == ERRANDS_A_QUERY {
                 break;
             }

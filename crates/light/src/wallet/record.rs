@@ -211,7 +211,7 @@ impl LightWallet {
                 self.checks.note_bases(&signed, |send| base_of(&self.holdings.held, send));
             }
             Record::Root(root) => self.root = Some(root),
-            Record::Errand(id) => _ = self.errands.add(id),
+            Record::Errand(id) => self.errands.add(id),
             Record::ErrandEnded(id) => _ = self.remove_errand(&id),
             Record::Errands(kind, neighbour, errands) => _ = self.errand_lists.set(kind, neighbour, errands),
             Record::LostPage(last, page, is_relayed) => self.lost_pages.add(last, page, is_relayed),
