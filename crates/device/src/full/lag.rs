@@ -102,7 +102,7 @@ impl<D: Disk> Device<D> {
     /// Whether a backlog that it has heard of may reject a send, or money that the send needs.
     pub fn is_in_dispute(&self, send: &BlockId) -> bool {
         let Some(lattice) = self.lattice_if_full() else {
-            return self.view().is_some_and(|view| view.trace(send).funds.origin == Origin::Disputed);
+            return self.light_wallet().is_some_and(|wallet| wallet.is_in_dispute(send));
         };
         let Some(at) = lattice.find(send) else { return false };
         // The search ends at a flagged account, so a disputed one may lie behind that.

@@ -2,6 +2,7 @@
 
 use kestrel_lattice::{Address, BlockId, Body, Keyring, Verdict};
 use kestrel_proof::{BaseId, PartialLattice, Prover};
+use kestrel_wallet::View;
 use kestrel_wallet::provenance::{Chains, Funds, Lookup, Opening, Origin, Step};
 
 use super::LightWallet;
@@ -11,6 +12,14 @@ use super::LightWallet;
 /// Leaves of one account may be of different ages, so each base has a replay of its own. An account that has been cleared
 /// may have dead branches here, so a replay takes only the winners that follow its own base.
 pub(super) struct LightChains<'a>(pub &'a LightWallet);
+
+impl LightWallet {
+    /// Whether a payment waits because a certified node has said that a backlog may reject it.
+    pub fn is_in_dispute(&self, send: &BlockId) -> bool {
+        // A trace replays the payer's whole unsettled chain, which is too slow for every answer about a payment.
+        self.checks.is_disputed(send) && self.view().trace(send).funds.origin == Origin::Disputed
+    }
+}
 
 impl LightChains<'_> {
     fn held(&self) -> &PartialLattice {
