@@ -1,6 +1,7 @@
 //! The bytes of every kind of message, and of record in a wallet's logs. `docs/versions.md` says what to do when they change.
 
 mod samples;
+mod tables;
 
 use kestrel_device::Message;
 use kestrel_light::Record;
