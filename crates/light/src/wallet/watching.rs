@@ -298,7 +298,7 @@ impl LightWallet {
             let is_applied = watch.theirs().is_some_and(|theirs| theirs.verdict == Verdict::Applied);
             let is_unawaited = is_claimed_or_own || self.payments.get(id).is_none();
             if is_stranded && is_applied && is_unawaited && self.watches.are_many() {
-                return Timer::IdleQuery.period();
+                return self.watches.idle_pause();
             }
             // The nearest node reports finality by itself. A new query would only cancel that report on its way.
             let is_settling = is_applied && self.queries.is_on_shortcut();
