@@ -143,7 +143,7 @@ The first three failed just after 916983ac, the second and third among 4,800 fre
 |---|---|---|
 | 445 | The rig's old phone showed its branch to a standby ledger, and named no checkpoint as a real node does. That ledger was still [checking its tip](b05-old-folder.md), so it kept the message unread until the link ended. | The old phone says that it has none. The seed passes on that code, and no check changed. |
 | 44700257 | A stand-in with room for four payments forgot a final one. After a power cut `Device::payment` gave the lattice's provisional verdict, since the lattice counted as level. The first guess, that the check took "forgotten" for "taken back", was wrong. | It gives no verdict from a lattice that is behind such a stand-in. The check now allows no verdict where a full history may forget, and still fails the old code. |
-| 44800456 | After a flipped bit, a stand-in held its owner's block under an aggregate without the other signer's enrolment. Signing such a block of the wallet log again did not help, so it comes by another path. | **Open.** That copy cannot be delivered. |
+| 44800456 | After a flipped bit, a stand-in held its owner's block under an aggregate without the other signer's enrolment. Signing such a block of the wallet log again did not help, so it comes by another path. | [Traced and fixed later](five-seeds.md). |
 | 10627 | [A delayed check was called failed](closing.md#a-delayed-check-that-was-called-failed). | That fix has a test. |
 | 10543 | No record says at which commit it failed. | It passes, and was not traced. |
 
