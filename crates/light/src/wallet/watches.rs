@@ -21,6 +21,8 @@ pub(super) struct Watches {
     pub called_final: BTreeSet<BlockId>,
     /// The payments to the owner that the reports on the last query have listed.
     pub incoming: BTreeSet<BlockId>,
+    /// Whether the route leads to the ledger, so that blocks can become final.
+    pub can_settle: bool,
 }
 
 /// The watched blocks for one query.
@@ -160,7 +162,9 @@ impl Watches {
         for (due_at, id) in &self.schedule {
             let is_due = clock.reached(*due_at);
             let most = if is_due { MOST_BLOCKS } else { IDLE_BLOCKS };
-            if batch.due.len() + batch.idle.len() >= most {
+            // A few of many blocks that cannot change would only double the bytes of the query and of its report.
+            let is_padding = !is_due && !batch.due.is_empty() && !self.can_settle && self.are_many();
+            if is_padding || batch.due.len() + batch.idle.len() >= most {
                 break;
             }
             if !matters(id) {

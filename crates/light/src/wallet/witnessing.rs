@@ -63,6 +63,7 @@ impl LightWallet {
 
     /// The last gateway may have failed before it uploaded what it had confirmed, so a new one is asked about that at once.
     pub(super) fn follow_gateway(&mut self, clock: &Clock, router: &Router) {
+        self.watches.can_settle = router.route().is_some_and(|route| route.gateway().is_some());
         if !self.contacts.follow_gateway(router) {
             return;
         }
