@@ -258,6 +258,10 @@ pub struct Advice {
     pub amount: u64,
     /// What the rule says.
     pub verdict: Verdict,
+    /// What her page shows, which may rest on a certified node's confirmation.
+    pub shown: Option<Verdict>,
+    /// How a light wallet's check of it has gone, such as `passed`.
+    pub check: Option<String>,
     /// Whether it is provisional.
     pub can_flip: bool,
     /// Whether her own disk has it.

@@ -19,7 +19,9 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         let is_rejected = matches!(told.verdict, Verdict::Lost | Verdict::Unfunded);
         require((advice == Some("refuse")) == is_rejected, Promise::Advice, "but `refuse` must mean rejected");
         let is_clean = !told.payer_forked && told.origin.as_deref().is_none_or(|origin| origin == "clean");
-        let is_safe = told.verdict == Verdict::Applied && (!told.can_flip || told.saved == Some(true) && is_clean);
+        let has_confirmation = told.shown == Some(Verdict::Applied) && told.check.as_deref() == Some("passed");
+        let is_applied = told.verdict == Verdict::Applied || has_confirmation && told.can_flip;
+        let is_safe = is_applied && (!told.can_flip || told.saved == Some(true) && is_clean);
         require(advice != Some("accept") || is_safe, Promise::Advice, "though it was not safe");
     }
 }

@@ -481,6 +481,8 @@ fn a_payee_must_be_told_the_truth() {
             ("must mean rejected", &[("history", "'accept'", "'refuse'")]),
             ("must mean rejected", &[("history", "'applied','can_flip'", "'lost','can_flip'")]),
             ("not safe", &[("history", "'applied','can_flip'", "'waiting','can_flip'")]),
+            ("not safe", &[("history", "'applied',", "'waiting','shown':'applied','check':'unchecked',")]),
+            ("not safe", &[("history", "'applied',", "'waiting','shown':'waiting','check':'passed',")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':true")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':false,'origin':'cheat'")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':false,'origin':'conflict'")]),
