@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Body, Lattice, Run, Verdict};
 use kestrel_light::{Destination, LightWallet, Message, Room};
-use kestrel_proof::{BLOCK_BYTES, Builder, Evidence, Prover, Span};
+use kestrel_proof::{BLOCK_BYTES, Builder, Evidence, PartialLattice, Prover, Span};
 use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer, Timer};
 use kestrel_wallet::{Keep, Order, Refusal};
@@ -156,6 +156,14 @@ fn could_judge(lattice: &Lattice<impl BlockStore>, payer: &Address, cents: u64, 
     // A question that names one account many times must not multiply the work.
     let accounts = BTreeMap::from_iter(spans.iter().map(|span| (span.account, span)));
     spans.iter().any(is_funded_here) || accounts.into_values().all(has_start)
+}
+
+/// The size of a proof with all that a light wallet holds, and one more block after `head`. It spares a payer with a long
+/// chain from building her proof before each payment.
+pub(crate) fn most_proof_bytes(held: &PartialLattice, head: BlockId) -> usize {
+    let an_account = Span { account: head.account, first: 1, last: 1 }.bytes_after(None);
+    let pages = held.blocks() / Run::PAGE as usize;
+    (held.addresses().count() + pages) * an_account + held.blocks() * BLOCK_BYTES
 }
 
 /// The blocks in the proof of a send of so many cents after `head`, unless that takes no more than `sure_bytes`. The prover
