@@ -25,5 +25,19 @@ A node takes that for a pause that has cost it a link, and waits 10 s.
 | Before | 14.8 s, and over 1% not at all | 1.9 MB | 87 MB |
 | After all four steps | 6.2 s, and over 1% not at all | 1.0 MB | 67 MB |
 
-So the radio is within its aim, and the time is not. "Not at all" means not within 30 s of the last payment. Lists of errands fell from 421 to 120 B/s over the whole run.
-We have not traced the payments that are left behind. One guess is those that stalls make: a stall's chain grows to hundreds of blocks, and a report across many links has room for only a small proof.
+"Not at all" means not within 30 s of the last payment. Two causes were left, and neither shows in two minutes.
+
+| | Told in another village, median and p99 | Busiest road | Median phone | p99 phone |
+|---|---|---|---|---|
+| The same, run again later | 6.3 s, and over 1% not at all | 19.0 KB/s, which is full | 1.0 MB | 66 MB |
+| A cut-off node puts no cap on a proof | 6.3, 20.2 s | 19.0 | 0.8 | 64 |
+| In place of that, its confirmation stands in for the proof; and stranded blocks are asked about at a fixed total rate | 5.6, 11.7 s | 17.7 | 0.7 | 57 |
+| Also, queries are not padded with idle blocks | **4.9, 9.0 s** | 12.0 | **0.6** | 40 |
+
+- **Payees who were never told.** Their payers were stalls, whose chains of hundreds of blocks exceeded a report's cap on a proof. The last two rows count a payee as told when her page shows the payment.
+- **A full road.** Each witnessed block, and each payer's tip at a stall, had a query of its own every 120 s. So the queries grew with the backlog, and each named eight blocks where one was due.
+  A wallet now asks about eight such blocks in 120 s, however many it has. We had guessed that the cap was the only cause.
+
+The cost: a wallet with over eight watches no longer hears at once of a rival to a block that it only witnesses. It still gets the proof of the conflict, and the node lists any rejected payment to its owner.
+
+When the uplink returns, the 14,257 payments are final on both phones in 90 to 120 s. That was before a backlog crossed circuits in steps.
