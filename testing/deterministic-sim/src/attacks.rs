@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Hash, Verdict, plain};
 use kestrel_node::Message;
 use kestrel_sync::gossip::{self, Name};
+use kestrel_wallet::Order;
 
 use crate::world::World;
 use crate::{Checked, Event};
@@ -62,10 +63,39 @@ impl World {
         let source = self.invented_id();
         self.claim(cast.accomplice, source);
         let cents = self.amount().cents();
-        self.pay_and_take_back(cast, cents);
+        let (purchase, rival) = self.pay_and_take_back(cast, cents);
+        self.spend_onward_before_rival(cast, purchase, rival);
     }
 
-    fn pay_and_take_back(&mut self, Cast { cheat, accomplice, stall }: Cast, cents: u64) {
+    /// The stall claims the purchase by hand, though it is risky. She spends all that she has, and is then shown the rival.
+    fn spend_onward_before_rival(&mut self, cast: Cast, purchase: BlockId, rival: BlockId) {
+        self.on(cast.stall, Duration::from_millis(100), move |world| {
+            let device = &mut world.hosts[cast.stall].process().device;
+            _ = device.claim_anyway(purchase);
+            world.flush(cast.stall)?;
+            let Some(process) = &world.hosts[cast.stall].process else { return Ok(()) };
+            let device = &process.device;
+            let view = device.view().expect("a stall has an owner");
+            let (payment, balance, may_sign) = (view.payment(&purchase), view.balance().cents, device.may_sign());
+            drop(view);
+            if world.is_healed || payment.as_ref().is_some_and(|it| it.judgement.is_final) {
+                return Ok(());
+            }
+            let is_hers = payment.is_some_and(|it| it.claimed_at.is_some() && it.judgement.verdict == Verdict::Applied);
+            let (true, Ok(amount)) = (is_hers && may_sign, Amount::try_from(balance)) else {
+                world.spend_onward_before_rival(cast, purchase, rival);
+                return Ok(());
+            };
+            let order = Order { request: Hash(world.random.bytes()), to: purchase.account, amount, minute: 0 };
+            world.hosts[cast.stall].orders.push(order);
+            world.submit(cast.stall, order)?;
+            world.show(rival, cast.stall, Duration::ZERO);
+            world.flush(cast.stall)
+        });
+    }
+
+    /// Returns the accomplice's purchase, and the rival of the payment that funds it.
+    fn pay_and_take_back(&mut self, Cast { cheat, accomplice, stall }: Cast, cents: u64) -> (BlockId, BlockId) {
         let (base, to) = (self.winning_head(cheat).0, self.cheats[accomplice].address);
         // The rival may be a receive that waits for ever, and so is never final itself.
         let source = self.random.percent(20).then(|| self.invented_id());
@@ -76,9 +106,10 @@ impl World {
         let payment = self.sign(&base, send(to, cents, minute));
         self.show(payment, stall, Duration::ZERO);
         self.claim(accomplice, payment);
-        self.spend_all(accomplice, stall);
+        let purchase = self.spend_all(accomplice, stall);
         let rival = self.sign(&base, rival(minute));
         self.show_sometime(rival);
+        (purchase, rival)
     }
 
     /// Only a ledger sees the rival, and last of all, so that it may reject the purchase before it anchors the rival.
