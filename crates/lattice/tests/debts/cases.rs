@@ -88,6 +88,21 @@ fn a_write_off_spares_an_unclaimed_loser_and_covers_a_claimed_one_after_it() {
     assert_eq!(owing(&town, &unclaimed).due, 0, "a signer that saw the claim may have made it good");
 }
 
+/// An earlier version paid the victim only what she had kept, and set the rest aside until the stall's claim came.
+#[test]
+#[should_panic(expected = "nobody owes the stall")]
+fn a_write_off_spares_a_loss_that_an_earlier_version_set_aside() {
+    let mut town = Town::new(&[31, 0, 0]);
+    let loser = town.pay(CHEAT, VICTIM, 30);
+    let unclaimed = town.send(VICTIM, STALL, 20);
+    town.fork(CHEAT, &loser, true);
+    town.anchor();
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
+    town.sign(STALL, Body::Receive { source: unclaimed });
+    town.anchor();
+    assert_eq!(owing(&town, &unclaimed).owed, 20, "nobody owes the stall");
+}
+
 #[test]
 fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     let mut town = Town::new(&[40, 0, 0]);
