@@ -1,0 +1,75 @@
+# A whole catchment on one machine
+
+## The problem
+6,667 real phone processes never finished joining on 32 cores. The machine was full while the roads were empty, and we guessed that the phones needed too much processor time.
+That guess was wrong. A fault in the benchmark hid a collapse of the protocol, and the limit behind both is a trunk road.
+
+## The roofline
+| Resource | Floor for a cold join | Measured |
+|---|---|---|
+| A path to the gateway | Phones start in random order at 100 a second, and a road has two links. | The median phone has none for 22 s, and the p99 for **61 s**. |
+| A trunk road, 20 KB/s | 2,400 head reports of 190 bytes, and the next village's 100 leaves of 1.4 KB: 30 s | Full for the whole join |
+| The uplink, 10 KB/s | 33 bytes for each account, at 256 a second: 26 s | Half full |
+| Processor | 4.8 ms/s for each phone is all there is. A start takes 17 ms, and a datagram about 0.2 ms, with cold caches. | 1.7 ms/s for each wallet, or 11 cores. Full nodes 1.0, shapers 1.6, the script 0.4. |
+| Threads | 2 for each phone, of Linux's usual 32,768 | |
+| Memory | | About 60 GB, with 22 GB of the full nodes' files on tmpfs |
+| Syncs | | Not counted: they are free on tmpfs. |
+
+So a p99 of 60 s from each phone's own start cannot be met at this size by any protocol. The benchmark now also gives the time from when a path existed.
+
+## Each step on real processes
+`bench/catchment.py --phones 6667 --valley --seed 51863` on 32 cores, one run each. Rows include those above.
+
+| | Joined, of 6,599 | Machine | What stopped it |
+|---|---|---|---|
+| Before | 11 | Full, with 300,000 packets a second | All 27,000 sockets shared one port. For each datagram to a phone that was off, Linux searched them all: 36% of the machine. |
+| 256 ports, and the first four cures below | 564 | Full, and its host took about a quarter of it | Each phone sent 177 routes and 640 flooded queries. |
+| Grace and floods that fit the mesh, slow probes, and phones in the idle scheduling class | 5,932 in 157 s | 60% idle | 3,100 watches crossed to the gateway, where we estimate that 700 belong. |
+
+## Each cure's gain
+`one_gateway` on virtual time: 2,500 phones, seed 1, one run each. Rows include those above.
+
+| | p99, s | Messages from each phone | Trunks outward, KB/s |
+|---|---|---|---|
+| Before | 55.1 | 475 | 26.1 |
+| The signature of her head comes with her leaf, and the head query waits for both. She had asked the gateway twice. | 52.6 | 329 | 22.6 |
+| A start's queries get longer before they are hedged. | 52.5 | 307 | 22.5 |
+| A watch that was signed before the route came takes the shortcut at once. | 52.5 | 299 | 19.4 |
+| A request for a page is not passed on while the ledger is in reach. | 52.5 | 240 | 19.4 |
+| A kiosk that is catching up gives out leaves (with some unrelated changes). | 43.9 | 235 | 21.2 |
+
+Virtual time does not collapse by itself. With roads of 6 KB/s and 80 ms more on each link, it does:
+
+| 55 s after the first start | Joined | Routes from each phone | Flooded messages from each, later |
+|---|---|---|---|
+| Before | 581 | 93 | stopped |
+| The first four cures | 1,025 | 47 | 374 by 115 s |
+| The grace after a failure grows with the route | 1,025 | 30 | 599 by 130 s |
+| Early floods are rare in a large mesh | 1,025 | 30 | 420 by 175 s |
+
+Any wait of over 23 s had every device demote its next hop, and each change of route sent all overdue queries again. Then thousands reached their flood's deadline together.
+The cost is that a liar who claims 24 links, and whom no hedge outruns, is given up after 60 s in place of 10. A wallet 40 links out floods its watch or head query about a minute later. Checks flood as before.
+
+Two cures show only on real processes. Pacing full lists of lost chains cut them from 94 KB a phone to 5. Slow probes for a peer that was absent at the start cut the first 20 s from 28,000 packets a second to 12,000.
+
+## An idle phone
+On virtual time, with 800 phones, for the 240 s after a join:
+
+| | Before | After |
+|---|---|---|
+| A heartbeat crosses each link once: messages from each phone, in the second such period | 62 | 46 |
+| A renewal leaves out watches that ended unlisted: B/s of renewals and nearby watches from each phone | 10.4 | 1.9 |
+
+## What failed
+| Tried | Result |
+|---|---|
+| An overdue query stays on its link when the route changes. | 307 messages from each phone, as before |
+| Small improvements of a route are announced only every 5 s. | At 6,600 phones: p99 87.4 s against 87.9, and 325 messages against 322 |
+| No `open` is offered for a lost chain. We took those for the empty supplies. | No change |
+| For the busiest relay: statuses wait up to 3 s to share a circuit's signature. | 275 MB of messages a day fell to 247, at 1,000 phones on virtual time. |
+| The feed waits too. | 171 MB, but the median to final rose from 4.3 s to 8.2. |
+
+## What remains
+- The nearest certified node could answer head queries on the ledger's word, at 33 bytes a wallet on the trunk. That changes who prevents a fork, and was not built.
+- Routes count links, so the second link of a road is nearly idle.
+- A wallet whose lost chain has several blocks still names none in its head query, so that report brings the signature again. The benchmark's accounts have one block.
