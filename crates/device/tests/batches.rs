@@ -273,3 +273,36 @@ fn an_accepted_payment_that_flips_counts_against_the_limit_across_a_restart() {
         assert_eq!((money(&mut mesh).lost, money(&mut mesh).balance), (30, BALANCE + 2), "{kinds}");
     }
 }
+
+/// The stall shows a request and restarts before the customer pays it. Returns its advice, and whether the till counts the payment.
+fn sale_across_a_restart(kinds: &str, is_by_day: bool) -> (Advice, bool) {
+    let (mut mesh, [payer, other]) = (village(kinds), PAYERS);
+    let (order, day) = (mesh.order(STALL, 30), mesh[STALL].day_to_offer().unwrap());
+    let name = RequestName::of_key(b"sale");
+    if is_by_day {
+        mesh[payer].note_offered_day(order.to, name, day);
+    }
+    mesh.cut_power(STALL);
+    mesh.chain(&[payer, STALL, other]);
+    mesh.within(130, |mesh| mesh[STALL].may_sign());
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(name);
+    mesh.wait(1);
+    mesh.within(70, |mesh| mesh[payer].pay_request(&order, None, Some(name)).is_ok());
+    let send = mesh[payer].pay(&order).unwrap();
+    mesh.within(30, |mesh| mesh.is_claimed(STALL, &send));
+    (advice(&mut mesh, &send), mesh[STALL].answer_request(name, &send))
+}
+
+/// An expected failure: `journal/day-clock.md` says why the stall cannot tell this from an old disk.
+#[test]
+#[should_panic(expected = "an honest payment is not accepted")]
+fn a_request_that_offered_the_day_is_answered_after_a_restart() {
+    let outcomes = KINDS.map(|kinds| sale_across_a_restart(kinds, true));
+    assert_eq!(outcomes, [(Advice::Accept, true); 4], "an honest payment is not accepted");
+}
+
+#[test]
+fn control_a_request_for_the_exact_minute_is_answered_after_a_restart() {
+    assert_eq!(KINDS.map(|kinds| sale_across_a_restart(kinds, false)), [(Advice::Accept, true); 4]);
+}

@@ -33,6 +33,7 @@ impl World {
     pub(super) fn check_batch(&mut self, host: usize) -> Checked {
         let owner = self.hosts[host].process().device.owner();
         for send in owner.map(|owner| owner.batch().clone()).unwrap_or_default() {
+            self.note_if_accepted_as_new(host, send);
             let is_durable = self.is_durable_for_owner(host, &send.hash);
             let name = &self.hosts[host].name;
             self.coverage.note(Event::Batched);
@@ -40,5 +41,15 @@ impl World {
             ensure!(is_durable || is_lost_to_fault, "{name} has accepted {send:?}, which a power cut would take");
         }
         Ok(())
+    }
+
+    /// The page shows an accepted payment as claimed. It is as new as one that she has just claimed, unless her chain has a receive of it.
+    fn note_if_accepted_as_new(&mut self, host: usize, send: BlockId) {
+        let device = &self.hosts[host].process.as_ref().expect("it is running").device;
+        let Some(view) = device.view() else { return };
+        let (Some(head), Some(number)) = (view.head(), view.number_of(&send)) else { return };
+        if self.oracle.chain(&head).all(|(_, block)| block.source_id() != Some(send)) {
+            self.oracle.claimed_as_new.insert((send, number));
+        }
     }
 }
