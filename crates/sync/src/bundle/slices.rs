@@ -15,7 +15,7 @@ use crate::{Config, MissingSet};
 const SLICED: u8 = 0x80;
 pub(super) const MOST_SLICES: usize = 8;
 /// A bundle is sliced only if it has one part in so many of the blocks that a slice may have.
-const LEAST_PART: usize = 16;
+const LEAST_PART: usize = 11;
 
 /// Where each slice is in a bundle of this size that starts with these bytes. None unless it is sliced.
 pub fn places(start: &[u8], size: usize) -> Option<Vec<Range<usize>>> {

@@ -2,7 +2,7 @@
 //!
 //! A payee who is cut off *offers* the day in her requests. She *accepts* a send with that date by an entry in her wallet log,
 //! and from then on its money counts as if she had claimed it. She signs the receives later, in order of payer.
-//! `docs/wallet.md` has the conditions, and `journal/day-clock.md` the reasons.
+//! `docs/batches.md` has the conditions, and `journal/day-clock.md` the reasons.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
