@@ -7,9 +7,9 @@ It copies its gateways' folders from settle.py at HOST:PORT, starts them, and ki
 has anchored everything. The uplinks stay with settle.py, which counts their bytes.
 """
 import functools
-import hashlib
 import http.server
 import json
+import os
 import random
 import shutil
 import sys
@@ -19,6 +19,7 @@ import urllib.request
 from pathlib import Path
 
 import rig
+import settled
 
 DOWN_S = 3  # how long a crashed gateway stays dead
 
@@ -49,9 +50,12 @@ class Handler(http.server.SimpleHTTPRequestHandler):
         pass
 
 
-def fingerprint(lines):
-    """Of a dump, whatever its order."""
-    return sum(int.from_bytes(hashlib.blake2b(line.encode(), digest_size=16).digest(), "big") for line in lines)
+def copy_folder(source, to):
+    """Nobody writes to a closed segment, so the two folders can share those."""
+    def copy(file, to):
+        return os.link(file, to) if Path(file).stem.isdigit() else shutil.copy(file, to)
+
+    return shutil.copytree(source, to, copy_function=copy)
 
 
 def has_final(status, blocks):
@@ -59,7 +63,9 @@ def has_final(status, blocks):
 
 
 class Share:
-    def __init__(self, binary, coordinator, share, folder):
+    def __init__(self, binary, coordinator, share, folder, forged=None):
+        """`forged` is settle.py's folder, if that is on this machine. It then checks the dumps itself."""
+        self.forged = forged
         self.binary, self.url, self.folder, self.nodes = binary, f"http://{coordinator}/", folder, []
         self.report = {"share": share, "crashes": 0, "heap_mb": 0}
 
@@ -84,11 +90,13 @@ class Share:
             if i * plan["shares"] // count == self.report["share"]:
                 data = self.folder / f"gateway-{i}"
                 self.fetch(f"keys/{key}.key", self.folder / "keys" / f"{key}.key")
-                if firsts.setdefault(side, data) == data:
-                    for name in plan["files"]:
+                if self.forged:
+                    copy_folder(self.forged / side, data)
+                elif firsts.setdefault(side, data) == data:
+                    for name in plan["files"][side]:
                         self.fetch(f"{side}/{name}", data / name)
                 else:
-                    shutil.copytree(firsts[side], data)
+                    copy_folder(firsts[side], data)
                 self.nodes.append(rig.Node(self.binary, self.folder, data, key, listen=plan["listen"]))
                 self.nodes[-1].flags += ["--ledger", uplink]
         for node in self.nodes:
@@ -123,8 +131,10 @@ class Share:
                 self.report["digest"] = view["digest"]
             time.sleep(0.1 * plan["shares"] ** 0.5)
         for node in self.nodes:
-            node.stop()
-        self.tell(dump=fingerprint(self.nodes[-1].export("dump")))
+            node.process.terminate()
+        for node in self.nodes:
+            node.process.wait(600)
+        self.tell(dumps=[settled.fingerprint(self.binary, node.data) for node in self.nodes if not self.forged])
 
     def run_and_clean(self):
         try:

@@ -77,6 +77,15 @@ class Crowd:
         for thread in self.followers:
             thread.join()
 
+    def slowest(self, began: float) -> list[dict[str, float]]:
+        """When the ten slowest payments were ordered, and how much later each was final in each place."""
+        slow = sorted(self.payments, key=lambda it: it.time_of("ledger") - it.time_of("payer", "payee"))[:10]
+        return [
+            {"account": it.payer.number, "at": round(it.ordered_at - began)}
+            | {place: round(at - it.ordered_at) for place, at in it.final_at.items()}
+            for it in slow
+        ]
+
     def figures(self, skipped: int) -> dict[str, object]:
         """Of all payments but the first so many: [p50, p99, worst] in seconds, until each is final on both phones."""
 

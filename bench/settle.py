@@ -17,12 +17,10 @@ Enrolments and grants are settled beforehand. "One copy" is what a lone gateway 
 quick link that loses nothing. Bytes are counted on the wire, headers and acknowledgements included, until every
 gateway holds everything as final. Prints one line of JSON a case; exits 1 on a wrong answer.
 
-At scale 1 a gateway's folder takes up to 2.5 GB, and its machine needs as much memory, so use --shares.
-The check then takes about 10 GB of memory and half an hour.
+At scale 1 a gateway takes about 1.6 GB of memory, its folder included, so use --shares on a machine with under 128 GB.
 """
 import argparse
 import csv
-import itertools
 import json
 import multiprocessing
 import random
@@ -41,14 +39,17 @@ import economy
 import paying
 import rig
 import rule
-from gateways import Coordinator, Share, fingerprint, has_final
+import settled
+from gateways import Coordinator, Share, copy_folder, has_final
 from paying import RADIO
 
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
 PEAK, FOLLOWED, PATIENCE_S, CLIENTS = 230, 20, 120, 7
-CASES = ("same", "relayed", "valleys", "history", "peak", "day")
+BACKLOGS = ("same", "relayed", "valleys")
+CASES = (*BACKLOGS, "history", "peak", "day")
 WARM_UP_S = 90
+SEGMENT_BLOCKS = 4_000_000 // 3
 
 
 class Rows(list):
@@ -98,6 +99,7 @@ class Run:
     def __init__(self, args, case, folder):
         self.args, self.case, self.folder, self.nodes, self.gateways = args, case, folder / "run", [], []
         self.trace, self.forged, self.paid = folder / "trace.csv", folder / "forged", []
+        self.fingerprints = []
         self.uplink = {"rate": args.rate, "delay_s": 0.7, "loss": args.loss}
         self.keys, self.payers = range(args.accounts + 1, args.accounts + 1 + args.gateways), range(1, 1 + args.gateways)
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -106,27 +108,24 @@ class Run:
             self.write_trace()
             flags = {"history": ["--settled"], "peak": ["--settled"], "day": ["--settled-all"]}.get(case, [])
             keys = [*self.keys, *self.payers]
-            rig.forge(args.kestrel, self.trace, folder / "forging", [*keys, *wallets(args)], flags, certified=keys)
+            rig.forge(args.kestrel, folder / "sides.csv", folder / "forging", [*keys, *wallets(args)], flags, certified=keys)
             (folder / "forging").rename(self.forged)
         self.addresses, self.whole = rig.addresses(self.forged), "relayed" if case == "relayed" else "whole"
         self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else [self.whole]
-        claims = Counter(row[3] for row in self.rows("whole"))
+        claims = Counter(row[3] for row in settled.traced(self.trace, "whole"))
         self.payments, self.new_blocks = claims[0] + claims[1], claims[0] + 2 * claims[1]
 
     def write_trace(self):
         grants, sides = trade(self.args, self.case)
-        with open(self.trace, "w", newline="") as file:
-            out = csv.writer(file, lineterminator="\n")
-            out.writerows([("time", "side", "payer", "payee", "amount", "received"), *grants])
-            out.writerows((row[0], name, *row[2:]) for name, rows in sides.items() for row in rows)
-
-    def rows(self, *sides):
-        """Each payment's payer, payee, amount, and whether it was received."""
-        with open(self.trace) as file:
-            yield from (tuple(map(int, row[2:])) for row in csv.reader(file) if row[1] in sides)
+        forged = [name for name in sides if name != "whole" or self.case != "valleys" or not self.args.one_copy]
+        for path, names in ((self.trace, ["whole"]), (self.trace.with_name("sides.csv"), forged)):
+            with open(path, "w", newline="") as file:
+                out = csv.writer(file, lineterminator="\n")
+                out.writerows([("time", "side", "payer", "payee", "amount", "received"), *grants])
+                out.writerows((row[0], name, *row[2:]) for name in names for row in sides[name])
 
     def start(self, name, source, key, role="node", flags=()):
-        node = rig.Node(self.args.kestrel, self.forged, shutil.copytree(source, self.folder / name), key, role)
+        node = rig.Node(self.args.kestrel, self.forged, copy_folder(source, self.folder / name), key, role)
         node.flags += flags
         self.nodes.append(node)
         node.start()
@@ -181,21 +180,42 @@ class Run:
             shutil.move(getter.data / file.name, self.forged / "relayed")
         shutil.rmtree(giver.data)
 
+    def close_segment(self, side):
+        """`forge` writes one long segment, which a running node would have closed. Gateways can then share it."""
+        node = self.start(f"closing-{side}", self.forged / side, self.keys[0])
+        if rig.wait_for(node.status, 600, "start")["blocks"] >= SEGMENT_BLOCKS:
+            rig.wait_for((node.data / "lattice.snapshot").exists, 600, "snapshot")
+            node.stop()
+            for file in node.data.iterdir():
+                if file.stem.isdigit() or file.name in ("blocks.log", "lattice.snapshot"):
+                    file.replace(self.forged / side / file.name)
+        node.kill()
+        shutil.rmtree(node.data)
+
+    def prepare(self):
+        """Makes what a backlog's run starts from. `before` is a ledger that has settled the enrolments and grants."""
+        if self.case in BACKLOGS and not (self.forged / "before").exists():
+            if self.sides == ["relayed"]:
+                self.relay()
+            closing = ThreadPoolExecutor().map(self.close_segment, self.sides)
+            ledger, blocks, _ = self.settle("before", self.forged / "ledger", "all")
+            list(closing)
+            (self.forged / "blocks-before").write_text(str(blocks))
+            ledger.data.rename(self.forged / "before")
+
     def backlog(self):
-        if self.sides == ["relayed"] and not (self.forged / "relayed").exists():
-            self.relay()
         args, (host, port) = self.args, self.args.coordinator.split(":")
-        before, blocks, _ = self.settle("before", self.forged / "ledger", "all")
-        ledger, coordinator = self.start("ledger", before.data, "ledger", "ledger"), Coordinator((host, int(port)), self.forged)
+        before, blocks = self.forged / "before", int((self.forged / "blocks-before").read_text())
+        ledger, coordinator = self.start("ledger", before, "ledger", "ledger"), Coordinator((host, int(port)), self.forged)
         links = [rig.Link(ledger, **self.uplink, seed=args.seed + i, host=host) for i in range(args.gateways)]
         coordinator.plan = {
             "gateways": [(self.sides[i * len(self.sides) // len(links)], self.keys[i], link.address) for i, link in enumerate(links)],
-            "files": [file.name for file in (self.forged / "all").iterdir()],
+            "files": {side: [file.name for file in (self.forged / side).iterdir()] for side in self.sides},
             "listen": rig.HOST if host == rig.HOST else "0.0.0.0",
             "blocks": blocks + self.new_blocks,
         } | {"shares": args.shares or 1, "seed": args.seed, "crash_every": args.crash_every}
         if not args.shares:
-            share = Share(args.kestrel, "%s:%d" % coordinator.server_address, 0, self.folder / "gateways")
+            share = Share(args.kestrel, "%s:%d" % coordinator.server_address, 0, self.folder / "gateways", self.forged)
             share.nodes = self.gateways
             threading.Thread(target=share.run, daemon=True).start()
         rig.wait_for(lambda: coordinator.all("started"), args.limit, "start")
@@ -203,20 +223,23 @@ class Run:
         crowd = paying.Crowd(ledger, self.start_wallets(self.gateways), args.seed)
         figures = self.watch(ledger, coordinator, links, until=lambda status: has_final(status, coordinator.plan["blocks"]))
         paid_until_drained = len(crowd.payments)
-        lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, self.whole)
+        lone = None if args.one_copy else ThreadPoolExecutor().submit(self.settle, "lone", before, self.whole)
         figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("caught_up"))
         crowd.stop()
+        if args.watch:
+            print("slowest:", json.dumps(crowd.slowest(self.began)), file=sys.stderr, flush=True)
         figures |= {"people": crowd.figures(0), "people_after_the_crashes": crowd.figures(paid_until_drained)}
         self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
-        rig.wait_for(lambda: set(coordinator.all("digest") or ()) == {ledger.status()["digest"]}, 120, "equal digests")
+        rig.wait_for(lambda: set(coordinator.all("digest") or ()) == {(ledger.status() or {}).get("digest")}, 300, "equal digests")
         coordinator.phase = "over"
-        dumps, one_copy = rig.wait_for(lambda: coordinator.all("dump"), args.limit, "dumps"), lone.result()[2]
+        self.fingerprints = sum(rig.wait_for(lambda: coordinator.all("dumps"), args.limit, "dumps"), [])
+        one_copy = args.one_copy or lone.result()[2]
         for way in ("up", "up_when_drained"):
             figures[f"copies_{way}"] = round(figures[way] / one_copy, 2)
         figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
-        return ledger, dumps, figures | {"one_copy": one_copy}
+        return ledger, self.gateways, figures | {"one_copy": one_copy}
 
     def start_wallets(self, gateways):
         people, count = [], self.args.paying
@@ -256,11 +279,11 @@ class Run:
         return figures | {"ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
 
     def close(self, ledger, gateways):
-        """Stops the gateways once all agree, and returns what `check` needs of them."""
+        """Stops the gateways once all agree, and returns them."""
         rig.wait_for(lambda: rig.agreed([ledger, *gateways]), 60, "agreement")
         for node in gateways:
             node.stop()
-        return [fingerprint(gateways[-1].export("dump"))]
+        return gateways
 
     def history(self):
         ledger, gateways, links = self.star("ledger", self.ledger_folder("whole"), ["all"], self.uplink)
@@ -290,6 +313,7 @@ class Run:
         crowd.stop()
         figures = {"people": crowd.figures(early), "up": up, "down": down, "blocks_a_second": round(new_blocks / self.args.day, 1)}
         figures["MB_a_day"] = {way: round(figures[way] * economy.DAY / self.args.day / 1e6, 1) for way in ("up", "down")}
+        figures["heard"] = {"ledger": ledger.status()["heard_bytes"], "gateway": gateway.status()["heard_bytes"]}
         figures["packets_a_second"] = [round(count / self.args.day, 2) for count in packets]
         self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
         self.drain(ledger, [gateway], links, blocks + self.new_blocks + 2 * len(self.paid))
@@ -330,7 +354,7 @@ class Run:
         return ledger, self.close(ledger, gateways), figures
 
     def measure(self):
-        ledger, dumps, figures = {"history": self.history, "peak": self.peak, "day": self.day}.get(self.case, self.backlog)()
+        ledger, stopped, figures = {"history": self.history, "peak": self.peak, "day": self.day}.get(self.case, self.backlog)()
         ledger.stop()
         gateways = 1 if self.case in ("history", "day") else self.args.gateways
         for way in ("up", "down"):
@@ -340,20 +364,11 @@ class Run:
         figures = {"case": self.case} | size | {"blocks": self.new_blocks} | figures
         if self.args.watch:
             print("not yet checked:", json.dumps(figures), file=sys.stderr, flush=True)
-        return figures | self.check(ledger, dumps)
-
-    def check(self, ledger, dumps):
-        rule.require(set(dumps) == {fingerprint(ledger.export("dump"))}, "the dumps differ")
-        blocks = rule.read(ledger.export("dump"))
-        rule.check_postings(blocks, rule.check(blocks), ledger.export("postings"))
-        rule.require(all(block.anchored and block.verdict == "applied" for block in blocks.values()), "not all settled")
-        for kind in ("send", "receive"):
-            sends = (blocks[block.source or block.id] for block in blocks.values() if block.kind == kind)
-            rows = (row for row in itertools.chain(self.rows("all", "whole"), self.paid) if kind == "send" or row[3])
-            paid = Counter((self.addresses[row[0]], self.addresses[row[1]], row[2]) for row in rows)
-            held = Counter((send.account, send.to, send.amount) for send in sends)
-            rule.require(held == paid, f"the {kind} blocks are not the trace's")
-        return {"checkpoints": max(block.anchored for block in blocks.values())}
+        ended = {"ledger": str(ledger.data), "gateways": [str(node.data) for node in stopped]}
+        (self.folder / "ended.json").write_text(json.dumps(ended | {"fingerprints": self.fingerprints, "paid": self.paid}))
+        if self.args.unchecked:
+            return figures | {"dumps_checked": 0}
+        return figures | settled.check(self.args.kestrel, self.folder.parent)
 
 
 def await_signing(ledger):
@@ -416,6 +431,8 @@ if __name__ == "__main__":
     cli.add_argument("--watch", action="store_true", help="show the ledger's progress")
     cli.add_argument("--keep", type=Path, help="leave the folders and logs here, and forge only if that was not done")
     cli.add_argument("--forge-only", action="store_true", help="with --keep")
+    cli.add_argument("--unchecked", action="store_true", help="with --keep: leave the check to settled.py")
+    cli.add_argument("--one-copy", type=int, metavar="BYTES", help="as an earlier run has measured it, which saves time")
     cli.add_argument("--shares", type=int, help="the backlog's gateways are on so many machines, which run gateways.py")
     cli.add_argument("--coordinator", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
     args = cli.parse_args()
@@ -427,10 +444,10 @@ if __name__ == "__main__":
     for case in args.cases:
         with tempfile.TemporaryDirectory() as scratch:
             run = Run(args, case, (args.keep or Path(scratch)) / case)
-            if args.forge_only:
-                continue
             try:
-                print(json.dumps(run.measure()), flush=True)
+                run.prepare()
+                if not args.forge_only:
+                    print(json.dumps(run.measure()), flush=True)
             except rule.Wrong as wrong:
                 sys.exit(f"wrong: {wrong}")
             finally:
