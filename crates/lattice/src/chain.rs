@@ -18,11 +18,51 @@ pub struct Chain {
     is_broken: bool,
 }
 
+/// What [`Chain::thin`] needs to know of a checkpoint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ChainLink {
+    /// Its number.
+    pub number: u64,
+    /// How many heads it has.
+    pub heads: usize,
+    /// Whether it has its own signature.
+    pub is_signed: bool,
+}
+
 impl Chain {
-    /// A checkpoint whose number is a multiple of this is always signed, so that any has a short proof.
-    pub const SIGNED_EVERY: u64 = 8;
+    /// A checkpoint whose number is a multiple of this is always signed, so that any has a bounded proof.
+    pub const SIGNED_EVERY: u64 = 64;
     /// So is one with more heads than this, and the one before it: the signature is then a trifle, and the proof long.
     pub const FEW_HEADS: usize = 128;
+    /// A sender keeps enough signatures that none covers more heads than this, which is a proof of 70 KB.
+    const HEADS_A_SIGNATURE: usize = 1024;
+
+    /// Clears `is_signed` wherever a later signature can stand for that checkpoint's. These must follow each other.
+    ///
+    /// Signatures go in order of how many times 2 divides their numbers. So which are kept depends little on where the
+    /// list starts, or on which had gone before, and two nodes that send the same checkpoints send the same bytes.
+    pub fn thin(links: &mut [ChainLink]) {
+        for level in 0..Self::SIGNED_EVERY.ilog2() {
+            // The last signature so far, how many heads it covers, and how many have come since.
+            let (mut last, mut covered, mut loose) = (None, 0, 0);
+            for index in 0..links.len() {
+                loose += links[index].heads;
+                if !links[index].is_signed {
+                    continue;
+                }
+                if let Some(last) = last
+                    && let [before, after, ..] = &mut links[last..]
+                    && before.number.trailing_zeros() == level
+                    && before.heads.max(after.heads) <= Self::FEW_HEADS
+                    && covered + loose <= Self::HEADS_A_SIGNATURE
+                {
+                    before.is_signed = false;
+                    loose += covered;
+                }
+                (last, covered, loose) = (Some(index), loose, 0);
+            }
+        }
+    }
 
     /// Takes the next checkpoint, which has this hash.
     pub fn add(&mut self, checkpoint: &Checkpoint, hash: Hash) {
@@ -89,8 +129,30 @@ mod tests {
         assert_eq!(Chain::uncovered(&network, &chain), Some(1));
         let earlier = Checkpoint::sign(&network, &ledger, 1, chain[1].hash(&network), Vec::new());
         assert_eq!(Chain::uncovered(&network, &[chain[1].clone(), earlier]), Some(2));
-        for (first, sizes) in [(8, [1, 1]), (1, [129, 1]), (1, [1, 129])] {
+        for (first, sizes) in [(64, [1, 1]), (1, [129, 1]), (1, [1, 129])] {
             assert_eq!(Chain::uncovered(&network, &unsigned_but_the_last(first, &sizes)), Some(first));
         }
+    }
+
+    #[test]
+    fn a_signature_is_kept_for_about_a_thousand_heads_wherever_the_list_starts() {
+        let thinned = |mut links: Vec<ChainLink>| {
+            Chain::thin(&mut links);
+            links
+        };
+        let links = |numbers: std::ops::RangeInclusive<u64>, heads: fn(u64) -> usize| {
+            Vec::from_iter(numbers.map(|number| ChainLink { number, heads: heads(number), is_signed: true }))
+        };
+        let signed = |links| Vec::from_iter(thinned(links).iter().filter(|it| it.is_signed).map(|it| it.number));
+        assert_eq!(signed(links(1..=130, |_| 16)), [64, 128, 130]);
+        assert_eq!(signed(links(1..=64, |_| 46)), [16, 32, 48, 64]);
+        assert_eq!(signed(links(1..=16, |_| 128)), [8, 16]);
+        assert_eq!(signed(links(1..=9, |number| if number == 5 { 129 } else { 1 })), [4, 5, 9]);
+
+        let uneven = |number| (number * number % 89) as usize;
+        let all = thinned(links(1..=300, uneven));
+        assert!(all.split_inclusive(|it| it.is_signed).all(|run| run.iter().map(|it| it.heads).sum::<usize>() <= 1024));
+        assert_eq!(thinned(all.clone()), all);
+        assert_eq!(thinned(links(21..=300, uneven))[44..], all[64..]);
     }
 }

@@ -30,7 +30,7 @@ pub mod town;
 pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
 pub use block::{Block, Body, Enrolment, Purpose};
 pub use certified::NodeCertificate;
-pub use chain::Chain;
+pub use chain::{Chain, ChainLink};
 pub use checkpoint::Checkpoint;
 pub use closing::ClosingOrder;
 pub use day::Day;

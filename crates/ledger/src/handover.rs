@@ -117,19 +117,21 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         assert_eq!(merged.last_checkpoint().0, repeats_to, "every repeat counts");
     }
 
-    /// Some of the checkpoints that stand. Each has a number that is always sent with its signature.
+    /// Some of the checkpoints that stand. Each is one that is always sent with its signature.
     fn milestones(&self) -> Vec<(u64, Hash)> {
         let first = &self.sides[0];
         let (mut milestones, mut heights, mut blocks) = (Vec::new(), BTreeMap::new(), 0);
         for (number, index) in (1..self.common).zip(counted(first)) {
             // A checkpoint takes a reader about as much memory as a few blocks do.
             blocks += 8;
-            for head in first.heads_anchored_by(number) {
+            let heads = first.heads_anchored_by(number);
+            let is_always_signed = number.is_multiple_of(Chain::SIGNED_EVERY) || heads.len() > Chain::FEW_HEADS;
+            for head in heads {
                 let fields = first.fields(head);
                 let before = heights.insert(fields.account, fields.seq + 1).unwrap_or(0);
                 blocks += u64::from((fields.seq + 1).saturating_sub(before));
             }
-            if blocks >= self.milestone_blocks && number.is_multiple_of(Chain::SIGNED_EVERY) {
+            if blocks >= self.milestone_blocks && is_always_signed {
                 milestones.push((number, first.resolve_checkpoint(index).hash));
                 blocks = 0;
             }

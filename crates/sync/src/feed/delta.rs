@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Chain, Checkpoint, Hash, Lattice, RECENTLY_ANCHORED,
-    Signature,
+    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Chain, ChainLink, Checkpoint, Hash, Lattice,
+    RECENTLY_ANCHORED, Signature,
 };
 
 use super::past::{Past, Payment};
@@ -48,15 +48,15 @@ pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) 
     let bits = lattice.store().addresses().max(1).ilog2().saturating_sub(BUCKET_BITS);
     let mut stream = Stream::new(Writer::new(), past, bits);
     stream.coder.below(MOST_CHECKPOINTS, last - after - 1);
-    for (index, checkpoint) in checkpoints.iter().enumerate() {
+    let link = |it: &Checkpoint| ChainLink { number: it.number, heads: it.heads.len(), is_signed: it.is_signed() };
+    let mut links = Vec::from_iter(checkpoints.iter().map(link));
+    Chain::thin(&mut links);
+    for (checkpoint, link) in checkpoints.iter().zip(links) {
         let pending = stream.blocks_up_to(&checkpoint.heads)?;
         if stream.checkpoint(pending)? != checkpoint.heads {
             return None;
         }
-        let is_small = |it: &Checkpoint| it.heads.len() <= Chain::FEW_HEADS;
-        let is_covered = is_small(checkpoint) && checkpoints.get(index + 1).is_some_and(is_small);
-        let needs_signature = !is_covered || checkpoint.number.is_multiple_of(Chain::SIGNED_EVERY);
-        stream.signature(if needs_signature { checkpoint.signature } else { Signature::default() });
+        stream.signature(if link.is_signed { checkpoint.signature } else { Signature::default() });
     }
     if stream.whole_blocks * ONE_WHOLE_IN > stream.blocks.len() { None } else { Some(stream.coder.finish()) }
 }
