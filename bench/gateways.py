@@ -53,7 +53,8 @@ class Handler(http.server.SimpleHTTPRequestHandler):
 def copy_folder(source, to):
     """Nobody writes to a closed segment, so the two folders can share those."""
     def copy(file, to):
-        return os.link(file, to) if Path(file).stem.isdigit() else shutil.copy(file, to)
+        may_share = Path(file).stem.isdigit() and Path(file).stat().st_dev == Path(to).parent.stat().st_dev
+        return os.link(file, to) if may_share else shutil.copy(file, to)
 
     return shutil.copytree(source, to, copy_function=copy)
 
@@ -63,9 +64,9 @@ def has_final(status, blocks):
 
 
 class Share:
-    def __init__(self, binary, coordinator, share, folder, forged=None):
+    def __init__(self, binary, coordinator, share, folder, forged=None, second_disk=None):
         """`forged` is settle.py's folder, if that is on this machine. It then checks the dumps itself."""
-        self.forged = forged
+        self.forged, self.disks = forged, [second_disk or folder, folder, folder]
         self.binary, self.url, self.folder, self.nodes = binary, f"http://{coordinator}/", folder, []
         self.report = {"share": share, "crashes": 0, "heap_mb": 0}
 
@@ -88,7 +89,7 @@ class Share:
         self.fetch("network.json", self.folder / "network.json")
         for i, (side, key, uplink) in enumerate(plan["gateways"]):
             if i * plan["shares"] // count == self.report["share"]:
-                data = self.folder / f"gateway-{i}"
+                data = self.disks[i % len(self.disks)] / f"gateway-{i}"
                 self.fetch(f"keys/{key}.key", self.folder / "keys" / f"{key}.key")
                 if self.forged:
                     copy_folder(self.forged / side, data)

@@ -215,7 +215,7 @@ class Run:
             "blocks": blocks + self.new_blocks,
         } | {"shares": args.shares or 1, "seed": args.seed, "crash_every": args.crash_every}
         if not args.shares:
-            share = Share(args.kestrel, "%s:%d" % coordinator.server_address, 0, self.folder / "gateways", self.forged)
+            share = Share(args.kestrel, "%s:%d" % coordinator.server_address, 0, self.folder / "gateways", self.forged, args.second_disk)
             share.nodes = self.gateways
             threading.Thread(target=share.run, daemon=True).start()
         rig.wait_for(lambda: coordinator.all("started"), args.limit, "start")
@@ -433,6 +433,7 @@ if __name__ == "__main__":
     cli.add_argument("--forge-only", action="store_true", help="with --keep")
     cli.add_argument("--unchecked", action="store_true", help="with --keep: leave the check to settled.py")
     cli.add_argument("--one-copy", type=int, metavar="BYTES", help="as an earlier run has measured it, which saves time")
+    cli.add_argument("--second-disk", type=Path, metavar="DIR", help="an empty folder for a third of the gateways")
     cli.add_argument("--shares", type=int, help="the backlog's gateways are on so many machines, which run gateways.py")
     cli.add_argument("--coordinator", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
     args = cli.parse_args()
