@@ -51,12 +51,12 @@ class Handler(http.server.SimpleHTTPRequestHandler):
 
 
 def copy_folder(source, to):
-    """Nobody writes to a closed segment, so the two folders can share those."""
+    """Nobody writes to a closed segment, so the two folders can share those. One that is there already is kept."""
     def copy(file, to):
         may_share = Path(file).stem.isdigit() and Path(file).stat().st_dev == Path(to).parent.stat().st_dev
         return os.link(file, to) if may_share else shutil.copy(file, to)
 
-    return shutil.copytree(source, to, copy_function=copy)
+    return to if to.exists() else shutil.copytree(source, to, copy_function=copy)
 
 
 def has_final(status, blocks):

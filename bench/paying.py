@@ -31,7 +31,7 @@ class Payment:
         order, signed = {"to": self.payee.address, "amount": self.amount}, None
         places = {"ledger": ledger, "payer": self.payer.node, "payee": self.payee.node}
         while places and time.monotonic() < self.ordered_at + PATIENCE_S:
-            signed = signed or self.payer.node.call("payments", order, str(self.amount))
+            signed = signed or self.payer.node.call("payments", order, str(self.ordered_at))
             for name, node in list(places.items()):
                 if signed and (node.call(f"payments/{signed['id']}", seconds=2) or {}).get("final"):
                     self.final_at[name] = time.monotonic()

@@ -102,8 +102,11 @@ class Run:
         self.fingerprints = []
         self.uplink = {"rate": args.rate, "delay_s": 0.7, "loss": args.loss}
         self.keys, self.payers = range(args.accounts + 1, args.accounts + 1 + args.gateways), range(1, 1 + args.gateways)
-        shutil.rmtree(self.folder, ignore_errors=True)
-        self.folder.mkdir(parents=True)
+        if args.resume:
+            self.paid = json.loads((self.folder / "paid.json").read_text())
+        else:
+            shutil.rmtree(self.folder, ignore_errors=True)
+            self.folder.mkdir(parents=True)
         if not self.forged.exists():
             self.write_trace()
             flags = {"history": ["--settled"], "peak": ["--settled"], "day": ["--settled-all"]}.get(case, [])
@@ -224,12 +227,16 @@ class Run:
         figures = self.watch(ledger, coordinator, links, until=lambda status: has_final(status, coordinator.plan["blocks"]))
         paid_until_drained = len(crowd.payments)
         lone = None if args.one_copy else ThreadPoolExecutor().submit(self.settle, "lone", before, self.whole)
-        figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("caught_up"))
+        figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("caught_up") or self.is_out_of_time())
         crowd.stop()
         if args.watch:
             print("slowest:", json.dumps(crowd.slowest(self.began)), file=sys.stderr, flush=True)
         figures |= {"people": crowd.figures(0), "people_after_the_crashes": crowd.figures(paid_until_drained)}
-        self.paid = [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
+        self.paid += [(it.payer.number, it.payee.number, it.amount, 1) for it in crowd.payments]
+        figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
+        if self.is_out_of_time():
+            (self.folder / "paid.json").write_text(json.dumps(self.paid))
+            sys.exit(f"interrupted: {json.dumps(figures)}")
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
         rig.wait_for(lambda: set(coordinator.all("digest") or ()) == {(ledger.status() or {}).get("digest")}, 300, "equal digests")
@@ -238,8 +245,10 @@ class Run:
         one_copy = args.one_copy or lone.result()[2]
         for way in ("up", "up_when_drained"):
             figures[f"copies_{way}"] = round(figures[way] / one_copy, 2)
-        figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
         return ledger, self.gateways, figures | {"one_copy": one_copy}
+
+    def is_out_of_time(self) -> bool:
+        return time.monotonic() - self.began > self.args.interrupt
 
     def start_wallets(self, gateways):
         people, count = [], self.args.paying
@@ -431,6 +440,8 @@ if __name__ == "__main__":
     cli.add_argument("--watch", action="store_true", help="show the ledger's progress")
     cli.add_argument("--keep", type=Path, help="leave the folders and logs here, and forge only if that was not done")
     cli.add_argument("--forge-only", action="store_true", help="with --keep")
+    cli.add_argument("--interrupt", type=float, default=float("inf"), metavar="S", help="with --keep: kill all nodes after so long, once drained")
+    cli.add_argument("--resume", action="store_true", help="go on from their folders; the figures are of this part alone")
     cli.add_argument("--unchecked", action="store_true", help="with --keep: leave the check to settled.py")
     cli.add_argument("--one-copy", type=int, metavar="BYTES", help="as an earlier run has measured it, which saves time")
     cli.add_argument("--second-disk", type=Path, metavar="DIR", help="an empty folder for a third of the gateways")
