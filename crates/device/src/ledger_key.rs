@@ -1,4 +1,13 @@
 //! The alarm when the ledger signs one number twice, and passing on the new ledger key that ends it.
+//!
+//! Every node sends the handover first on every link. One that learns of it keeps its links, restarts the protocol on each, and opens
+//! its circuits again. A link from the old key is told of the handover, and is not heard.
+//!
+//! - A full node first inserts the rest of a bundle that is partly in, since its checkpoints come last. If those are no longer believed, only its
+//!   signed chains go in. If the disk fills meanwhile, it says `switching_ledger` and answers 507 until it has room.
+//! - It keeps its verdicts until it has every repeat, while its count goes back to the last shared checkpoint and up again.
+//! - While it is behind, it cannot pass on the old checkpoints after its last milestone. Those are about 500,000 blocks apart.
+//! - A light wallet takes no more roots or leaves of the old key, and keeps each leaf until one of the new key's contradicts it.
 
 use std::io;
 

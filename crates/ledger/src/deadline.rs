@@ -9,6 +9,10 @@
 //! A rival takes over the longest wait of the sends that it has beaten, or a cheat could start his hour again with each.
 //! For the same reason a wait begins when a send is postponed too, and ends only when that is anchored or has lost.
 //! In an account that is held up, the winner of each fork has a wait as well, even if it is a receive.
+//!
+//! Sends past the full deadline are forced together, each after the waiting sends upstream of it, as far as a decided payment.
+//! Those of a cheat's hour or of the agency's order go one a checkpoint. Accounts take turns, but a send goes after any due send
+//! that it waits for. A crash loses at most a thousandth of the deadline, or 20 minutes if there is none.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

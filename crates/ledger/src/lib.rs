@@ -9,6 +9,15 @@
 //! 3. [`Settlement::release`] puts it in the lattice, from where it is gossiped.
 //!
 //! Only the second step does IO. [`run`] drives all three on a real node.
+//!
+//! After any failure the ledger forgets what it signed and reads the database, from which any start can rebuild the block log.
+//!
+//! | For | See |
+//! |---|---|
+//! | What an entry keeps, and why | `entry.rs`, `evidence.rs`, `signatures.rs` |
+//! | The wait after a start | `witnesses.rs`; the device's `gateways.rs` and `tip_check.rs` |
+//! | A new ledger key | `handover.rs`; the device's `ledger_key.rs`; the lattice's `handover.rs` and `rule/void.rs` |
+//! | The order in which sends are forced | `deadline.rs` |
 
 mod api;
 mod closings;

@@ -7,6 +7,10 @@
 //! |---|---|---|
 //! | four notaries | three | three |
 //! | with no notaries, the gateways | none in advance, since each stores a checkpoint before it passes that on | all |
+//!
+//! From 6 s after a start, a listening ledger answers from what it holds. It signs the state root of its last checkpoint with the
+//! date of the root before, and none if it has lost them all. It tells no owner where her chain ends while it knows that it has gone
+//! back in time, or cannot reach its notaries, or with none its shared database. One that holds a later checkpoint itself cannot be overruled.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
