@@ -236,6 +236,8 @@ class Run:
         figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
         if self.is_out_of_time():
             (self.folder / "paid.json").write_text(json.dumps(self.paid))
+            figures["interrupted_s"] = figures.pop("all_final_s")
+            figures["gateways_hold"] = Counter((node.status() or {}).get("blocks", 0) // 10**5 * 10**5 for node in self.gateways)
             sys.exit(f"interrupted: {json.dumps(figures)}")
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")

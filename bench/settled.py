@@ -83,7 +83,9 @@ def split(binary: str, what: str, data: Path, groups: dict[str, int], agency: st
                 file.write(line)
 
 
-def check_group(folder: Path, number: int, agency: str, members: set[str], paid: list[tuple[str, str, int, int]]) -> int:
+def check_group(
+    folder: Path, number: int, agency: str, members: set[str], paid: list[tuple[str, str, int, int]]
+) -> int:
     """Returns the last checkpoint that anchors any of its blocks."""
     gc.disable()
     with open(folder / f"dump-{number}.csv") as dump, open(folder / f"postings-{number}.csv") as postings:
