@@ -166,8 +166,7 @@ impl Checkpoints {
             return;
         }
         let stall = self.stall.get_or_insert(Stall { counted, since: clock.now(), tried_at: clock.now() });
-        let is_near = |link: &Link| is_ahead(link) && link.tip <= Some(counted + 16);
-        let free = self.links.iter_mut().filter(|(peer, link)| is_near(link) && !is_bringing(**peer));
+        let free = self.links.iter_mut().filter(|(peer, link)| is_ahead(link) && !is_bringing(**peer));
         let Some((&peer, link)) = free.min_by_key(|(_, link)| link.tried_at) else { return };
         if !clock.expired(Timer::CheckpointStall, stall.tried_at) {
             return;
