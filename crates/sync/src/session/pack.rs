@@ -206,9 +206,6 @@ impl Packer {
         match step {
             Step::Queued(order) => {
                 let most = if order.offer.is_large { cx.config.bundle_blocks } else { usize::MAX };
-                let is_anchored = order.offer.missing.blocks.first().is_some_and(|at| cx.lattice.is_anchored(*at));
-                let is_first = order.offer.is_large && !order.offer.is_continuation;
-                let most = if is_anchored && is_first { most.min(150_000) } else { most };
                 let missing = order.offer.missing.cut(cx.lattice, most);
                 let step = match order.may_slice && Slicer::may_gain(cx.lattice, &missing, cx.config) {
                     true => Step::Slicing(order, Slicer::new(cx.lattice, missing, *cx.config)),
