@@ -41,6 +41,21 @@ At 230 payments a second among 20,000 accounts the whole downlink is 1.2 KB/s, o
 - We expected payload to dominate. Even now a third of the bytes are headers, and a trace of the datagrams showed a lone status and a lone report in each beat, each with its acknowledgement.
 - Fetching others' blocks in batches of minutes, and proving one's own from the root, was not built: two Merkle proofs for each own payment come to about 43 MB.
 
+## Three more attempts
+Each row is one run of `settle.py day --scale 0.05 --paying 4 --day 300` (seed 771, 130 payments, a release build), side by side on 32 cores that ran other benchmarks too. The dumps were checked.
+
+| 20,000 accounts | Up, MB | Down, MB | In all | Pay to final: median, p99 | Kept |
+|---|---|---|---|---|---|
+| The fourth row above, another seed | 12.9 | 20.6 | 33.5 | 4.9 s | |
+| One ledger signature a push, and no longer every eighth checkpoint's too | 13.8 | 19.7 | 33.5 | 4.4 s, 7.3 s | yes |
+| That, and sends go up only with the reply to a push | 12.6 | 19.1 | 31.7 | 7.7 s, 12.0 s | no |
+| That signature, and a push every 8 s | 27.5 | 46.8 | 74.3 | 5.9 s, 11.1 s | no |
+| The same every 10 s | 30.4 | 51.4 | 81.8 | 6.7 s, 15.1 s | no |
+| Sends wait, and a push every 7 s | 17.3 | 27.8 | 45.1 | 9.4 s, 15.6 s | no |
+
+- The signatures save 0.5 MB by calculation, which is less than two runs differ by.
+- We had estimated that making sends wait would save 4 MB. It saves 1.8, and leaves a road only 3 s of the 15.
+- Slower pushes should have saved 3 MB, and more than doubled the bytes. We guess that wallets and nodes then take blocks to be late, and ask the ledger for proofs. That was not traced.
+
 ## What is left
 By estimate: pings after 2 s of silence take 2 MB, and challenges and heartbeats 3. Naming a payee among the payer's recent ones would save 2, and sending a root without its hash 0.5.
-Sending blocks only with the reply to a push would save 4, and add up to 5 s.

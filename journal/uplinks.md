@@ -107,6 +107,44 @@ Of the first run's 8.7 MB, the backlog itself was 2.1, sessions 1.7, the wallets
 fetched a checkpoint whole, and then its heads by their whole ids. A wrong guess was that they did so while the ledger kept them waiting: the second row, under more load, has 3.8 MB of them.
 That change also let gateways that send nothing hold up the others for longer, and was reverted.
 
+### Shared bundles, and no whole checkpoints
+While people pay, no two gateways lack the same blocks, so the ledger packs the backlog for each. Two designs were tried, and both are reverted.
+
+- **Shared bundles.** A gateway that holds under a quarter of a settled backlog gets all of it, as it stood when the first gateway asked, cut between checkpoints.
+- **No whole checkpoints.** The gossip asks for none from a peer that is over 16 ahead, and so for none of their heads.
+
+The command is the one above, with seed 5521 and a release build, on 32 cores that also ran the full size. One copy is taken to be 1.93 MB, from earlier runs.
+
+| Code | Drained | All final | Anchored to final: median, p99, worst | Copies up when drained | In all | Down a payment, a gateway |
+|---|---|---|---|---|---|---|
+| shared bundles | | **not in 600 s** | | | | |
+| both | 80 s | 341 s | 3.5 s, **10.9 s**, 14.5 s (395 payments) | 2.03 | 3.39 | 3.8 B |
+
+All 61 dumps of the second row were checked. Its announcements and requests fell from 1.1 MB to 6 KB, which confirms that they were for whole checkpoints' heads.
+We guess that the same fetching slowed the first row, since a gateway that holds such a checkpoint no longer lacks what the others do.
+
+The second row meets the aim of 15 s, but cannot ship as it is. Whole checkpoints are the only way to catch up that no cheat can spoil, and a node that is far behind would lose it.
+It should be put off only while sessions with that peer have not failed. That was not built, and the second design was not run by itself.
+Two copies are out of reach at this size: sessions (1.65 MB) and the wallets' queries (0.64 MB) alone exceed the second copy.
+
+### The full size, again not to the end
+`settle.py valleys --scale 1 --paying 12 --rate 100000 --seed 90417`, with shared bundles alone: 60 gateways and 11.9 million blocks, on 32 cores and 128 GB.
+**The uplinks ran at ten times their speed,** which flatters every time and the links' own bytes. One copy is the earlier 25.9 MB. Other benchmarks shared the first ten minutes.
+The run had two parts, and every node was killed and started again between them.
+
+| | Seconds | Crashes | Up | Copies so far | Down, a gateway | Payments | Anchored to final: median, p99, worst |
+|---|---|---|---|---|---|---|---|
+| Until drained | 324 | 148 | 36.6 MB | 1.41 | 0.7 MB | | |
+| The first part in all | 742 | 148 | 46.1 MB | 1.78 | 14.9 MB | 856 | 3.4 s, 70 s, 80 s |
+| The second part | 600 | 0 | 17.6 MB | 2.46 | 13.3 MB | 631 | 2.3 s, 20 s, 24 s |
+
+Time ran out before every gateway had the backlog, so **no dump was checked,** and we did not record how far the gateways were. All 1,487 payments became final on both phones.
+
+- The slowest payments were made just after the drain, when sixty gateways reconciled. The download began only 150 s later.
+- The ledger used 1.1 to 1.3 cores, and 3.2 GB of heap. In the second part the uplinks ran at under a quarter of their speed, so its packing seems to be the limit.
+- Gateways fetched whole checkpoints here too (1.3 MB of requests). Their heap reached 565 MB.
+- The restart cost about 6 MB of sessions at once.
+
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
 those into its books, and a gateway that has only the enrolments and grants catches up. There are 400,002 accounts and
