@@ -92,5 +92,4 @@ What it would take, in order:
 2. A packer that finds the groups by label propagation, in order of address so that the bytes stay canonical, and that falls back on one bundle if over 1% of receives cross.
 3. A continuation that is requested while the one before is arriving, and a second job permit. Receives that wait between slices must not start the gossip's search for sources, or count against the caps.
 
-For an anchored valley the ledger's signatures are the larger prize: one in eight checkpoints is 2.1 MB, or 110 s. One for each 1,024 heads would keep the longest proof at today's 70 KB, and save 1.8 MB.
-A replaced key's milestones and the gossip's limit on heads assume the eight. The floor is the bodies' 6.5 MB and 5.9 bits a payment for its second, which is 7.9 MB, or 396 s.
+For [an anchored valley](anchored-valley.md) the ledger's signatures were the larger prize.
