@@ -11,11 +11,11 @@ We read every path to `failed` (`server/verdict.rs`, `wallet/opinion.rs`).
 
 | The node warned when | Does it know something against the payment? | Now |
 |---|---|---|
-| a receive of the payer's lacked its source | no | `pending` |
-| a bundle had brought blocks of the payer or a source, and not yet their signature | no | `pending` |
-| the search used up its budget | no | `pending` |
-| the money is a top-up or a forfeit, which counts only once it is final | no | `pending` |
-| it had refused blocks of a source's account | only that it lacks them | `pending` |
+| a receive of the payer's lacked its source | no | it waits |
+| a bundle had brought blocks of the payer or a source, and not yet their signature | no | it waits |
+| the search used up its budget | no | it waits |
+| the money is a top-up or a forfeit, which counts only once it is final | no | it waits |
+| it had refused blocks of a source's account | only that it lacks them | it waits |
 | the payer or a source is flagged, it had refused blocks of the payer, or it holds a rival or a leaf that has passed the send | yes | `failed` |
 | its verdict is neither `waiting` nor the wallet's | yes | `failed` |
 
