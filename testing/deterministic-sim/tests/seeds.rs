@@ -153,8 +153,9 @@ fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
     replay(44700257);
 }
 
-/// B15: after a flipped bit, a stand-in holds its owner's block under an aggregate, without the other signer's enrolment.
+/// After a flipped bit, a stand-in held its owner's block under an aggregate, without the other signer's enrolment.
+/// Directed: `a_block_under_an_aggregate_is_read_back…` in `light/tests/hostile.rs`.
 #[test]
 fn a_damaged_stand_in_can_pass_on_its_owners_block() {
-    replay_open(44800456, "is held in a form that no full node takes");
+    replay(44800456);
 }

@@ -300,7 +300,7 @@ impl Payment {
         };
         let steps: [&dyn Fn() -> bool; STAGES.len()] = [
             &|| mesh[self.payer].is_saved(id).unwrap_or(false),
-            &|| mesh.is_applied(self.payee, id),
+            &|| mesh[self.payee].view().unwrap().payment(id).is_some_and(|it| it.shown().moved > 0),
             &|| mesh.is_claimed(self.payee, id),
             &|| mesh.is_final(self.payer, id) && mesh.is_final(self.payee, id),
             &|| mesh.is_applied(GATEWAY, id),
