@@ -1,7 +1,33 @@
-//! The state machine of the exchange with one peer. `docs/protocol.md` draws it.
+//! The state machine of the exchange with one peer.
 //!
 //! It is three small machines: the [`Phase`] of the reconciliation, and then a [`Download`] and an [`Upload`] side by side.
 //! Every transition is in this file. Whatever depends on the other peers is decided in [`super::Sessions`].
+//! Capitalised labels are frames that arrive, and those after a slash are frames that are sent.
+//!
+//! ```text
+//! PHASE                    a session is due / Reconcile
+//!           ┌──────┐ ────────────────────────────────────────▶ ┌─────────────┐ ◀─┐ Reconcile
+//!           │ Idle │ ── Reconcile ─▶ ┌─────────┐ ── ready ───▶ │ Reconciling │ ──┘ / Reconcile
+//!           └──────┘                 │ Invited │               └─────────────┘
+//!              ▲                     └─────────┘                  │       │
+//!              └───────────────────── the outcome is known ───────┘       │ we know how many blocks we lack
+//!                                           │                             │
+//! UPLOAD                                    ▼                 DOWNLOAD    ▼
+//!           ┌──────┐ ◀─ Request(Nothing) ─ ┌─────────┐                ┌─────────┐ ── others bring them ──▶ ┌──────┐
+//!           │ Idle │                       │ Offered │                │ Missing │    / Request(Nothing)    │ Idle │
+//!           └──────┘                       └─────────┘                └─────────┘                          └──────┘
+//!              ▲                                │ Request / Forks          │ / Request                       ▲  ▲
+//!              │                                ▼                          ▼                                 │  │
+//!              │ / Answer   ┌────────┐     ┌────────┐                 ┌───────────┐   Answer   ┌───────────┐ │  │
+//!              │            │ Paused │ ──▶ │ Queued │             ┌─▶ │ Requested │ ─(inline)▶ │ Unpacking │─┘  │
+//!              │            └────────┘     └────────┘             │   └───────────┘            └───────────┘    │
+//!              │   / Answer     ▲   Request     │ job permit      │        │ Answer (manifest)       admitted   │
+//!              │   (has more)   │               ▼                 │        ▼                         or dropped │
+//!              │                └───────── ┌─────────┐            │   ┌──────────────┐                          │
+//!              └────────────────────────── │ Packing │            └── │ Transferring │ ─────────────────────────┘
+//!                                          └─────────┘   admitted,    └──────────────┘
+//!                                                        and it has more / Request
+//! ```
 
 use std::time::Duration;
 

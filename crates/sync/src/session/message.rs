@@ -1,4 +1,4 @@
-//! What two devices say to each other in order to catch up. `docs/protocol.md` has the table of all messages.
+//! What two devices say to each other in order to catch up. `docs/messages-and-timers.md` has the table of all messages.
 
 use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
