@@ -42,6 +42,8 @@ Only the seeds from 1,000,000,000 to 2,000,000,000 offer the day, and they short
 - A batch was added to an account's `balance`, so two nodes with the same blocks disagreed. It is now only in `shown`.
 - The coder took the largest minute for the end of a day. Its golden test caught that.
 - Of 80 seeds, 18 had a send dated by the day and only 2 had a batch. The seeds from 1,500,000,000 have more payments.
+  In 600 of those, 660 payments were dated by the day. One failed, 1500010162, which has no such payment and no slice: a gateway forks after its owner overrules. It was not traced.
+- Two earlier seeds failed because the simulation took a payment that had just been accepted for one claimed on a lost disk. That check now knows of batches.
 - We expected the restored payer to repay by herself. Rival sends at one price are [taken for a retry](../docs/debts.md), so she is asked, as with exact minutes.
 
 ## What remains

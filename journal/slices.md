@@ -45,6 +45,10 @@ Measured from `merge.py`'s time on four cores, the last phone is 180 s and 88 s 
 We had guessed that packing all fork points at once held up the last frame of the reconciliation. So we packed 64 at a time, after that frame had left.
 The slower end was then warned in 12.8 and 14.4 s, against 10.3, 10.7, 12.2 and 13.4 s without it. It was reverted. The quicker end takes 9.3 to 10.9 s either way.
 
+## A peer that is a month behind
+The first step of a reconciliation held a node for 3.4 s if 400,000 heads were archived. It now hashes them in steps. With `examples/month` patched to archive nearly all
+of 400,000 accounts' heads, the longest step took 0.43 to 0.76 s in three rounds, on the same loaded machine. We did not time payments meanwhile.
+
 ## What remains
 - A bundle with checkpoints is not sliced, since each checkpoint names blocks of every slice. So a valley that had a gateway gains from neither change.
 - Sending the first slice while the others are packed needs a manifest for each.

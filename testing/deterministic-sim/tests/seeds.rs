@@ -159,3 +159,15 @@ fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
 fn a_damaged_stand_in_can_pass_on_its_owners_block() {
     replay(44800456);
 }
+
+/// B30: a full node holds every block, and waits for the signature of its owner's last one.
+#[test]
+fn a_wallet_signs_again_after_a_flipped_bit() {
+    replay_open(1000004420, "may not sign");
+}
+
+/// B30: a gateway on an old disk forks after its owner has overruled a wait.
+#[test]
+fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
+    replay_open(1500010162, "though an answer had told it of that block");
+}
