@@ -421,3 +421,19 @@ fn a_fork_that_only_the_stall_knows_of_makes_the_confirmed_money_risky() {
     mesh.throughout(30, |mesh| advice(mesh, &send, u64::MAX) != Some(Advice::Accept));
     assert_eq!(advice(&mut mesh, &send, u64::MAX), Some(Advice::Risky));
 }
+
+#[test]
+fn a_large_proof_is_not_fetched_across_many_relays() {
+    let mut mesh = Mesh::new("LGllllll");
+    let (payer, trader) = (8, 9);
+    (0..LARGE).for_each(|_| _ = mesh.town.send(trader, 0, 1));
+    mesh.town.pay(trader, payer, 100);
+    let send = mesh.town.send(payer, STALL, PRICE);
+    mesh.publish_to(KIOSK);
+    mesh.chain(&[KIOSK, 4, 5, 6, 7, STALL]);
+    mesh.wait(60);
+    assert!(mesh.is_claimed(STALL, &send) && !mesh.is_applied(STALL, &send));
+    mesh.cut_off(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.within(30, |mesh| mesh.is_applied(STALL, &send));
+}

@@ -18,7 +18,8 @@ use crate::{Item, Want};
 pub(in crate::wallet) const SMALL_PROOF_KB: u8 = 8;
 /// One that has not fitted in that is asked for alone, once there is budget for this much.
 const LARGE_PROOF_KB: u8 = 128;
-/// The kilobytes that are fetched: at once, and then in a day.
+/// The kilobytes that are fetched: at once, and then in a day. Each counts times the square of the route's length, since a longer
+/// route has more links, and more wallets share its last one.
 const FETCHED_KB: (u32, u32) = (512, 4 << 10);
 /// A query that brings less counts as so many kilobytes, since the node may have worked in vain.
 const LEAST_KB: u64 = 4;
@@ -32,6 +33,8 @@ pub(super) struct ProofQueue {
     /// The last send of the owner's whose proof has been asked for.
     own_send: Option<BlockId>,
     fetched: Meter<()>,
+    /// How many links the route has.
+    pub links: u64,
     /// When the owner last paid or was paid. A large proof holds up the next check for seconds, so it waits for a lull.
     pub traded_at: Duration,
     /// The last blocks of the chains that have come only for these proofs.
@@ -44,7 +47,7 @@ impl Default for ProofQueue {
     fn default() -> Self {
         let fetched = Meter::new(FETCHED_KB.0, Duration::from_hours(24) / FETCHED_KB.1);
         let (small, large, own_send, traded_at, tips, is_first_pass) = Default::default();
-        Self { small, large, own_send, fetched, traded_at, tips, is_first_pass }
+        Self { small, large, own_send, fetched, links: 1, traded_at, tips, is_first_pass }
     }
 }
 
@@ -67,7 +70,7 @@ impl LightWallet {
             return Vec::new();
         }
         let want = |send, kilobytes| Want { item: Item::Proof(send, kilobytes), known: self.last_held_up_to(&send) };
-        let left = queue.fetched.left(clock.now(), &());
+        let left = queue.fetched.left(clock.now(), &()) / queue.links.pow(2);
         let may_fetch_large =
             left >= LARGE_PROOF_KB.into() && (queue.is_first_pass || clock.expired(Timer::QueryAgain, queue.traded_at));
         // Until the owner's last send is proved, none that follows it can be.
@@ -110,7 +113,7 @@ impl LightWallet {
             queue.note_too_large(unproved.into_iter());
         }
         if !wants.is_empty() {
-            queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB));
+            queue.fetched.spend(clock.now(), (), kilobytes(bytes).max(LEAST_KB) * queue.links.pow(2));
             queue.tips.extend(evidence.runs().iter().filter(|run| run.run().proof.is_some()).map(|run| run.last()));
             queue.tips.retain(|tip| self.holdings.held.is_tip(tip));
         }

@@ -22,7 +22,7 @@ pub(super) use self::fetching::SMALL_PROOF_KB;
 use self::replay::Replay;
 use super::holdings::Charges;
 use super::{Entry, LightWallet, Record};
-use crate::{Item, SignedConfirmation, Want};
+use crate::{Item, Router, SignedConfirmation, Want};
 
 /// The verdicts that certified nodes have given to the payments that are `waiting` by the wallet's own evidence.
 #[derive(Default)]
@@ -68,6 +68,10 @@ impl Confirmations {
     /// The owner has paid, or has been paid.
     pub fn note_trade(&mut self, clock: &Clock) {
         self.proofs.traded_at = clock.now();
+    }
+
+    pub fn follow_route(&mut self, router: &Router) {
+        self.proofs.links = router.route().map_or(1, |route| route.links().max(1) as u64);
     }
 
     pub fn signed_sends(&self) -> &BTreeMap<BlockId, Evidence> {
