@@ -437,3 +437,45 @@ fn a_large_proof_is_not_fetched_across_many_relays() {
     mesh.join(KIOSK, STALL);
     mesh.within(30, |mesh| mesh.is_applied(STALL, &send));
 }
+
+/// The stall gets the whole burst as a witness, while no node can confirm any of it.
+#[test]
+fn every_payment_of_a_burst_is_confirmed() {
+    let (mut mesh, _) = village(HUGE);
+    let income = mesh.town.send(TRADER, NEIGHBOUR, 500);
+    mesh.publish_to(KIOSK);
+    mesh.join(KIOSK, NEIGHBOUR);
+    mesh.within(5, |mesh| mesh.is_claimed(NEIGHBOUR, &income));
+    mesh.pay(NEIGHBOUR, TRADER, BALANCE);
+    mesh.join(NEIGHBOUR, STALL);
+    mesh.wait(5);
+    mesh.cut_off(KIOSK);
+    let burst = Vec::from_iter((0..100).map(|_| mesh.pay(NEIGHBOUR, STALL, 1)));
+    mesh.wait(10);
+    mesh.join(KIOSK, STALL);
+    mesh.within(30, |mesh| burst.iter().all(|send| mesh.is_claimed(STALL, send)));
+}
+
+/// The trader's whole branch has lost at the ledger. Only its first block shows that, and the stall holds none of it.
+#[test]
+#[should_panic(expected = "it did not happen within 120 s")]
+fn a_trip_to_a_gateway_shows_that_confirmed_money_has_lost() {
+    visit_a_gateway_that_has_a_rival(HUGE);
+}
+
+#[test]
+fn control_so_it_does_if_the_proof_was_small_enough_to_fetch() {
+    visit_a_gateway_that_has_a_rival(LARGE);
+}
+
+fn visit_a_gateway_that_has_a_rival(blocks: usize) {
+    let (mut mesh, send) = village_after_sale(blocks);
+    mesh.wait(30);
+    mesh.cut_off(KIOSK);
+    mesh.town = Mesh::new("LGllG").town;
+    mesh.town.send(TRADER, 0, BALANCE);
+    mesh.town.anchor();
+    [LEDGER, OTHER_KIOSK].into_iter().for_each(|node| mesh.publish_to(node));
+    mesh.chain(&[LEDGER, OTHER_KIOSK, STALL]);
+    mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
+}

@@ -145,6 +145,14 @@ impl LightWallet {
     /// Lists the sends to the owner that a report has brought with their payers' signatures and without their chains.
     pub(super) fn list_signed_sends(&mut self, clock: &Clock, evidence: &Verified, wants: &[Want]) {
         for want in wants {
+            // Only so many of a payer's waiting sends are listed at a time, and no proof will come to bring this one up again.
+            if let Item::Proof(send, _) | Item::Payment(send) = want.item
+                && self.payments.get(&send).is_none()
+                && self.held().holds(&send)
+            {
+                self.payments.invalidate(send);
+                self.review(clock, false);
+            }
             if let Item::Proof(send, _) = want.item
                 && self.is_unheard_of(&send)
                 && let Some((body @ Body::Send { to, amount, minute, .. }, signed_send)) =
@@ -173,7 +181,9 @@ impl LightWallet {
             if !self.checks.counts(standing) || !is_claimed && self.debts.repays(&send).is_some() {
                 continue;
             }
-            if let Some(signed_send) = self.held_signed(&send) {
+            if !self.confirmations.signed_sends.contains_key(&send)
+                && let Some(signed_send) = self.held_signed(&send)
+            {
                 self.keep_signed(send, signed_send);
             }
             if is_claimed || self.confirmations.signed_sends.contains_key(&send) {
