@@ -149,7 +149,9 @@ impl LightWallet {
         }
         let Some(mut search) = self.paging.search.take().or_else(|| self.begin_search(clock)) else { return };
         let round = if search.unanswered.is_empty() { Timer::Offer } else { Timer::ItemRequest };
-        if !clock.expired(round, search.round_at) {
+        // Pages would fill the link on which a certified node's confirmation is about to come.
+        let is_unreported = self.watches.get(&search.send).is_some_and(|watch| watch.standing.is_none());
+        if !clock.expired(round, search.round_at) || self.reach.has_route_to_try && is_unreported {
             self.paging.search = Some(search);
             return;
         }
