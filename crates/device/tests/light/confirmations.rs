@@ -479,3 +479,22 @@ fn visit_a_gateway_that_has_a_rival(blocks: usize) {
     mesh.chain(&[LEDGER, OTHER_KIOSK, STALL]);
     mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
 }
+
+/// A start reads back every verdict of a logged report, and this one has her own send beside a payment to her.
+#[test]
+fn a_payer_does_not_claim_her_own_unproved_send_after_a_restart() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.cut_off(KIOSK);
+    mesh.join(NEIGHBOUR, STALL);
+    let income = mesh.pay(NEIGHBOUR, STALL, 1);
+    mesh.within(30, |mesh| mesh.is_claimed(STALL, &income));
+    let paid = mesh.pay(STALL, NEIGHBOUR, BALANCE + 2);
+    mesh.join(KIOSK, STALL);
+    mesh.wait(10);
+    assert!(mesh[STALL].keep_all());
+    mesh.cut_power(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.wait(30);
+    assert!(mesh[STALL].may_sign());
+    assert_eq!((mesh[STALL].view().unwrap().head(), spendable(&mesh)), (Some(paid), PRICE - 1));
+}

@@ -176,6 +176,9 @@ impl LightWallet {
         for standing in &signed.confirmation.blocks {
             let (send, Some(verdict)) = (standing.id, standing.judgement) else { continue };
             let Some(entry) = self.payments.get(&send).filter(|entry| is_unproved(entry)) else { continue };
+            if send.account == self.me || entry.terms.is_none_or(|terms| terms.to != self.me) {
+                continue;
+            }
             let is_claimed = entry.claim.is_some();
             // Nobody waits at a stall for a repayment, and whether it may be claimed depends on its held block.
             if !self.checks.counts(standing) || !is_claimed && self.debts.repays(&send).is_some() {

@@ -43,7 +43,9 @@ impl Replay {
                 Some(Body::Send { amount, .. }) => replay.send(id, amount, proved),
                 Some(Body::Receive { .. }) if proved != Judgement::WAITING => replay.receive(Some(proved), 0),
                 Some(Body::Receive { source }) => {
-                    let is_first = payments.get(&source).is_some_and(|entry| entry.claim == Some(id));
+                    let is_first = payments.get(&source).is_some_and(|entry| {
+                        entry.claim == Some(id) && entry.terms.is_some_and(|terms| terms.to == owner)
+                    });
                     let verdict = confirmed.get(&source).or(replay.sends.get(&source)).copied();
                     replay.receive(if is_first { verdict } else { None }, 0);
                 }
