@@ -71,6 +71,14 @@ These ran one after another on one mesh, for 30 s each. Its tree happened to be 
 - Doubled datagrams hide loss, and reach the floor. That is still over 1 s, and every relay pays, so they were not kept.
 - A look-up that is 1.5 s old is sent to the gateway through every neighbour. Giving long routes more time broke `proof_of_the_payee_s_enrolment_ends_the_wait`, and was dropped. The runs of this table and the next had it.
 
+## With no certified node but the gateway
+| Virtual time, 1,000 phones, seed 7, p99 | Saved | Told | Final | Road, KB/s | A cut heals |
+|---|---|---|---|---|---|
+| Half the full nodes are certified | 1.4 | 7.9 | 9.9 | 3.3 | 28.3 |
+| None is | 2.9 | 7.4 | 13.5 | 5.7 | 47.3 |
+
+On real processes with `--certified 0`, 132 of 989 phones had not joined after 60 s. That build lacked the later cures for the join, and the run was stopped during its peak.
+
 ## What remains: the tree
 With 2,500 phones (seed 4127, 9% of packets late) the figures were 3.8, 7.8 and 16.4 s, with no miss. One road link carried 9.5 KB/s, of which 6.0 were circuits: about three copies of the feed.
 
