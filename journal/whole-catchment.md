@@ -25,6 +25,26 @@ So a p99 of 60 s from each phone's own start cannot be met at this size by any p
 | Before | 11 | Full, with 300,000 packets a second | All 27,000 sockets shared one port. For each datagram to a phone that was off, Linux searched them all: 36% of the machine. |
 | 256 ports, and the first four cures below | 564 | Full, and its host took about a quarter of it | Each phone sent 177 routes and 640 flooded queries. |
 | Grace and floods that fit the mesh, slow probes, and phones in the idle scheduling class | 5,932 in 157 s | 60% idle | 3,100 watches crossed to the gateway, where we estimate that 700 belong. |
+| Kiosks give out leaves while they catch up (seed 73019, with unrelated changes) | 6,127 in 147 s | 59% idle | As many watches still crossed. We guess that kiosks which are not fresh in 45 s pass them on, and have not traced it. |
+
+## Where it stands
+`bench/catchment.py --valley --seconds 30 --seed 73019` at 3e25a586, on 32 cores, with no `--warm`. Each figure is one run. Times are the p99 in seconds.
+
+| | Wanted | 1,000 phones | 2,500 | 6,667 |
+|---|---|---|---|---|
+| Cold join | 60 | 66, and 3 out after 70 s | 56 and 61 in two runs, with none out | **472 out** after 147 s; median 72 |
+| The same from when a path existed | | 61 | 46 | median 44 |
+| Roads quiet after a phase | 30 | 3 to 15 | 3 | not in 30 |
+| Aid day | 60 | 41 | | |
+| Idle: busiest road, KB/s | 0.5 | | 0.18 | |
+| Idle: median phone's MB a day, and wake-ups a minute | 8, 100 | | 6, 48 | |
+| Average day: busiest relay, MB | 200 | | **321** | |
+| Morning: until she can pay | 15 | | **81**; median 18, and 2 of 833 out | |
+| Peak: saved, shown to the payee, final | 1, 5, 15 | | **1.8, 10.3, 22.8** | |
+| Peak: busiest road, KB/s | 6 | | **8.4** | |
+
+The idle phase lasted only 50 s, so it may have missed queries that repeat every 2 or 20 minutes. Time ran out before the empty cells, `cut`, `move` and every audit.
+In the morning the trunks carried 21 KB/s inward, far more than its head queries. We have not found why, and a recent change may be the cause: virtual time had given 11 s.
 
 ## Each cure's gain
 `one_gateway` on virtual time: 2,500 phones, seed 1, one run each. Rows include those above.
