@@ -60,3 +60,11 @@ The write-off already marks the upgrade for every device, so it now also has the
 ## An earlier export that leaves a loss out
 The audit only warned, because the old tracing left out some rejected sends on purpose. Keeping that tracing (27 KB) to audit old files was rejected. The audit now works out a lower bound for each victim
 (`agency/src/earlier_losses.rs`), and fails below it. The bound is zero where the old answer depended on a forfeit, a missing send or a block that is not final. There the audit still only warns.
+
+## A loss that was set aside
+A tester found one more hole, with 4dd88e3a's own binary. A cheat paid a victim 30.00, and the victim paid a stall 20.00, of which 1.00 moved. The stall stayed cut off.
+The old export paid the victim 11.00, and set 19.00 aside until the stall's claim came. The write-off covers both sends in full, so after the upgrade nobody owes the stall, and `compensate` pays nothing.
+
+Leaving the unclaimed short send out of the list is no cure. The loser that excuses it is written off, so the victim would owe the 19.00 from their own money.
+Leaving the loser out too pays the victim's 11.00 again. The write-off must keep 19.00 of each as a debt, so its entries need amounts, and its maker must follow the old trail as `earlier_losses.rs` does.
+That changes the arithmetic of both kinds of wallet and of the model, and is not built. Until it is, the agency must pay such a stall by an ordinary grant.
