@@ -12,6 +12,7 @@ use serde::{Deserializer, forward_to_deserialize_any};
 /// Each value, after the names of its variants and fields in the order of its bytes.
 pub fn of_every_variant<T: DeserializeOwned>() -> Vec<(String, T)> {
     let (mut samples, mut seen, mut choices) = (Vec::new(), BTreeSet::new(), Vec::new());
+    let mut exhausted = BTreeSet::new();
     loop {
         let mut maker = Maker { choices, ..Maker::default() };
         match T::deserialize(&mut maker) {
@@ -23,9 +24,11 @@ pub fn of_every_variant<T: DeserializeOwned>() -> Vec<(String, T)> {
             Err(_) if maker.names.last() == Some(&"Branch") => {}
             Err(error) => panic!("{error}, after {:?}", maker.names),
         }
-        // The next combination of variants, in the way of an odometer.
+        // The next combination of variants, in the way of an odometer. An enum that has been through all of its own is skipped.
         choices = maker.choices;
-        while choices.pop_if(|(chosen, count)| *chosen + 1 == *count).is_some() {}
+        while let Some((_, all)) = choices.pop_if(|(chosen, all)| *chosen + 1 == all.len() || exhausted.contains(all)) {
+            exhausted.insert(all);
+        }
         let Some((chosen, _)) = choices.last_mut() else { return samples };
         *chosen += 1;
     }
@@ -33,8 +36,8 @@ pub fn of_every_variant<T: DeserializeOwned>() -> Vec<(String, T)> {
 
 #[derive(Default)]
 struct Maker {
-    /// For each enum in turn, which variant it is to have, and how many it has.
-    choices: Vec<(usize, usize)>,
+    /// For each enum in turn, which variant it is to have, and all that it has.
+    choices: Vec<(usize, &'static [&'static str])>,
     /// Each variant so far. Enums of different modules may share a name, so one is known by all its variants.
     variants: Vec<(&'static [&'static str], usize)>,
     names: Vec<&'static str>,
@@ -104,7 +107,7 @@ impl<'de> Deserializer<'de> for &mut Maker {
         visitor: V,
     ) -> Result<V::Value, Error> {
         if self.choices.len() == self.variants.len() {
-            self.choices.push((0, variants.len()));
+            self.choices.push((0, variants));
         }
         let (chosen, _) = self.choices[self.variants.len()];
         self.variants.push((variants, chosen));
