@@ -144,7 +144,9 @@ impl Claims {
 /// Whether a receive of this send would bring her money. No send is claimed twice in one chain, since the first receive
 /// gets whatever its send moves later too.
 pub(crate) fn is_claimable(view: &dyn View, send: &BlockId) -> bool {
-    view.payment(send).is_some_and(|payment| payment.shown().moved > 0 && payment.claimed_at.is_none())
+    let Some(payment) = view.payment(send) else { return false };
+    let is_to_another = view.head().is_some_and(|head| head.account != payment.payee);
+    !is_to_another && payment.shown().moved > 0 && payment.claimed_at.is_none()
 }
 
 /// Whether she claims a payment with this trace by herself.
