@@ -15,11 +15,16 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [advice-on-evidence](advice-on-evidence.md) | Risky needs a reason that the stall holds. What a node lacks is waited for, or unchecked. |
 | | [wrong-answers-accounted-for](wrong-answers-accounted-for.md) | Each known wrong answer, and whether the new formats cure it. |
 | | [one-wallet](one-wallet.md) | Every owner should read one kind of wallet, with a full node as its nearest server. The first step is built. |
+| | [confirmations](confirmations.md) | A certified node's verdict stands in for a large proof, and the other proofs are smaller. |
+| | [checks-that-answered-wrongly](checks-that-answered-wrongly.md) | A gateway's check waits for what it lacks. Two gateways can each pass half of a double spend. |
+| | [one-reader-of-pages](one-reader-of-pages.md) | One type owns every reading of a chain. |
+| | [reopening-on-a-new-key](reopening-on-a-new-key.md) | Four ways to rebuild a device on a new ledger key, and why none was kept. |
 | | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [named-grants](named-grants.md) | The agency's chain records which programme has paid which account, and a second row for an account needs a person's word. |
 | | [grant-files](grant-files.md) | The header settles a file's layout, and a number with two readings pays nothing. |
 | | [office](office.md) | Joining, the books, kiosks' terms, cashing out and staff. |
+| | [ranges](ranges.md) | Exports, audits and backups of a range of checkpoints. |
 | | [phone-crate](phone-crate.md) | Typed calls hold every safety rule, and the host provides the clock, the peers and the radio. |
 | | [paying-by-code](paying-by-code.md) | A QR code is a link that lasts for one flush. |
 | | [android-app](android-app.md) | A thin shell around the static program. |
@@ -56,9 +61,18 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [nearest-node](nearest-node.md) | A wallet's watch follows a second route to the nearest full node, and renewals replace idle queries. |
 | | [congestion-is-not-silence](congestion-is-not-silence.md) | While heartbeats come wallets carry only a trickle, and after a heal they leave a backlog to its suppliers. |
 | | [cut-off-valley](cut-off-valley.md) | What a valley of 600 phones costs while it trades with no gateway. |
+| | [whole-catchment](whole-catchment.md) | Why 6,667 phones did not join, the roofline, and each cure's gain. |
+| | [payment-path](payment-path.md) | A send is pushed along the tree to its payee's node. The tree's detours remain. |
+| | [healing](healing.md) | A backlog comes down circuits in steps. Stale routes linger on slow links. |
+| | [moving-phones](moving-phones.md) | Routes go round phones that have moved. |
+| | [road-after-shortcuts](road-after-shortcuts.md) | What still slows the road and its long outage. |
+| | [size-of-the-light-path](size-of-the-light-path.md) | Which mechanisms the tests still need, and why the light path did not shrink. |
 | | [lane-shares](lane-shares.md) | No lane of a link can starve another. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
-| | [disputes](disputes.md) | Verdicts first in a merge, and why slices by village were not built. |
+| | [disputes](disputes.md) | Verdicts first in a merge, and the price of slices by village. |
+| | [slices](slices.md) | A large bundle goes in slices, each admitted as it arrives. |
+| | [day-clock](day-clock.md) | Sends are dated by the day, and claimed in batches. |
+| | [anchored-valley](anchored-valley.md) | Merging with a valley that had a gateway, its floor, and fewer ledger signatures. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
 | | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |
@@ -72,6 +86,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
 | | [review-of-changed-tests](review-of-changed-tests.md) | An independent reading of the tests that changed since 4dd88e3a: which are weaker, and the repair for each. |
+| | [five-seeds](five-seeds.md) | What made five seeds of the simulation fail. |
+| | [try-at-confirmations](try-at-confirmations.md) | An independent tester's six finds in confirmations, batches and the upgrade, and its reading of changed tests. |
 | | [ci-in-twelve-minutes](ci-in-twelve-minutes.md) | One build, one queue, and stages side by side. Tests on virtual time give way to the others. |
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
 | | [deterministic-simulation](deterministic-simulation.md) | Real code on virtual time, and planted bugs. |
@@ -244,6 +260,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The promises, checked a sixth time](promise-check-6.md) |
 | | [The promises, checked a seventh time](promise-check-7.md) |
 | | [The promises, checked an eighth time](promise-check-8.md) |
+| | [The promises, checked a ninth time](promise-check-9.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |

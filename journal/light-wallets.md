@@ -93,3 +93,14 @@ before it signs. Neither has been worked on yet.
 - At first a wallet never looked again at a payment that it had closed as final. After a new ledger key one of those can have lost,
   or a rejected one can have won, and would never have been claimed. Nothing told a light wallet of the equivocation either.
 - A wallet that has lost its disk still waits 12 s for whoever may know better, which is most of its time to join.
+
+## A resident's phone before the rewrite
+Each cell has the median, p90 and worst of about 50 wallets. The first column is one run, and the others are the worst of three.
+
+| | Aim | `halves`, full size | `halves`, 20% size | A poor economy, 10% size |
+|---|---|---|---|---|
+| From only a key to the first saved payment | 20 s at p90 | 12.1, 12.7, 15.1 s | 12.7, 13.9, 50.6 s | 13.1 s, **over 60 s** |
+| The bytes that this takes | 100 KB at the median | 24, 442, 801 KB | 53, 1,223, 1,382 KB | **704**, 1,649, 1,784 KB |
+| Two wallets alone, from Pay to `applied` | 1 s, and 3 s at p90 | 0.7, 1.6, 5.0 s | 1.0, **4.6**, over 20 s | **3.4 s, over 20 s** |
+| From a bridge until a loser shows on its payee's phone | 60 s at worst | 13.7, 15.2, 26.0 s | 7.8, 10.2, 13.7 s | 8.5, 26.4 s, **not in 70 s** |
+| Heap | 20 MB | 14, 17, **26** MB | 9, **21**, **22** MB | 12, **23**, **29** MB |

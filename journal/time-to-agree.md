@@ -147,3 +147,24 @@ bench/compare.py kestrel=$K baseline=out/baseline/$K negentropy=target/release/e
     --on trickle:0.01 ridge:0.001 ridge:0.01 halves:0.005 --seed 582301 --repeats 3  # about 17 minutes
 bench/compare.py --plot journal/time-to-agree.csv > docs/time-to-agree.svg
 ```
+
+## The summary at 98076c4
+A range is three runs, with the programs taking turns.
+
+| Case | New blocks a side | Target | Kestrel | Our first version | `negentropy` and whole blocks |
+|---|---|---|---|---|---|
+| `trickle`, 1% size | 10 | | 2.2-2.3 s | 3.0-3.8 s | **2.0 s** (all three) |
+| `ridge`, 1% size | 9,900 | | **3.4-3.7 s** | 36-38 s | 117-118 s |
+| `halves`, 0.5% size | 18,900 | | **4.2-4.3 s** | 66-67 s | 221-222 s |
+| `trickle`: 5 million blocks held | 1,000 | 15 s | 3.6 s | 46 s (an earlier run) | not run |
+| `cascade`: one double spend, 10,000 dependents | 20,000 | 55 s | 8.2 s | not run | not run |
+| `ridge`: two valleys, three days apart | 1 million | 300 s | 107 s | not run | not run |
+| `ridge`, 20% loss | 1 million | 420 s | 133 s | not run | not run |
+| `halves`: the whole mesh, three days in two | 3.8 million | 600 s | **409 s** | not run | not run |
+| `halves`, four links | 3.8 million | 450 s | 206 s | not run | not run |
+
+The misses: negentropy is quicker at ten blocks. A start with 5 million blocks took up to 2.6 s with two nodes on four
+cores, and 3.1 s with eight on eight, against an aim of 2 s. When a phone dies half way, a neighbour that takes over
+costs 1.12 times the bytes, against an aim of 1.10, and a phone that never met it costs 1.63 times.
+
+![Time to agree against the size of the difference](../docs/time-to-agree.svg)
