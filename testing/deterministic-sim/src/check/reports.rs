@@ -100,7 +100,11 @@ impl World {
                     .filter_map(|it| it.judgement.as_ref())
                     .chain(old_claims.into_iter().flatten())
                     .any(|it| (it.verdict, it.moved) == (shown.verdict, shown.moved));
-                ensure!(was_said, "{send:?} is confirmed as {shown:?} on no certified node's word");
+                // The wallet may itself hold a signed sibling with a lower hash.
+                let prev = self.oracle.blocks[send].prev_id().expect("a send follows a block");
+                let is_beaten =
+                    shown.verdict == Verdict::Lost && self.oracle.children(&prev).any(|rival| rival < *send);
+                ensure!(was_said || is_beaten, "{send:?} is confirmed as {shown:?} on no certified node's word");
                 ensure!(entry.judgement == Judgement::WAITING && !shown.is_final, "a confirmation decides {send:?}");
                 self.coverage.note(Event::Unproved);
             }
