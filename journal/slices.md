@@ -11,7 +11,7 @@ A receive names a later slice's send by its hash, for 38 bytes. All slices share
 ## Results
 `bench/merge.py` on `halves` at full size, with the standard link, both nodes on four cores, and a build of the dev profile. Each figure is one run. **The 32 cores had a load of 100 to 600 from other work,**
 so bytes and heap are sound, and times are too long by an unknown amount. The floor of a run is its bytes at 20 KB/s. The dump of the third row was checked against the rule and the trace, and the
-other rows' dumps had the same hash. So it was with two links.
+other rows' dumps had the same hash. The runs with two links had equal dumps, and were not checked otherwise.
 
 | Design | MB on the link | Floor | Agreed | Heap | First slice in | Two links |
 |---|---|---|---|---|---|---|
