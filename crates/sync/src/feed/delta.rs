@@ -50,7 +50,8 @@ pub(super) fn encode(lattice: &Lattice<impl BlockStore>, after: u64, last: u64) 
     stream.coder.below(MOST_CHECKPOINTS, last - after - 1);
     let link = |it: &Checkpoint| ChainLink { number: it.number, heads: it.heads.len(), is_signed: it.is_signed() };
     let mut links = Vec::from_iter(checkpoints.iter().map(link));
-    Chain::thin(&mut links);
+    // The reader may have to pass these on in steps, and each of those must end at a signature.
+    links.split_inclusive_mut(|link| link.number.is_multiple_of(super::STEP)).for_each(Chain::thin);
     for (checkpoint, link) in checkpoints.iter().zip(links) {
         let pending = stream.blocks_up_to(&checkpoint.heads)?;
         if stream.checkpoint(pending)? != checkpoint.heads {
