@@ -261,6 +261,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The promises, checked a seventh time](promise-check-7.md) |
 | | [The promises, checked an eighth time](promise-check-8.md) |
 | | [The promises, checked a ninth time](promise-check-9.md) |
+| | [The promises, checked a tenth time](promise-check-10.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |
