@@ -29,3 +29,16 @@ Most were traced on roads of 40 or 100 phones with the same aid officer.
 ## A lasting shortage of processor time
 Two roads of 100 phones ran by accident on a machine that gave each one's light wallets about 1.4 cores. After a minute without their gateway, neither settled in the next 150 s: queries and floods took 4 to 11 KB/s a phone, and 40% of orders were not saved.
 We did not repeat them on an idle machine. So a mesh that stays short of processor time can probably still collapse. `bench/overload.py` measures the recovery once a shortage ends.
+
+## After the changes
+All three aims are still missed. These are all the runs, at 042c0bdb. Two or three roads at a time shared 28 cores, and the catchment had the other four.
+
+| Run | Result |
+|---|---|
+| `road`, seed 52361 | **Failed.** 8,574 of 8,583 orders were saved, with a p99 of 3.5 s (it was 130 s). The full nodes agreed within 40 s of the end. One stall, paid 200 times, still showed provisional payments after 120 s on an idle mesh. That is new, and is not traced. The last questions were therefore not asked. |
+| `long-outage`, seed 7301 | The full nodes agreed, with all final, within 80 s of the end (it was 151 s). The run had not ended 200 s after it, and was stopped. |
+| `road`, seed 481907 | Stopped for lack of time, before its gateways returned. |
+| `road`, seed 930562, with neighbours asked about a payee after 0.4 s | **Failed** to settle in 120 s before the first payment, so that design is unmeasured. Seed 52361 took 98 s to get ready, where it had taken 41 s. Neither is traced. |
+| `overload.py`, 1,000 phones on four cores | **Collapsed.** 120 phones had not joined when the minute on one core began. Back on four, the wallets used 3.4 cores for the next five minutes, and most payments were not even saved. `double` began in that state, so it says nothing. |
+
+With gateways up and no burst, the road's p99 to saved is 1.2 s.
