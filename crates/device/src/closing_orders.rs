@@ -10,8 +10,8 @@ use kestrel_lattice::{Address, BlockStore, ClosingOrder, Lattice, Unclosable};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::Peer;
 
+use crate::any_role::AnyRole;
 use crate::message::closing::{ClosingMessage, MOST_A_MESSAGE};
-use crate::role::AnyRole;
 use crate::{Context, Device, Message, Offence};
 
 const FILE: &str = "closing-orders.log";

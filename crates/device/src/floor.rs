@@ -4,11 +4,9 @@ use kestrel_light::{Answer, Message, Purpose, Report, SlotKey};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
+use crate::role::FLOOR;
 use crate::{Action, Device};
-
-/// Stands for the link on which a flooded query has come, since it comes on many. No real link has this number.
-pub(crate) const FLOOR: Peer = Peer(Peer::FIRST_CIRCUIT.0 - 1);
 
 impl<D: Disk> Device<D> {
     /// Gives the floor this node's own answers, which are durable by now, and sends what is due.

@@ -14,9 +14,9 @@ use kestrel_lattice::Address;
 use kestrel_store::{Disk, RecordLog, ReplaceError};
 use kestrel_sync::{Peer, Timer, session};
 
+use crate::any_role::AnyRole;
 use crate::message::gateway::{GatewayList, GatewayMessage, MOST_GATEWAYS};
 use crate::rivals::SentRivals;
-use crate::role::AnyRole;
 use crate::{Device, Halt};
 
 /// The file in which a gateway keeps its copy of the ledger's list.

@@ -7,7 +7,7 @@ use kestrel_wallet::names::{AgencyRecord, NamedOrder, sure_balance};
 use kestrel_wallet::{Order, Refusal};
 
 use crate::Device;
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
 
 /// The most lost payments that are signed again in one flush, so that links get their turns too.
 const REPEATS_A_FLUSH: usize = 1000;

@@ -15,7 +15,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Peer, gossip};
 
 use crate::Device;
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
 
 /// What the device last saw of its role.
 pub(crate) struct Alarm {

@@ -11,7 +11,7 @@ use kestrel_light::Message as LightMessage;
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
 
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
 use crate::{Action, Context, Device, StandingMessage};
 
 /// The links of closed keys. Each stays open and unheard for a while, so that the other end gets the standing that tells it why.

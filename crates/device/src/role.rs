@@ -1,25 +1,19 @@
 //! All that the owner and the links need of a full node or a light wallet.
 
 use std::io;
-use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
-use kestrel_light::{Ability, Arrival, Hello, Item, LightWallet, Query};
+use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{AccountStanding, Evidence, Span, Standings, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
-use crate::full::Full;
-use crate::full::stand_in::StandIn;
-use crate::light::Light;
 use crate::{Context, Message, Offence};
 
-pub(crate) enum AnyRole<D: Disk> {
-    Full(Box<Full<D>>),
-    Light(Box<Light<D>>),
-}
+/// Stands for the link on which a flooded query has come, since it comes on many. No real link has this number.
+pub(crate) const FLOOR: Peer = Peer(Peer::FIRST_CIRCUIT.0 - 1);
 
 /// The payments that the owner's history has not been told of.
 pub(crate) struct NewPayments {
@@ -182,56 +176,4 @@ pub(crate) trait Role<D: Disk> {
 
     /// Forgets the query that it took on under this label, if it did.
     fn cancel_query(&mut self, _peer: Peer, _label: u32) {}
-}
-
-impl<D: Disk> AnyRole<D> {
-    /// The light wallet that the owner reads her account from: the role's own, or a full node's stand-in.
-    pub fn wallet(&self) -> Option<&LightWallet> {
-        match self {
-            Self::Full(full) => Some(&full.serving_stand_in()?.wallet),
-            Self::Light(light) => Some(&light.wallet),
-        }
-    }
-
-    pub fn wallet_mut(&mut self) -> Option<&mut LightWallet> {
-        match self {
-            Self::Full(full) => Some(&mut full.serving_stand_in_mut()?.wallet),
-            Self::Light(light) => Some(&mut light.wallet),
-        }
-    }
-
-    pub fn stand_in(&mut self) -> Option<&mut StandIn<D>> {
-        match self {
-            Self::Full(full) => full.stand_in.as_deref_mut(),
-            Self::Light(_) => None,
-        }
-    }
-
-    /// The light wallet that sends queries. A stand-in does so before it serves the owner.
-    pub fn asking_wallet(&mut self) -> Option<&mut LightWallet> {
-        match self {
-            Self::Full(full) => Some(&mut full.stand_in.as_mut()?.light.wallet),
-            Self::Light(light) => Some(&mut light.wallet),
-        }
-    }
-}
-
-impl<D: Disk> Deref for AnyRole<D> {
-    type Target = dyn Role<D>;
-
-    fn deref(&self) -> &Self::Target {
-        match self {
-            Self::Full(full) => &**full,
-            Self::Light(light) => &**light,
-        }
-    }
-}
-
-impl<D: Disk> DerefMut for AnyRole<D> {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        match self {
-            Self::Full(full) => &mut **full,
-            Self::Light(light) => &mut **light,
-        }
-    }
 }

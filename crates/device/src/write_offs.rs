@@ -17,7 +17,7 @@ use kestrel_store::{Disk, Error, RecordLog, ReplaceError};
 use kestrel_sync::Peer;
 use serde::{Deserialize, Serialize};
 
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
 use crate::{Context, Device, Message, SettlementState, WriteOffMessage};
 
 const FILE: &str = "write-offs.log";

@@ -10,7 +10,6 @@
 
 mod opening;
 mod parent;
-mod progress;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,7 +21,6 @@ use kestrel_sync::{Peer, Timer};
 
 use self::opening::Opener;
 use self::parent::Parent;
-pub(crate) use self::progress::Progress;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.

@@ -13,9 +13,9 @@ use kestrel_light::circuit::{Cell, Leg, Salt};
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::progress::Progress;
 use crate::Device;
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
+use crate::progress::Progress;
 
 #[derive(Default)]
 pub(super) struct Opener {

@@ -18,7 +18,7 @@ use kestrel_sync::Peer;
 
 use self::late::{LateBlocks, Part};
 use self::queue::Queue;
-use crate::role::AnyRole;
+use crate::any_role::AnyRole;
 use crate::{Device, Message};
 
 /// The most bytes of a head, with its account's `open`, and of a chain.

@@ -27,7 +27,7 @@ use super::conflicts::{self, OpenConflicts};
 use super::roots::ACCOUNTS_A_SLICE;
 use super::serving::Source;
 use crate::light::Light;
-use crate::role::{AnyRole, Role};
+use crate::role::Role;
 use crate::role_files::stand_in_log;
 use crate::{Context, Device, Offence, warnings};
 
@@ -520,7 +520,7 @@ impl<D: Disk> Device<D> {
         }
         let (is_level, is_long_behind, can_ask) = (self.is_level(), self.is_long_behind(), self.can_ask_for_more());
         let last_repeat = self.last_repeat();
-        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        let Some(full) = self.role.full_mut() else { return Ok(()) };
         let Some(stand_in) = &full.stand_in else {
             return if is_long_behind && can_ask && self.cx.is_sound() { self.start_stand_in() } else { Ok(()) };
         };
@@ -543,7 +543,7 @@ impl<D: Disk> Device<D> {
 
     /// A block of hers in the lattice stops her as one from a neighbour does, until the stand-in holds it too.
     pub(crate) fn note_lattice_head(&mut self) {
-        if let (AnyRole::Full(full), Some(account)) = (&mut self.role, &mut self.account)
+        if let (Some(full), Some(account)) = (self.role.full_mut(), &mut self.account)
             && full.serving_stand_in().is_some()
             && let Some(head) = full.share_own_chain(&self.cx.clock)
         {
@@ -554,7 +554,7 @@ impl<D: Disk> Device<D> {
     /// Whether the lattice has long not been level, or has long lacked the checkpoint of a state root.
     fn is_long_behind(&mut self) -> bool {
         let (is_level, root) = (self.is_level(), self.state_root().map_or(0, |root| root.number));
-        let (AnyRole::Full(full), clock) = (&mut self.role, &self.cx.clock) else { return false };
+        let (Some(full), clock) = (self.role.full_mut(), &self.cx.clock) else { return false };
         // After an equivocation it counts no checkpoint on purpose, and must not show their verdicts in another way.
         if full.lattice.equivocation().is_some() {
             return false;
@@ -576,7 +576,7 @@ impl<D: Disk> Device<D> {
     fn start_stand_in(&mut self) -> io::Result<()> {
         let (entries, mut seed) = (self.read_wallet_log()?, [0; 32]);
         self.challenges.fill(&mut seed);
-        let (AnyRole::Full(full), cx) = (&mut self.role, &mut self.cx) else { return Ok(()) };
+        let (Some(full), cx) = (self.role.full_mut(), &mut self.cx) else { return Ok(()) };
         remove_files(&mut cx.disk, &cx.identity.address());
         let mut stand_in = match StandIn::open(&mut cx.disk, &full.lattice, &cx.identity, &seed) {
             Ok(stand_in) => stand_in,
@@ -612,7 +612,7 @@ impl<D: Disk> Device<D> {
             return Ok(());
         };
         file.sync()?;
-        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        let Some(full) = self.role.full_mut() else { return Ok(()) };
         tracing::info!("this node is far behind, so a light wallet serves its owner until it has caught up");
         full.stand_in.as_mut().expect("it was just compared").is_serving = true;
         full.share_lag();
@@ -624,7 +624,7 @@ impl<D: Disk> Device<D> {
         if !self.keep_all() {
             return Ok(());
         }
-        let AnyRole::Full(full) = &mut self.role else { return Ok(()) };
+        let Some(full) = self.role.full_mut() else { return Ok(()) };
         let (Some(stand_in), Some(account), lattice) = (&full.stand_in, &mut full.account, &full.lattice) else {
             return Ok(());
         };

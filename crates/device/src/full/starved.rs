@@ -17,7 +17,7 @@ use kestrel_sync::Timer;
 
 use super::Full;
 use crate::Context;
-use crate::circuits::Progress;
+use crate::progress::Progress;
 
 #[derive(Default)]
 pub(super) struct Starvation {

@@ -21,8 +21,8 @@ use kestrel_proof::{AccountStanding, Flag, Standings};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
 
+use crate::any_role::AnyRole;
 use crate::message::standing::{KeyTag, StandingMessage};
-use crate::role::AnyRole;
 use crate::{Context, Device, Offence};
 
 fn key_tag(network: &Network) -> KeyTag {

@@ -15,7 +15,6 @@ use kestrel_sync::{Peer, Timer};
 pub(super) use self::rounds::Age;
 use super::Full;
 use crate::message::age::{AgeMessage, Challenge, Heads, Response};
-use crate::role::AnyRole;
 use crate::{Context, Device, Message};
 
 /// Challenges that wait at the ledger until it has confirmed the question with this number.
@@ -32,7 +31,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(crate) fn hear_age_message(&mut self, peer: Peer, message: AgeMessage) {
-        let AnyRole::Full(full) = &mut self.role else { return };
+        let Some(full) = self.role.full_mut() else { return };
         match message {
             AgeMessage::Challenge(challenge) => full.age.hear_challenge(peer, challenge),
             AgeMessage::Response(response) => full.hear_response(&mut self.cx, peer, *response),
@@ -42,7 +41,7 @@ impl<D: Disk> Device<D> {
     /// The ledger stamps the challenges that have come. Any other full node sends its own, if that is due.
     pub(crate) fn poll_challenges(&mut self) {
         let upstream = self.next_full_node_to_ledger();
-        let AnyRole::Full(full) = &mut self.role else { return };
+        let Some(full) = self.role.full_mut() else { return };
         if full.is_serving_ledger() {
             full.stamp_challenges(&mut self.cx);
         } else if let Some(upstream) = upstream {
