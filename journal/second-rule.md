@@ -55,7 +55,7 @@ The merchant misses the aim of 20 ms, because her whole provisional chain is rep
   of their own, by whole address.
 
 ## Holes in the rule
-Two are in [promises.md](../docs/promises.md#promise-7-and-the-lien), and [the second audit](second-audit.md) found a third. All but
+Two are in [promises.md](../docs/promises.md#the-seven-promises), and [the second audit](second-audit.md) found a third. All but
 one come from forcing. Money that arrives after a forced send
 goes to the payer, and not to the payee whom that send left short. Passing late money on to the payees of forced sends would close
 them, at the price of a `moved` that changes after it is final.

@@ -1,4 +1,9 @@
 //! What a device waits for after a change of role, until it knows all that the other role did.
+//!
+//! A full node has got that far at the light log's last state root. It then takes from that log the proof of each provisional
+//! payment to its owner, and passes those on. If a new ledger key has voided the blocks that a proof starts from, it tries
+//! again as blocks come. A light wallet has got that far once a certified node with the block log's last root has reported.
+//! It then removes `state-roots.log`, and until then it reads the block log at each start.
 
 use std::io;
 

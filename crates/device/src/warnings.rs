@@ -3,6 +3,9 @@
 //!
 //! A light wallet's log stays in the folder, and is read at each start. What a store knew that is deleted, or is not read
 //! again, is kept in a file of its own.
+//!
+//! On a full node a failed check stands until the payment is final, and an outdated proof until the lattice has the checkpoint
+//! of the light wallet's newest root. A stand-in is given the conflicts and failed checks whenever it starts or resumes.
 
 use std::io;
 

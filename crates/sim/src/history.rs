@@ -1,7 +1,7 @@
 //! The record of a run: all that clients sent and were told, and all that was done to the nodes.
 //!
-//! It is one JSON object a line, in `history.jsonl`, so that any driver can write one. `docs/scenarios.md` has the
-//! format. Times are seconds on one clock, the driver's.
+//! It is one JSON object a line, in `history.jsonl`, so that any driver can write one. Lines may come in any order.
+//! A node starts with all its neighbours in reach, and with a path to a ledger. Times are seconds on one clock, the driver's.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write};

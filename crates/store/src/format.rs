@@ -1,6 +1,8 @@
 //! What all files of a data folder share: the version, their names, and how segments fit together.
 //!
-//! `docs/disk-format.md` describes every byte.
+//! Numbers are little-endian, and a value with no layout of its own is in postcard. Addresses, blocks, checkpoints and
+//! aggregate signatures are each numbered from 0, through all segments, and blocks name each other by those numbers. A
+//! segment's header ties it to the network and to the segment before, so a missing or foreign file is noticed.
 
 use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref};
 use serde::{Deserialize, Serialize};

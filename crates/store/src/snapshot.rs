@@ -1,6 +1,10 @@
 //! The file that holds a snapshot of the lattice, so that a start replays only the segments that came after it.
 //!
 //! It is only a cache. Without it, a start replays the whole log.
+//!
+//! It is the whole state at the moment when a segment was closed. Accounts are encoded in slices, and one that is about to
+//! change is encoded first. A clean stop writes another snapshot, unless the last is recent. The state has a version of its
+//! own, and a snapshot of any other version or format is ignored.
 
 use std::io;
 

@@ -6,6 +6,8 @@
 //!
 //! The three copies are adjacent, and a disk loses whole pages. So each sync first adds a page of zeros, and then a fourth
 //! copy of the records that are new. [`WalletLog::compact`] wins that room back: it writes all the records three times over.
+//!
+//! A record is the mark `d1 58`, a length (2 bytes), a CRC-32, the version, those two counts, and the entry.
 
 use std::collections::BTreeMap;
 use std::io;

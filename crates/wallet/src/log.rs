@@ -1,4 +1,13 @@
 //! What an owner must never forget.
+//!
+//! The order of writes matters:
+//! - A block's past is synced before its entry is written, and the entry before the block enters the role's log. So no power
+//!   cut leaves a payment without its idempotency key.
+//! - Unanchored blocks that came back from peers are entered before the next one that the owner signs. So this log by itself
+//!   always leads back to an anchored block.
+//! - A payment is called saved only once its `Saved` entry is synced. On a full disk the receipt waits in memory.
+//! - A `Chain` entry for a lost chain is synced before the role's log is written. One that ends a wait is written only after
+//!   that log is synced.
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Signed, Verdict};
 use serde::{Deserialize, Serialize};

@@ -3,6 +3,9 @@
 //! Nearly every old block is applied, anchored and final, and nearly every old send was claimed soon after it arrived.
 //! Such a block needs no status and no claim of its own, and its place in its chain can be read from the store.
 //! Eviction changes no answer, only what it costs.
+//!
+//! The heap lists the exceptions: rejected blocks, unclaimed sends, and claims that are over 256 blocks along the payee's
+//! chain. Every sixteenth winner of an account stays there too, and the others are found by walking back.
 
 use super::Lattice;
 use super::chain::STRIDE;

@@ -2,6 +2,16 @@
 //!
 //! The file is written once and read in place, and needs no index on the heap. It has the version, the items of each
 //! list in turn, the offset of each item that is no address, and a footer. Blocks count as items by the page.
+//!
+//! | Part | Content |
+//! |---|---|
+//! | Version | 4 bytes. |
+//! | Addresses | 32 bytes and a parity byte each. |
+//! | Pages | Sixteen blocks each. |
+//! | Checkpoints | How many blocks came before it, the checkpoint as in a log, and a parity byte. |
+//! | Aggregates | The aggregate, or nothing if no block names it any more, and a parity byte. |
+//! | Offsets | 5 bytes for each page, checkpoint and aggregate, and one more for the end. |
+//! | Footer | The segment's header and the next one's, whether it is settled, and where each kind's offsets start. Then the footer's length, in 4 bytes. |
 
 pub mod page;
 

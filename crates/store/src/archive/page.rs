@@ -7,6 +7,17 @@
 //! | rows | each block's fields as variable-length integers, and then one parity byte for all so far |
 //! | hashes | for each block that has one, 32 and a parity byte |
 //! | attachments | for each block that has some, a length of two bytes, the whole block and the proof, and a parity byte |
+//!
+//! A row has how far back the previous block is, the sequence number, and then:
+//!
+//! | Kind | Fields |
+//! |---|---|
+//! | open | account |
+//! | close | account, heir |
+//! | mint | account, amount |
+//! | send | account, payee, amount, minute less the base minute (zigzag) |
+//! | receive of a held send to its account | twice how far back that is, plus 1. The account and amount are the send's. |
+//! | any other receive | twice how far back its source is, or 0; account; amount |
 
 use kestrel_lattice::{Acct, Amount, Block, Fields, Hash, LocalBody, Ref, StoredProof};
 

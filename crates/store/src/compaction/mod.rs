@@ -4,6 +4,9 @@
 //! as an archive file, and to let the lattice take archived blocks off the heap. Each goes in slices. A new file is
 //! written as a draft, synced, and then renamed, and it means the same as what it replaces, so a crash at any point
 //! leaves nothing to recover.
+//!
+//! Compaction pauses while a large bundle goes in. Closing a segment takes two renames, and a start finishes the second.
+//! If the disk is full, the draft is deleted and tried later.
 
 mod rewrite;
 

@@ -3,6 +3,9 @@
 //! A segment is rewritten at most twice. Soon after it closes, it loses the signatures that later ones of the same
 //! accounts supersede. Once it is settled, it loses those of all anchored blocks, and most hashes. The ledger and
 //! certified nodes keep that of each account's last block.
+//!
+//! The blocks of an account with a conflict keep their signatures, and so does any block that is not anchored when its
+//! segment settles. A segment of more than twice the usual size, as a large bundle makes, is rewritten only once.
 
 use std::collections::BTreeSet;
 use std::io;

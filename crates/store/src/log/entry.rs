@@ -3,6 +3,19 @@
 //! An entry is a whole number of 16-byte units. Its first four bytes, little-endian, are a tag (4 bits), its number
 //! of units (20 bits), and a parity byte that makes all its bytes XOR to zero. Parity is checked on every read, so a
 //! bit that flips while the node runs stops it instead of changing a verdict.
+//!
+//! | Tag | Entry | Content |
+//! |---|---|---|
+//! | 0 | Start | The version and the segment's header. It is first, and alone in its group. |
+//! | 1 | Commit | A CRC-32 of its group, which goes on from the last commit's, and `kestrel\n`; or `kestrel+` in the middle of a bundle. |
+//! | 2 | Caught up | Whether the node has had all that a peer had, since it was empty or damaged. |
+//! | 3 | Address | 32 bytes. |
+//! | 4 | Checkpoint | The checkpoint. If all its heads are held, it has none, and their numbers follow as ascending differences. |
+//! | 5 to 8 | Open, mint, send, receive | A record of 64 bytes: account, sequence number, previous block, payee or source, and minute (4 bytes each), amount (8), hash (32). |
+//! | 9 | Proof | After a record: the block's signatures, or the number of an aggregate. |
+//! | 10 | Whole block | After a record that cannot rebuild its block: an `open`, a `close`, a block with a purpose, or one that names a block that was not held. |
+//! | 11 | Aggregate | The heads and the sum of their BLS signatures. It is in the segment of the blocks that it proves. |
+//! | 12 | Close | A record as above, with the heir in the place of a payee. |
 
 use kestrel_lattice::{Acct, Amount, Hash, LocalBody, Record, Ref};
 use serde::{Deserialize, Serialize};
