@@ -22,14 +22,14 @@ pub struct Args {
     side: PathBuf,
     #[command(flatten)]
     device: DeviceArgs,
-    /// Keep an uplink to this ledger
-    #[arg(long, value_name = "HOST:PORT")]
-    ledger: String,
+    /// Keep an uplink to this ledger; may be repeated
+    #[arg(long, value_name = "HOST:PORT", required = true)]
+    ledger: Vec<String>,
 }
 
 pub fn run(Args { side, device, ledger }: Args) -> Result<()> {
     let blocks = unanchored_blocks(&side).with_context(|| side.display().to_string())?;
-    let node = Node::start(&device.config(vec![ledger])?)?;
+    let node = Node::start(&device.config(ledger)?)?;
     let (handle, rates) = (node.handle(), rates_from_stdin());
     std::thread::spawn(move || {
         if let Err(error) = Replay::new(blocks).play(&handle, &rates) {
