@@ -82,6 +82,8 @@ fn no_loser_is_anchored_from_a_bundle_that_one_valley_packed_for_the_other() {
 #[derive(Clone, Copy, PartialEq)]
 enum Uplink {
     Up,
+    /// It is up, and the ledger has begun to admit the bundle.
+    Idle,
     Down,
     DownAndGatewayRestarts,
 }
@@ -101,7 +103,11 @@ fn assert_late_rivals_win(backlog: &History, news: &History, uplink: Uplink) -> 
     });
     mesh.join(LEDGER, GATEWAY, SLOW / 4);
     mesh.until(|mesh| mesh.phones[LEDGER].merge_progress().is_some_and(|it| it.held > it.total / 2));
-    if uplink != Uplink::Up {
+    if uplink == Uplink::Idle {
+        mesh.until(|mesh| mesh.phones[LEDGER].lattice().len() as usize > SHARED.blocks.len());
+    }
+    let is_down = matches!(uplink, Uplink::Down | Uplink::DownAndGatewayRestarts);
+    if is_down {
         mesh.cut_off(GATEWAY);
     }
     let source = Mesh::new(&[Some(news)]).phones.remove(0);
@@ -119,7 +125,7 @@ fn assert_late_rivals_win(backlog: &History, news: &History, uplink: Uplink) -> 
         mesh.restart(GATEWAY);
         mesh.phones[GATEWAY].set_config(SMALL);
     }
-    if uplink != Uplink::Up {
+    if is_down {
         mesh.join(LEDGER, GATEWAY, SLOW / 4);
     }
     settle(&mut mesh, &losers);
@@ -152,4 +158,10 @@ fn a_bundle_is_withdrawn_when_a_rival_is_too_far_along_its_chain_to_go_ahead() {
     let past = SHARED.trade(20..22, 2000);
     let backlog = past.trade(0..400, 1500);
     assert_late_rivals_win(&backlog, &lower_rival(&past, &backlog, 20), Uplink::Up);
+}
+
+#[test]
+#[should_panic(expected = "agreed losers are final")]
+fn a_rival_wins_though_the_ledger_has_begun_to_admit_its_loser() {
+    assert_late_rivals_win(&VALLEYS[0], &lower_rival(&SHARED, &VALLEYS[0], 20), Uplink::Idle);
 }
