@@ -458,26 +458,70 @@ fn every_payment_of_a_burst_is_confirmed() {
 
 /// The trader's whole branch has lost at the ledger. Only its first block shows that, and the stall holds none of it.
 #[test]
-#[should_panic(expected = "it did not happen within 120 s")]
-fn a_trip_to_a_gateway_shows_that_confirmed_money_has_lost() {
-    visit_a_gateway_that_has_a_rival(HUGE);
+fn a_trip_to_a_gateway_withdraws_confirmed_money_that_has_lost() {
+    let (mut mesh, send) = visit_a_gateway(HUGE, TRADER, 1);
+    let is_withdrawn = |mesh: &mut Mesh| confirmed(mesh, STALL, &send).is_none() && spendable(mesh) == BALANCE;
+    mesh.within(5, is_withdrawn);
+    assert!(mesh[STALL].keep_all());
+    mesh.cut_power(STALL);
+    mesh.join(STALL, NEIGHBOUR);
+    mesh.throughout(30, is_withdrawn);
+    assert_eq!((money(&mut mesh).lost, money(&mut mesh).at_risk), (0, PRICE));
+
+    mesh.join(KIOSK, STALL);
+    mesh.throughout(120, |mesh| advice(mesh, &send, u64::MAX) != Some(Advice::Accept));
+    mesh.join(KIOSK, LEDGER);
+    mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
+}
+
+/// So the trip alone cannot make her refuse it.
+#[test]
+fn a_gateway_says_the_same_of_confirmed_money_whether_or_not_it_has_lost() {
+    let [lost, honest] = [TRADER, NEIGHBOUR].map(|spender| {
+        let (mut mesh, send) = visit_a_gateway(HUGE, spender, 1);
+        let words = Rc::new(RefCell::new(Vec::new()));
+        let heard = words.clone();
+        mesh.on_send = Box::new(move |_, to, message, _| {
+            if let (STALL, Message::Light(Light::Report(_, report))) = (to, message) {
+                heard.borrow_mut().extend(report.signed.confirmation.blocks.iter().filter(|it| it.id == send).copied());
+            }
+        });
+        mesh.wait(120);
+        let mut words = words.take();
+        words.dedup();
+        words
+    });
+    assert!(!lost.is_empty() && lost == honest, "{lost:?} and {honest:?}");
 }
 
 #[test]
-fn control_so_it_does_if_the_proof_was_small_enough_to_fetch() {
-    visit_a_gateway_that_has_a_rival(LARGE);
+fn a_cut_off_node_cannot_confirm_again_what_a_gateway_has_contradicted() {
+    let (mut mesh, send) = visit_a_gateway(HUGE, PAYER, 5);
+    let has_lost =
+        |mesh: &mut Mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse) && spendable(mesh) == BALANCE;
+    mesh.within(120, has_lost);
+    mesh.cut_off(STALL);
+    mesh.join(KIOSK, STALL);
+    mesh.throughout(120, has_lost);
 }
 
-fn visit_a_gateway_that_has_a_rival(blocks: usize) {
+#[test]
+fn a_trip_to_a_gateway_shows_that_money_has_lost_if_its_proof_was_small_enough_to_fetch() {
+    let (mut mesh, send) = visit_a_gateway(LARGE, TRADER, 1);
+    mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
+}
+
+/// The ledger has anchored so many sends in which `spender` has spent all its settled money.
+fn visit_a_gateway(blocks: usize, spender: usize, sends: u64) -> (Mesh, BlockId) {
     let (mut mesh, send) = village_after_sale(blocks);
     mesh.wait(30);
     mesh.cut_off(KIOSK);
     mesh.town = Mesh::new("LGllG").town;
-    mesh.town.send(TRADER, 0, BALANCE);
+    (0..sends).for_each(|_| _ = mesh.town.send(spender, 0, BALANCE / sends));
     mesh.town.anchor();
     [LEDGER, OTHER_KIOSK].into_iter().for_each(|node| mesh.publish_to(node));
     mesh.chain(&[LEDGER, OTHER_KIOSK, STALL]);
-    mesh.within(120, |mesh| advice(mesh, &send, u64::MAX) == Some(Advice::Refuse));
+    (mesh, send)
 }
 
 /// A start reads back every verdict of a logged report, and this one has her own send beside a payment to her.

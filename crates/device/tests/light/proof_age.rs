@@ -109,6 +109,19 @@ fn visitors_root_does_not_outdate_a_cut_off_kiosks_own_payment() {
     assert_accepted_unchecked(&mut mesh, &send);
 }
 
+/// The kiosk's word on its own payment never counts, and the ledger's newer root comes before the payment is final.
+#[test]
+fn a_kiosks_accepted_payment_is_not_outdated_when_the_road_opens() {
+    let mut mesh = Mesh::new("LGlll");
+    let send = pay_stall(&mut mesh);
+    assert_accepted_unchecked(&mut mesh, &send);
+    spend_in_town_two_days_later(&mut mesh, IN_TOWN);
+    mesh.is_settling = false;
+    mesh.join(PAYER, LEDGER);
+    mesh.throughout(60, |mesh| mesh.check(STALL, &send) != Check::Outdated);
+    assert_eq!(mesh[STALL].state_root().unwrap().minute, MINUTE + 48 * 60);
+}
+
 /// The stall cannot tell this from spent money.
 #[test]
 #[should_panic(expected = "honest money is risky")]

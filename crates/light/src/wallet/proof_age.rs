@@ -31,8 +31,9 @@ pub(super) struct ProofAge {
     pub residents: Residents,
     /// The ledger's clock in the state of the last certified node to report.
     pub node_minute: u32,
-    /// The same, if that node was cut off.
+    /// The same for the last one that was cut off, and whether no other has reported since.
     cut_off_node_minute: Option<u32>,
+    is_node_cut_off: bool,
     /// The same when the wallet last sent a query just to get the owner a newer leaf.
     asked_at_minute: u32,
 }
@@ -41,18 +42,21 @@ impl ProofAge {
     /// Takes note of a certified node's report.
     pub fn hear(&mut self, confirmation: &Confirmation) {
         self.node_minute = confirmation.minute;
-        let is_cut_off = confirmation.destination != Destination::Ledger && confirmation.root > 0;
-        self.cut_off_node_minute = if is_cut_off { Some(confirmation.minute) } else { None };
+        self.is_node_cut_off = confirmation.destination != Destination::Ledger && confirmation.root > 0;
+        if self.is_node_cut_off {
+            self.cut_off_node_minute = Some(confirmation.minute);
+        }
     }
 }
 
 impl LightWallet {
     /// Whether a proof of this date is much older than its payer could be expected to have.
     ///
-    /// For a payment that `is_claimed`, neighbours who have left still count, so that its advice does not change when they go.
+    /// For a payment that `is_claimed`, neighbours who have left and a node that has caught up still count, so that its advice stays.
     pub(super) fn is_proof_outdated(&self, payer: &Address, proof_date: u32, is_claimed: bool) -> bool {
         let explains_age = |minute: u32| minute.saturating_sub(proof_date) <= OUTDATED_MINUTES;
-        if explains_age(self.minute()) || self.proof_age.cut_off_node_minute.is_some_and(explains_age) {
+        let node_counts = is_claimed || self.proof_age.is_node_cut_off;
+        if explains_age(self.minute()) || node_counts && self.proof_age.cut_off_node_minute.is_some_and(explains_age) {
             return false;
         }
         if self.proof_age.residents.accounts.contains(payer) && explains_age(self.residents_minute()) {

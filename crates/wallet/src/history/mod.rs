@@ -123,9 +123,11 @@ pub struct Money {
     pub unclaimed: u64,
     /// What she has counted on and flips have taken, less what was recovered or repaid.
     pub lost: u64,
+    /// What she has counted on, and that is `waiting` again.
+    pub undecided: u64,
     /// The part of `lost` that is final.
     pub lost_for_good: u64,
-    /// What a limit is set on: `confirmed`, the proved part of `provisional`, what she counts on that is unclaimed and can flip, and `lost`.
+    /// What a limit is set on: `confirmed`, the proved part of `provisional`, what she counts on that is unclaimed and can flip, `lost` and `undecided`.
     pub at_risk: u64,
 }
 
@@ -325,7 +327,8 @@ impl Money {
         if is_provisional && (is_due || is_relied_on_unclaimed) {
             self.at_risk = self.at_risk.saturating_add(moved);
         }
-        self.lost = self.lost.saturating_add(entry.lost());
+        let missing = if status.verdict == Verdict::Waiting { &mut self.undecided } else { &mut self.lost };
+        *missing = missing.saturating_add(entry.lost());
         if status.is_final {
             self.lost_for_good = self.lost_for_good.saturating_add(entry.lost());
         }
@@ -334,13 +337,15 @@ impl Money {
     /// Adds provisional money that she has, though its payments are not shown to bring it. It is therefore not lost.
     fn count_unlisted(&mut self, cents: u64) {
         self.provisional = self.provisional.saturating_add(cents);
-        self.lost = self.lost.saturating_sub(cents).max(self.lost_for_good);
+        self.lost = self.lost.saturating_sub(cents.saturating_sub(self.undecided)).max(self.lost_for_good);
+        self.undecided = self.undecided.saturating_sub(cents);
     }
 
     fn complete(self, balance: u64, lost_in_closed: u64) -> Self {
         let (proved, lost) = (self.provisional.min(balance), self.lost.saturating_add(lost_in_closed));
         let provisional = proved.saturating_add(self.confirmed).min(balance);
-        let at_risk = [proved, self.confirmed, lost].into_iter().fold(self.at_risk, u64::saturating_add);
+        let at_risk = self.at_risk.saturating_add(self.undecided);
+        let at_risk = [proved, self.confirmed, lost].into_iter().fold(at_risk, u64::saturating_add);
         let lost_for_good = self.lost_for_good.saturating_add(lost_in_closed);
         Self { balance, provisional, lost, lost_for_good, at_risk, ..self }
     }

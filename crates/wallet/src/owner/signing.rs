@@ -108,10 +108,10 @@ impl Owner {
         if balance.has_waiting_send {
             return Err(Refusal::Waiting);
         }
-        if is_short {
+        if order.amount.cents() > balance.cents.saturating_add(view.cents_unknown_to_ledger()) {
             return Err(Refusal::TooLittle { balance: balance.cents });
         }
-        if order.amount.cents() > balance.cents.saturating_sub(view.cents_unknown_to_ledger()) {
+        if is_short {
             return Err(Refusal::Waiting);
         }
         let available = balance.cents.saturating_sub(self.held_back());

@@ -3,6 +3,10 @@
 //! Where money moves fast, a proof of funds takes in the whole village. So the owner may see, claim and spend a payment on a
 //! certified node's signed verdict, once she also has the send that its payer signed. Nothing here is evidence: the rule never
 //! reads it, no proof includes it, and it does not say whether a send is unclaimed. A proved verdict replaces it.
+//!
+//! The wallet lacks the money's past, so a gateway cannot show it that the money has lost. A gateway that cannot judge a payment
+//! therefore withdraws its confirmation. Honest money from a cut-off village looks the same, so that village's node may give the
+//! confirmation back, unless the gateway had something against the payment. It never passes the check again.
 
 mod fetching;
 mod old_claims;
@@ -22,11 +26,12 @@ pub(super) use self::fetching::SMALL_PROOF_KB;
 use self::replay::Replay;
 use super::holdings::Charges;
 use super::{Entry, LightWallet, Record};
-use crate::{Item, Router, SignedConfirmation, Want};
+use crate::{Destination, Item, Router, SignedConfirmation, Standing, Want};
 
 /// The verdicts that certified nodes have given to the payments that are `waiting` by the wallet's own evidence.
 #[derive(Default)]
 pub(super) struct Confirmations {
+    /// One that is `waiting` has been withdrawn.
     verdicts: BTreeMap<BlockId, Judgement>,
     /// Those sends under their payers' signatures, unless she had claimed them on a lost disk. Their chains need not be held.
     signed_sends: BTreeMap<BlockId, Evidence>,
@@ -44,7 +49,17 @@ impl Confirmations {
         if let Some(earlier) = self.verdicts.insert(send, verdict) {
             self.proofs.remove(&send, earlier.moved);
         }
-        self.proofs.add(send, verdict.moved);
+        if verdict != Judgement::WAITING {
+            self.proofs.add(send, verdict.moved);
+        }
+    }
+
+    fn verdict(&self, send: &BlockId) -> Option<Judgement> {
+        self.verdicts.get(send).copied().filter(|verdict| *verdict != Judgement::WAITING)
+    }
+
+    fn is_withdrawn(&self, send: &BlockId) -> bool {
+        self.verdicts.get(send) == Some(&Judgement::WAITING)
     }
 
     /// The same for a signed send.
@@ -104,7 +119,7 @@ impl LightWallet {
         if entry.claim.is_none() && !self.confirmations.signed_sends.contains_key(send) {
             return None;
         }
-        self.confirmations.verdicts.get(send).copied()
+        self.confirmations.verdict(send)
     }
 
     /// A payment's proved verdict, or else its confirmed one.
@@ -117,24 +132,23 @@ impl LightWallet {
         if self.confirmations.verdicts.is_empty() { None } else { Some(self.replayed_chain().balance) }
     }
 
-    /// While the ledger is in reach, the confirmed cents that have yet to get there. No payee could use a send that needs them.
+    /// The cents that she has claimed on confirmations which a gateway has withdrawn.
     pub(super) fn cents_unknown_to_ledger(&self) -> u64 {
-        if !self.reaches_ledger() {
-            return 0;
-        }
-        let is_unknown = |send: &BlockId| {
-            let Some(standing) = self.watches.get(send).and_then(|watch| watch.standing) else { return false };
-            let is_claimed = self.payments.get(send).is_some_and(|entry| entry.claim.is_some());
-            is_claimed && standing.judgement.is_none_or(|theirs| theirs.verdict == Verdict::Waiting)
-        };
-        let unknown = self.confirmations.verdicts.iter().filter(|(send, _)| is_unknown(send));
-        unknown.map(|(_, verdict)| verdict.moved).fold(0, u64::saturating_add)
+        let withdrawn = self.payments.unproved_claims().filter(|send| self.confirmations.is_withdrawn(send));
+        let terms = withdrawn.filter_map(|send| self.payments.get(send)?.terms);
+        terms.map(|terms| terms.amount.cents()).fold(0, u64::saturating_add)
+    }
+
+    /// Whether a confirmation has been withdrawn only because the gateway lacked the payment or its money.
+    fn is_unknown_to_ledger(&self, send: &BlockId) -> bool {
+        self.confirmations.is_withdrawn(send) && self.checks.word(send).is_some_and(|(word, _)| only_lacks(word))
     }
 
     fn replayed_chain(&self) -> Ref<'_, Replay> {
-        let Confirmations { replay, verdicts, .. } = &self.confirmations;
+        let replay = &self.confirmations.replay;
         if replay.borrow().as_ref().is_none_or(|(revision, _)| *revision != self.revision) {
-            replay.replace(Some((self.revision, Replay::of(self.held(), &self.payments, self.me, verdicts))));
+            replay
+                .replace(Some((self.revision, Replay::of(self.held(), &self.payments, self.me, &self.confirmations))));
         }
         Ref::map(replay.borrow(), |replay| &replay.as_ref().expect("it was just worked out").1)
     }
@@ -171,17 +185,22 @@ impl LightWallet {
     }
 
     /// Takes a certified node's verdicts on the unproved payments, where its word is the one that counts for their checks.
-    /// A node that lacks a payment, or calls it `waiting`, takes back no verdict.
-    pub(super) fn hear_confirmations(&mut self, clock: &Clock, signed: &SignedConfirmation) {
+    /// `is_routed` says that this node is the best in reach.
+    pub(super) fn hear_confirmations(&mut self, clock: &Clock, signed: &SignedConfirmation, is_routed: bool) {
         for standing in &signed.confirmation.blocks {
-            let (send, Some(verdict)) = (standing.id, standing.judgement) else { continue };
+            let send = standing.id;
             let Some(entry) = self.payments.get(&send).filter(|entry| is_unproved(entry)) else { continue };
             if send.account == self.me || entry.terms.is_none_or(|terms| terms.to != self.me) {
                 continue;
             }
             let is_claimed = entry.claim.is_some();
+            let Some(verdict) = standing.judgement.filter(|it| it.verdict != Verdict::Waiting) else {
+                self.withdraw_confirmation(standing, signed);
+                continue;
+            };
+            let counts = self.checks.counts(standing) || is_routed && self.is_unknown_to_ledger(&send);
             // Nobody waits at a stall for a repayment, and whether it may be claimed depends on its held block.
-            if !self.checks.counts(standing) || !is_claimed && self.debts.repays(&send).is_some() {
+            if !counts || !is_claimed && self.debts.repays(&send).is_some() {
                 continue;
             }
             if !self.confirmations.signed_sends.contains_key(&send)
@@ -193,6 +212,17 @@ impl LightWallet {
                 self.confirm(clock, send, verdict, signed);
                 self.note_signed_rivals(send.account);
             }
+        }
+    }
+
+    /// Follows up the word of a node that cannot judge a payment. Only a gateway's outweighs another node's verdict.
+    fn withdraw_confirmation(&mut self, standing: &Standing, by: &SignedConfirmation) {
+        let send = standing.id;
+        let brings_money = self.confirmations.verdict(&send).is_some_and(|verdict| verdict.moved > 0);
+        let other_gateway_counts =
+            self.checks.word(&send).is_some_and(|(word, node)| word != standing && node == Destination::Ledger);
+        if by.confirmation.destination == Destination::Ledger && brings_money && !other_gateway_counts {
+            self.set_confirmed(send, Judgement::WAITING);
         }
     }
 
@@ -226,6 +256,13 @@ impl LightWallet {
         })
     }
 
+    fn set_confirmed(&mut self, send: BlockId, verdict: Judgement) {
+        self.confirmations.insert(send, verdict);
+        self.records.push(Record::Confirmed(send, verdict));
+        self.paging.remove(&send);
+        self.revision += 1;
+    }
+
     fn confirm(&mut self, clock: &Clock, send: BlockId, verdict: Judgement, by: &SignedConfirmation) {
         let Some(entry) = self.payments.get(&send).copied().filter(is_unproved) else { return };
         let Some(terms) = entry.terms.filter(|terms| terms.to == self.me) else { return };
@@ -238,15 +275,22 @@ impl LightWallet {
         if !fits(verdict, &terms) || is_own_word || is_stale && verdict.verdict == Verdict::Applied || !is_news {
             return;
         }
-        self.confirmations.insert(send, verdict);
-        self.records.push(Record::Confirmed(send, verdict));
-        self.paging.remove(&send);
-        self.revision += 1;
+        self.set_confirmed(send, verdict);
         if entry.claim.is_none() && verdict.verdict == Verdict::Applied {
             self.begin_check(clock, send);
             self.claimable.insert(send);
         }
     }
+}
+
+/// Whether a node has no verdict on a send, and nothing against it.
+fn only_lacks(word: &Standing) -> bool {
+    !word.is_risky && !is_displaced(word) && word.judgement.is_none_or(|theirs| theirs == Judgement::WAITING)
+}
+
+/// Whether a node has another block at a send's sequence number.
+fn is_displaced(word: &Standing) -> bool {
+    word.judgement.is_none() && word.head.is_some_and(|head| head.seq >= word.id.seq)
 }
 
 /// Whether the rule could say this of a send with these terms.

@@ -38,7 +38,9 @@ impl LightWallet {
         let Some(entry) = self.payments.get(send).filter(|entry| is_unproved(entry)) else { return false };
         let is_in_page = send.account == self.me
             || entry.claim.is_some_and(|claim| self.confirmations.unasked_claims.contains_key(&claim.seq));
-        is_in_page && self.claims_want().is_some() || self.confirmed_verdict(send).is_some()
+        is_in_page && self.claims_want().is_some()
+            || self.confirmed_verdict(send).is_some()
+            || self.is_unknown_to_ledger(send)
     }
 
     /// Takes the sends of a page out of a report's evidence. `verdicts` are a certified node's, or empty.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{Address, BlockId, Body, Outcome, Verdict};
 use kestrel_proof::{Judgement, PartialLattice, ProvedBalance, Prover};
 
+use super::Confirmations;
 use crate::wallet::payments::Payments;
 
 pub(super) struct Replay {
@@ -17,12 +18,7 @@ pub(super) struct Replay {
 
 impl Replay {
     /// From her newest leaf, or her `open`, to her head.
-    pub fn of(
-        held: &PartialLattice,
-        payments: &Payments,
-        owner: Address,
-        confirmed: &BTreeMap<BlockId, Judgement>,
-    ) -> Self {
+    pub fn of(held: &PartialLattice, payments: &Payments, owner: Address, confirmed: &Confirmations) -> Self {
         let base = held.newest(&owner).expect("a wallet holds its owner's open");
         let mut replay =
             Self { balance: held.balance_after(&base.head), sends: BTreeMap::new(), has_waiting_receive: false };
@@ -31,7 +27,7 @@ impl Replay {
         }
         for (source, lien) in &base.waiting {
             if held.judge_payment(&owner, source) == Judgement::WAITING {
-                replay.receive(confirmed.get(source).copied(), *lien);
+                replay.receive(confirmed.verdict(source), *lien);
             }
         }
 
@@ -46,7 +42,7 @@ impl Replay {
                     let is_first = payments.get(&source).is_some_and(|entry| {
                         entry.claim == Some(id) && entry.terms.is_some_and(|terms| terms.to == owner)
                     });
-                    let verdict = confirmed.get(&source).or(replay.sends.get(&source)).copied();
+                    let verdict = confirmed.verdict(&source).or(replay.sends.get(&source).copied());
                     replay.receive(if is_first { verdict } else { None }, 0);
                 }
                 _ => {}

@@ -6,7 +6,8 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
 use kestrel_proof::{Builder, Conflict, Evidence, Judgement, Prover};
 
-use crate::wallet::{LightWallet, Record};
+use super::is_displaced;
+use crate::wallet::LightWallet;
 
 /// So many of a payer's provisional payments are asked about with a new one, the highest first.
 const MOST_COMPARED: usize = 2;
@@ -27,9 +28,7 @@ impl LightWallet {
             let has_same_parent = matches!(conflict, Conflict::After(parent) if parent.seq + 1 == send.seq);
             let lost = Judgement { verdict: Verdict::Lost, moved: 0, is_final: false };
             if has_same_parent && rival < send && self.confirmations.verdicts.get(&send) != Some(&lost) {
-                self.confirmations.insert(send, lost);
-                self.records.push(Record::Confirmed(send, lost));
-                self.revision += 1;
+                self.set_confirmed(send, lost);
             }
         }
     }
@@ -64,11 +63,8 @@ impl LightWallet {
 
     /// Whether a send has a rival here, or the node has shown that it follows another branch than another payment of its payer's.
     pub(in crate::wallet) fn may_be_double_spent(&self, send: &BlockId) -> bool {
-        let is_displaced = |other: &BlockId| {
-            let Some(standing) = self.watches.get(other).and_then(|watch| watch.standing) else { return false };
-            standing.judgement.is_none() && standing.head.is_some_and(|head| head.seq >= other.seq)
-        };
-        self.best_rival(send).is_some() || self.payers_others(send).iter().any(is_displaced)
+        let mut words = self.payers_others(send).into_iter().filter_map(|other| self.watches.get(&other)?.standing);
+        self.best_rival(send).is_some() || words.any(|word| is_displaced(&word))
     }
 
     fn payers_others(&self, send: &BlockId) -> Vec<BlockId> {
