@@ -27,6 +27,7 @@ kinds! {
     IntoRange: "pairs of wallets that came into range",
     OutOfRange: "pairs of wallets that went out of range",
     Walk: "walks from one set of neighbours to another",
+    LeftAfterAnswer: "wallets on old disks that left a neighbour as soon as it had answered",
     LongLine: "runs that ended with a wallet fifteen or more links from the ledger",
     FullNodesApart: "runs that ended with full nodes joined only through light wallets",
     RootWithheld: "state roots withheld",
@@ -212,7 +213,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 22] = [
+const RARE: [Event; 23] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -236,6 +237,8 @@ const RARE: [Event; 22] = [
     // Only the seeds of `tests/days.rs` have these.
     Event::DatedByDay,
     Event::Batched,
+    // Only those of `scenes.rs` have this.
+    Event::LeftAfterAnswer,
 ];
 
 /// How often each kind of event happened.

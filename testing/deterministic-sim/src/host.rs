@@ -10,7 +10,7 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::{Peer, Timer};
 use kestrel_wallet::{Identity, Order, Readiness};
 
-use crate::check::{LightHistory, Memory, Observed};
+use crate::check::{Heard, LightHistory, Memory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -34,6 +34,7 @@ pub struct Host {
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
     pub memory: Memory,
+    pub heard: Heard,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub witnessed: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
@@ -95,6 +96,7 @@ impl Host {
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             memory: Memory::default(),
+            heard: Heard::default(),
             witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             shown_final: Vec::new(),

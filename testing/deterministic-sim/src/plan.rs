@@ -8,6 +8,7 @@ use kestrel_sync::Config;
 use crate::faults::FAULTS;
 use crate::liars::Liar;
 use crate::random::Random;
+use crate::scenes::Scene;
 
 /// In these seeds a certified node lies, if there is one and a light wallet. All other seeds keep their meaning.
 pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
@@ -85,6 +86,7 @@ pub struct Plan {
     pub closings: u64,
     /// A certified node that confirms every provisional payment, and calls old ones unclaimed. It is honest in all else.
     pub certified_liar: Option<usize>,
+    pub scene: Option<Scene>,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -92,7 +94,10 @@ impl Plan {
     /// Draws a seed's plan, and returns it with the source of all later draws.
     pub fn of(seed: u64) -> (Self, Random) {
         let mut random = Random::new(seed);
-        let mut plan = Self::draw(&mut random);
+        let (mut plan, scene) = (Self::draw(&mut random), Scene::of(seed));
+        while scene.is_some_and(|scene| !scene.suits(&plan)) {
+            plan = Self::draw(&mut random);
+        }
         // These have a source of their own, so that adding one leaves the other seeds as they were.
         let mut rare = Random::new(!seed);
         if rare.percent(12) {
@@ -131,6 +136,9 @@ impl Plan {
         if BUSY_SEEDS.contains(&seed) {
             plan.bursts += 30;
             plan.fault_phase += Duration::from_secs(15);
+        }
+        if let Some(scene) = scene {
+            scene.adapt(&mut plan);
         }
         (plan, random)
     }
@@ -218,6 +226,7 @@ impl Plan {
             shortages: 0,
             closings: 0,
             certified_liar: None,
+            scene: None,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -89,22 +89,39 @@ impl World {
     pub fn move_on(&mut self, walker: usize) {
         trace!(self, "{} WALKS ON", self.hosts[walker].name);
         self.coverage.note(Event::Walk);
-        for edge in 0..self.edges.len() {
-            if self.edges[edge].ends.contains(&walker) {
-                self.leave_range(edge);
-            }
-        }
+        self.isolate(walker);
         for _ in 0..self.random.within(1..=2) {
             let neighbour = other_wallet(&self.plan, walker, &mut self.random);
             self.come_into_range([walker, neighbour]);
         }
     }
 
+    /// Takes a wallet out of the range of all others.
+    pub fn isolate(&mut self, wallet: usize) {
+        for edge in 0..self.edges.len() {
+            if self.edges[edge].ends.contains(&wallet) {
+                self.leave_range(edge);
+            }
+        }
+    }
+
+    /// The same, but for one.
+    pub fn move_beside(&mut self, wallet: usize, neighbour: usize) {
+        self.isolate(wallet);
+        self.come_into_range([wallet, neighbour]);
+    }
+
+    /// The certified node of [`World::part_full_nodes`].
+    pub fn parted_witness(&self) -> Option<usize> {
+        let payer = self.plan.wallets - self.plan.light_wallets - 1;
+        self.plan.certified.iter().copied().rfind(|host| *host != payer)
+    }
+
     /// Leaves a full node and a certified one with only a light wallet between them, and has the first pay. Left to chance,
     /// a payment would seldom need a receipt on a circuit, since the ledger would anchor it first.
     pub fn part_full_nodes(&mut self) -> Checked {
         let (payer, relay) = (self.plan.wallets - self.plan.light_wallets - 1, self.plan.wallets - 1);
-        let Some(&witness) = self.plan.certified.iter().rfind(|host| **host != payer) else { return Ok(()) };
+        let Some(witness) = self.parted_witness() else { return Ok(()) };
         for edge in 0..self.edges.len() {
             let [a, b] = self.edges[edge].ends;
             if ![payer, relay, witness].iter().any(|host| [a, b].contains(host)) {

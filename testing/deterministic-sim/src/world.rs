@@ -115,6 +115,9 @@ impl World {
         if self.plan.withholds_receipts {
             self.after(Duration::from_secs(3), Self::part_full_nodes);
         }
+        if let Some(scene) = self.plan.scene {
+            self.stage(scene);
+        }
         self.after(self.plan.fault_phase, Self::heal);
         self.watch_reach()?;
         while let Some(((at, _), event)) = self.events.pop_first() {

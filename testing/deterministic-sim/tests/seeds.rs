@@ -3,7 +3,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, run, sweep};
+use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, SCENE_SEEDS, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
@@ -36,6 +36,13 @@ fn the_promises_hold_though_a_certified_node_lies() {
     let sweep = sweep(CERTIFIED_LIAR_SEEDS.filter(has_liar).take(60), 4, 10);
     assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
     assert!(sweep.coverage.count(Event::FalseConfirmation) > 0 && sweep.coverage.count(Event::Unproved) > 0);
+}
+
+#[test]
+fn the_promises_hold_in_the_staged_scenes() {
+    let sweep = sweep(SCENE_SEEDS.take(100), 4, 10);
+    assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
+    assert!(sweep.coverage.count(Event::LeftAfterAnswer) > 0);
 }
 
 #[test]

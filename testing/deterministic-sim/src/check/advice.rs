@@ -89,7 +89,8 @@ impl World {
 
         // Silence lets her accept a payment unchecked, but only once a certified node in reach has had its time.
         let is_early = observed.light.checks_begun.get(&send).is_some_and(|since| now < *since + Timer::Check.period());
-        let is_answered = !self.oracle.confirmations.standings(owner, &send).is_empty();
+        let is_answered = !self.oracle.confirmations.standings(owner, &send).is_empty()
+            && self.hosts[host].heard.has_report_on(&send);
         ensure!(!is_early || is_answered, "while a certified node is in reach, and has not had time to answer");
         Ok(())
     }

@@ -108,6 +108,7 @@ impl World {
     pub fn note_arrival(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
         let Some(message) = Message::decode(bytes) else { return };
         self.note_shown(host, &message);
+        self.note_heard(host, peer, &message);
         match message {
             Message::Owner(kestrel_wallet::Message::HeadRequest(_)) => {
                 let known = self.peer_address(host, peer).and_then(|owner| self.provable_head(host, owner));
@@ -289,7 +290,7 @@ impl World {
     }
 
     /// Whether a running host lacks blocks of its owner's, none of which any answer has named to it since its start.
-    pub(super) fn is_unaware_of_old_disk(&self, host: usize) -> bool {
+    pub fn is_unaware_of_old_disk(&self, host: usize) -> bool {
         let named = &self.hosts[host].process.as_ref().expect("it is running").observed.contacts.named;
         let lacking = self.forgotten_own_blocks(host);
         let is_named = |id: &BlockId| named.iter().any(|head| self.oracle.leads_to(id, head));

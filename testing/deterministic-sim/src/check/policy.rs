@@ -89,9 +89,12 @@ impl World {
     /// Checks an entry that the database has taken, unless it only restores an earlier checkpoint.
     pub fn check_policy(&mut self, view: &View, entry: &Entry) -> Checked {
         let (network, number) = (self.fixture.network.clone(), entry.checkpoint().number);
+        // A gateway gives back a checkpoint without its entry's evidence.
+        self.oracle.claimed_losers.split_off(&number);
         if number != view.number {
             return Ok(());
         }
+        self.check_losers_stay_lost(view, entry)?;
         if self.touches_closed_account(entry) {
             return self.check_closing_entry(entry);
         }
@@ -165,6 +168,21 @@ impl World {
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.wipe(host) });
         }
         self.oracle.decisions.insert(entry.tip(&network).hash, decision);
+        Ok(())
+    }
+
+    /// A ledger signs only once it knows that each loser which an earlier entry's receives claim has lost.
+    fn check_losers_stay_lost(&mut self, view: &View, entry: &Entry) -> Checked {
+        let has_lost = |id: &BlockId| view.outcomes.get(id).is_some_and(|it| it.verdict == Verdict::Lost);
+        let first_of_this_key = self.replicas.all()[0].first_entries + 1;
+        for (earlier, losers) in self.oracle.claimed_losers.range(first_of_this_key..) {
+            let unknown = losers.iter().find(|loser| !has_lost(loser) && !self.oracle.is_dead(loser));
+            let number = view.number;
+            ensure!(unknown.is_none(), "checkpoint {number} is signed as if {unknown:?} had not lost at {earlier}");
+        }
+        let anchored = entry.postings(&self.fixture.network).filter_map(|it| self.oracle.blocks.get(&it.id));
+        let losers = anchored.filter_map(|block| block.source_id()).filter(has_lost).collect();
+        self.oracle.claimed_losers.insert(view.number, losers);
         Ok(())
     }
 

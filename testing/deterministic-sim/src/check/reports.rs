@@ -1,15 +1,18 @@
 //! A full node's word is true when it is given, and a light wallet passes a check on nothing but a certified node's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Hash, Verdict};
+use kestrel_lattice::{Address, BlockId, Hash, Run, Verdict};
 use kestrel_light::{Query, Report, Standing};
+use kestrel_node::Message;
 use kestrel_proof::Judgement;
+use kestrel_sync::Peer;
 use kestrel_wallet::{Check, View};
 
 use super::durable::Receipt;
 use super::forks::Answer;
 use super::light::wallet;
+use crate::light::evidence_in;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -41,7 +44,59 @@ impl Confirmations {
     }
 }
 
+/// What has ever reached a host, whether or not its device has taken or kept it.
+#[derive(Default)]
+pub struct Heard {
+    runs: Vec<Run>,
+    /// The link, the label and the digest of each query.
+    queries: BTreeSet<(Peer, u32, Hash)>,
+    /// The blocks in the true reports of certified nodes.
+    reported: BTreeSet<BlockId>,
+}
+
+impl Heard {
+    pub(super) fn has_report_on(&self, id: &BlockId) -> bool {
+        self.reported.contains(id)
+    }
+}
+
 impl World {
+    pub(super) fn note_heard(&mut self, host: usize, peer: Peer, message: &Message) {
+        use kestrel_light::Message::{FloodedReport, Query, Report};
+        let heard = &mut self.hosts[host].heard;
+        if let Some(evidence) = evidence_in(message) {
+            heard.runs.extend(evidence.runs.iter().cloned());
+        }
+        match message {
+            Message::Light(Query { label, query, .. }) => {
+                heard.queries.insert((peer, *label, query.digest(&self.fixture.network)));
+            }
+            Message::Light(Report(_, report) | FloodedReport(_, report))
+                if self.oracle.confirmations.answer_in(report).is_some() =>
+            {
+                heard.reported.extend(report.signed.confirmation.blocks.iter().map(|standing| standing.id));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a message has brought a host this block. A stand-in is also shown what its own lattice has held.
+    fn could_know_of(&self, host: usize, id: &BlockId) -> bool {
+        let host = &self.hosts[host];
+        let mut runs = host.heard.runs.iter().filter(|run| run.account == id.account && run.seq <= id.seq);
+        host.process.as_ref().is_some_and(|process| process.observed.get(id).is_some())
+            || host.forgotten.contains(&id.hash)
+            || runs.any(|run| run.blocks(&self.fixture.network).any(|(other, _)| other == *id))
+    }
+
+    /// An honest host passes back only a report on the query that came under that label. Its neighbour would blame it for another.
+    pub(super) fn check_was_asked_for(&self, host: usize, peer: Peer, label: u32, report: &Report) -> Checked {
+        let (host, query) = (&self.hosts[host], report.signed.confirmation.query);
+        let was_asked = host.heard.queries.contains(&(peer, label, query));
+        ensure!(was_asked, "{} passes back a report on {query:?}, which is not query {label}", host.name);
+        Ok(())
+    }
+
     pub(super) fn note_query(&mut self, host: usize, query: &Query) -> Checked {
         let (digest, asker) = (query.digest(&self.fixture.network), self.hosts[host].address);
         if query.question.asker != asker {
@@ -102,8 +157,9 @@ impl World {
                     .any(|it| (it.verdict, it.moved) == (shown.verdict, shown.moved));
                 // The wallet may itself hold a signed sibling with a lower hash.
                 let prev = self.oracle.blocks[send].prev_id().expect("a send follows a block");
-                let is_beaten =
-                    shown.verdict == Verdict::Lost && self.oracle.children(&prev).any(|rival| rival < *send);
+                let mut lower = self.oracle.children(&prev).filter(|rival| rival < send);
+                let is_beaten = (shown.verdict, shown.moved) == (Verdict::Lost, 0)
+                    && lower.any(|rival| self.could_know_of(host, &rival));
                 ensure!(was_said || is_beaten, "{send:?} is confirmed as {shown:?} on no certified node's word");
                 ensure!(entry.judgement == Judgement::WAITING && !shown.is_final, "a confirmation decides {send:?}");
                 self.coverage.note(Event::Unproved);

@@ -1,0 +1,161 @@
+//! Orders of events that chance would seldom bring about. Each seed of [`SCENE_SEEDS`] stages one, among its other faults.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::plan::Plan;
+use crate::world::World;
+use crate::{Checked, Event};
+
+/// Each of these has a scene.
+pub const SCENE_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+
+/// The parts in the scenes of a lost disk. Its owner is the last wallet.
+const GATEWAY: usize = 0;
+const INFORMER: usize = 1;
+const STRANGER: usize = 2;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Scene {
+    /// A wallet on an old disk hears of its later block from a node that has no signature of it, and at once leaves for a
+    /// stranger who knows no better than that disk.
+    BriefAnswer,
+    /// A wiped wallet waits for the ledger beside such a stranger, and bits flip on its disk.
+    DamageWhileWiped,
+    /// A full node is asked for a receipt on a circuit while its disk is full.
+    FullWitness,
+    /// Routes lead to certified nodes whose answers are held up, and owners keep looking at their pages.
+    SlowChecks,
+    /// Two ledger processes take turns at small checkpoints, among many forks.
+    ForksAtTwoLedgers,
+}
+
+impl Scene {
+    pub fn of(seed: u64) -> Option<Self> {
+        let all =
+            [Self::BriefAnswer, Self::DamageWhileWiped, Self::FullWitness, Self::SlowChecks, Self::ForksAtTwoLedgers];
+        if SCENE_SEEDS.contains(&seed) { Some(all[seed as usize % all.len()]) } else { None }
+    }
+
+    /// Whether a plan has the hosts that it needs.
+    pub fn suits(self, plan: &Plan) -> bool {
+        let full_wallets = plan.wallets - plan.light_wallets;
+        let has_hosts = match self {
+            Self::BriefAnswer | Self::DamageWhileWiped => plan.wallets >= 4 && plan.gateways == 1 && full_wallets >= 2,
+            Self::FullWitness => plan.light_wallets > 0 && full_wallets >= 2 && plan.certified.contains(&GATEWAY),
+            Self::SlowChecks => plan.light_wallets >= 2 && !plan.certified.is_empty(),
+            Self::ForksAtTwoLedgers => plan.ledgers == 2 && plan.cheats > 0,
+        };
+        has_hosts && plan.wallets <= 8 && !plan.has_long_branch
+    }
+
+    pub fn adapt(self, plan: &mut Plan) {
+        plan.scene = Some(self);
+        match self {
+            Self::BriefAnswer | Self::DamageWhileWiped => {
+                (plan.movements, plan.returns, plan.withholds_receipts) = (0, 0, false);
+                (plan.faults, plan.fault_phase) = (plan.faults / 4, Duration::from_secs(60));
+            }
+            Self::FullWitness => {
+                plan.withholds_receipts = true;
+                plan.fault_phase = plan.fault_phase.max(Duration::from_secs(30));
+            }
+            Self::SlowChecks => (plan.page_views, plan.fault_phase) = (100, Duration::from_secs(30)),
+            Self::ForksAtTwoLedgers => {
+                (plan.attacks, plan.cheatings) = (plan.attacks + 6, plan.cheatings + 6);
+                plan.settings.most = plan.settings.most.min(8);
+            }
+        }
+    }
+}
+
+impl World {
+    pub fn stage(&mut self, scene: Scene) {
+        let owner = self.plan.wallets - 1;
+        match scene {
+            Scene::BriefAnswer => self.stage_brief_answer(owner),
+            Scene::DamageWhileWiped => {
+                self.isolate(STRANGER);
+                self.at_second(8, move |world| {
+                    world.move_beside(owner, STRANGER);
+                    world.order_for_next_start(owner);
+                    world.wipe(owner)
+                });
+                self.at_second(18, move |world| world.flip_bit(owner));
+                self.at_second(28, move |world| world.flip_bit(owner));
+            }
+            Scene::FullWitness => {
+                let second = self.random.within(3..=10);
+                self.at_second(second, |world| {
+                    let witness = world.parted_witness().expect("the plan suits the scene");
+                    world.hosts[witness].disk.set_room(Some(0));
+                    Ok(())
+                });
+            }
+            Scene::SlowChecks => {
+                for host in self.plan.certified.clone() {
+                    self.at_second(8, move |world| world.congest(host));
+                }
+            }
+            Scene::ForksAtTwoLedgers => {}
+        }
+    }
+
+    fn stage_brief_answer(&mut self, owner: usize) {
+        self.isolate(STRANGER);
+        self.isolate(INFORMER);
+        self.move_beside(owner, GATEWAY);
+        if self.random.percent(50) {
+            self.at_second(2, Self::rotate_ledger_key);
+        }
+        self.at_second(3, move |world| {
+            world.on(owner, Duration::ZERO, move |world| world.pay_when_ready(owner));
+            Ok(())
+        });
+        // Her payment is settled by now, and so travels without its signature.
+        self.at_second(20, |world| {
+            world.move_beside(INFORMER, GATEWAY);
+            Ok(())
+        });
+        self.at_second(28, move |world| {
+            world.hosts[owner].backups.truncate(1);
+            world.roll_back(owner)?;
+            world.isolate(INFORMER);
+            world.move_beside(owner, INFORMER);
+            world.congest(owner)?;
+            world.leave_once_answered(owner)
+        });
+    }
+
+    fn leave_once_answered(&mut self, owner: usize) -> Checked {
+        let is_answered = self.hosts[owner].process.is_some() && !self.is_unaware_of_old_disk(owner);
+        self.after(Duration::from_millis(50), move |world| {
+            if world.is_healed {
+                return Ok(());
+            }
+            if !is_answered {
+                return world.leave_once_answered(owner);
+            }
+            world.coverage.note(Event::LeftAfterAnswer);
+            world.move_beside(owner, STRANGER);
+            if world.random.percent(50) {
+                world.order_for_next_start(owner);
+                return world.crash(owner);
+            }
+            world.on(owner, Duration::ZERO, move |world| world.pay_when_ready(owner));
+            Ok(())
+        });
+        Ok(())
+    }
+
+    fn order_for_next_start(&mut self, host: usize) {
+        if self.hosts[host].process.is_some() {
+            let order = self.new_order(host);
+            self.hosts[host].unanswered.push(order);
+        }
+    }
+
+    fn at_second(&mut self, second: u64, event: impl FnOnce(&mut Self) -> Checked + 'static) {
+        self.after(Duration::from_secs(second), event);
+    }
+}
