@@ -51,10 +51,11 @@ impl World {
         self.on(host, Duration::ZERO, move |world| {
             let device = &mut world.hosts[host].process().device;
             let was_awaiting_ledger = device.readiness() == Some(Readiness::AwaitingLedger);
+            let later = device.owner().and_then(|owner| owner.later_block());
             // A disk that fails here is dealt with by the flush.
             if device.overrule_wait().unwrap_or(true) {
                 trace!(world, "{}'S OWNER OVERRULES", world.hosts[host].name);
-                world.note_overruled(host, was_awaiting_ledger);
+                world.note_overruled(host, was_awaiting_ledger, later);
             }
             world.flush(host)
         });

@@ -80,6 +80,8 @@ pub struct Memory {
     proved: BTreeSet<BlockId>,
     /// Every block of hers that a message has ever shown or named to her.
     shown: BTreeSet<BlockId>,
+    /// The block that she has last chosen not to wait for. An answer that names it again tells her nothing.
+    abandoned: Option<BlockId>,
 }
 
 struct Wiped {
@@ -181,6 +183,7 @@ impl World {
         if let Some(wiped) = &mut self.hosts[host].memory.wiped {
             wiped.has_heard_from_ledger |= knowledge.ledger_news >= Some(wiped.at);
         }
+        let abandoned = self.hosts[host].memory.abandoned;
         let observed = &mut self.hosts[host].process.as_mut().expect("it is running").observed;
         observed.contacts.ledger_news = observed.contacts.ledger_news.max(knowledge.ledger_news);
         let head = match knowledge.answer {
@@ -196,7 +199,7 @@ impl World {
             Some(Answer::Reported(..)) | None => return,
         };
         observed.contacts.first_answer_at.get_or_insert(self.now);
-        observed.contacts.named.extend(head);
+        observed.contacts.named.extend(head.filter(|head| Some(*head) != abandoned));
     }
 
     /// The last block of an account that an honest host can prove, unless it has two as late as each other.
@@ -227,12 +230,13 @@ impl World {
         self.hosts[host].memory.wiped = None;
     }
 
-    /// An owner has taken on herself the risk that her wallet was waiting to rule out.
-    pub fn note_overruled(&mut self, host: usize, was_awaiting_ledger: bool) {
+    /// An owner has taken on herself the risk that her wallet was waiting to rule out. `later` is the block that it lacked.
+    pub fn note_overruled(&mut self, host: usize, was_awaiting_ledger: bool, later: Option<BlockId>) {
         let Host { memory, process, .. } = &mut self.hosts[host];
         if was_awaiting_ledger {
             memory.wiped = None;
         } else {
+            memory.abandoned = later;
             memory.proved.clear();
             process.as_mut().expect("it is running").observed.contacts.named.clear();
         }
