@@ -133,6 +133,20 @@ impl World {
         self.show(payment, self.plan.honest() - 1, Duration::ZERO);
     }
 
+    /// Only one ledger sees a payment, its claim, and a rival that cannot be anchored, since it waits for an invented source.
+    pub fn claim_loser_of_waiting_rival(&mut self) -> Checked {
+        let (Cast { cheat, accomplice, .. }, source) = (self.cast(), self.invented_id());
+        let (base, to) = (self.claim(cheat, source), self.cheats[accomplice].address);
+        let bodies = |minute| [1, 1_000_000].map(|cents| send(to, cents, minute));
+        let loses =
+            |[payment, rival]: &[Body; 2]| self.id_after(&base, payment.clone()) > self.id_after(&base, rival.clone());
+        let [payment, rival] = (0..).map(bodies).find(loses).expect("one try in two succeeds");
+        let payment = self.sign(&base, payment);
+        let (claim, rival) = (self.claim(accomplice, payment), self.sign(&base, rival));
+        [rival, payment, claim].into_iter().for_each(|head| self.show(head, self.plan.wallets, Duration::ZERO));
+        Ok(())
+    }
+
     /// The cheat pays the same money to his accomplice many times, each with a lower hash than the last, and the
     /// accomplice spends each payment at one stall.
     fn mule(&mut self, Cast { cheat, accomplice, stall }: Cast) {

@@ -1,21 +1,31 @@
-//! Orders of events that chance would seldom bring about. Each seed of [`SCENE_SEEDS`] stages one, among its other faults.
+//! Orders of events that chance would seldom bring about. A seed of [`SCENES`] stages one, among its other faults.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use crate::plan::Plan;
 use crate::world::World;
 use crate::{Checked, Event};
 
-/// Each of these has a scene.
-pub const SCENE_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+/// Each scene has so many seeds, from its number in [`SCENES`].
+const SEEDS: u64 = 100_000_000;
+
+/// The first seed of each scene.
+pub const SCENES: [(u64, Scene); 6] = [
+    (2_000_000_000, Scene::BriefAnswer),
+    (2_100_000_000, Scene::DamageWhileWiped),
+    (2_200_000_000, Scene::FullWitness),
+    (2_300_000_000, Scene::SlowChecks),
+    (2_400_000_000, Scene::ForksAtTwoLedgers),
+    (2_500_000_000, Scene::RestartsOnConfirmedMoney),
+];
 
 /// The parts in the scenes of a lost disk. Its owner is the last wallet.
 const GATEWAY: usize = 0;
 const INFORMER: usize = 1;
 const STRANGER: usize = 2;
 
-#[derive(Debug, Clone, Copy)]
+/// What is staged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Scene {
     /// A wallet on an old disk hears of its later block from a node that has no signature of it, and at once leaves for a
     /// stranger who knows no better than that disk.
@@ -26,30 +36,30 @@ pub enum Scene {
     FullWitness,
     /// Routes lead to certified nodes whose answers are held up, and owners keep looking at their pages.
     SlowChecks,
-    /// Two ledger processes take turns at small checkpoints, among many forks.
+    /// One of two ledger processes anchors a claim of a loser whose rival has to wait, and then loses its disk.
     ForksAtTwoLedgers,
+    /// A poor village is cut off, trades on a certified node's word, and its phones keep restarting.
+    RestartsOnConfirmedMoney,
 }
 
 impl Scene {
-    pub fn of(seed: u64) -> Option<Self> {
-        let all =
-            [Self::BriefAnswer, Self::DamageWhileWiped, Self::FullWitness, Self::SlowChecks, Self::ForksAtTwoLedgers];
-        if SCENE_SEEDS.contains(&seed) { Some(all[seed as usize % all.len()]) } else { None }
+    pub(crate) fn of(seed: u64) -> Option<Self> {
+        SCENES.into_iter().find(|(first, _)| (*first..first + SEEDS).contains(&seed)).map(|(_, scene)| scene)
     }
 
     /// Whether a plan has the hosts that it needs.
-    pub fn suits(self, plan: &Plan) -> bool {
+    pub(crate) fn suits(self, plan: &Plan) -> bool {
         let full_wallets = plan.wallets - plan.light_wallets;
         let has_hosts = match self {
             Self::BriefAnswer | Self::DamageWhileWiped => plan.wallets >= 4 && plan.gateways == 1 && full_wallets >= 2,
             Self::FullWitness => plan.light_wallets > 0 && full_wallets >= 2 && plan.certified.contains(&GATEWAY),
-            Self::SlowChecks => plan.light_wallets >= 2 && !plan.certified.is_empty(),
+            Self::SlowChecks | Self::RestartsOnConfirmedMoney => plan.light_wallets >= 2 && !plan.certified.is_empty(),
             Self::ForksAtTwoLedgers => plan.ledgers == 2 && plan.cheats > 0,
         };
         has_hosts && plan.wallets <= 8 && !plan.has_long_branch
     }
 
-    pub fn adapt(self, plan: &mut Plan) {
+    pub(crate) fn adapt(self, plan: &mut Plan) {
         plan.scene = Some(self);
         match self {
             Self::BriefAnswer | Self::DamageWhileWiped => {
@@ -61,9 +71,10 @@ impl Scene {
                 plan.fault_phase = plan.fault_phase.max(Duration::from_secs(30));
             }
             Self::SlowChecks => (plan.page_views, plan.fault_phase) = (100, Duration::from_secs(30)),
-            Self::ForksAtTwoLedgers => {
-                (plan.attacks, plan.cheatings) = (plan.attacks + 6, plan.cheatings + 6);
-                plan.settings.most = plan.settings.most.min(8);
+            Self::ForksAtTwoLedgers => (plan.faults, plan.fault_phase) = (plan.faults / 4, Duration::from_secs(40)),
+            Self::RestartsOnConfirmedMoney => {
+                (plan.poverty, plan.bursts, plan.config.proof_bytes) = (70, plan.bursts + 20, 1200);
+                (plan.faults, plan.fault_phase) = (plan.faults / 4, Duration::from_secs(45));
             }
         }
     }
@@ -97,7 +108,17 @@ impl World {
                     self.at_second(8, move |world| world.congest(host));
                 }
             }
-            Scene::ForksAtTwoLedgers => {}
+            Scene::ForksAtTwoLedgers => {
+                self.at_second(12, Self::claim_loser_of_waiting_rival);
+                self.at_second(24, Self::claim_loser_of_waiting_rival);
+            }
+            Scene::RestartsOnConfirmedMoney => {
+                (0..self.plan.gateways).for_each(|gateway| self.cut_uplinks(gateway));
+                for second in [20, 25, 30, 35, 40] {
+                    let phone = owner - self.random.below(self.plan.light_wallets);
+                    self.at_second(second, move |world| world.crash(phone));
+                }
+            }
         }
     }
 

@@ -122,23 +122,31 @@ impl World {
     pub fn part_full_nodes(&mut self) -> Checked {
         let (payer, relay) = (self.plan.wallets - self.plan.light_wallets - 1, self.plan.wallets - 1);
         let Some(witness) = self.parted_witness() else { return Ok(()) };
-        for edge in 0..self.edges.len() {
-            let [a, b] = self.edges[edge].ends;
-            if ![payer, relay, witness].iter().any(|host| [a, b].contains(host)) {
-                continue;
-            }
-            self.leave_range(edge);
-            if self.is_ledger(a) || self.is_ledger(b) {
-                let uplink = &mut self.edges[edge];
-                (uplink.cuts, uplink.cut_until) = (uplink.cuts.map(|cuts| cuts + 1), [self.plan.fault_phase; 2]);
-            }
-        }
+        self.cut_off(&[payer, relay, witness]);
         self.come_into_range([payer, relay]);
         self.come_into_range([relay, witness]);
         for seconds in [2, 8] {
             self.on(payer, Duration::from_secs(seconds), move |world| world.pay_when_ready(payer));
         }
         Ok(())
+    }
+
+    fn cut_off(&mut self, hosts: &[usize]) {
+        for edge in 0..self.edges.len() {
+            if self.edges[edge].ends.iter().any(|end| hosts.contains(end)) {
+                self.leave_range(edge);
+            }
+        }
+        hosts.iter().for_each(|host| self.cut_uplinks(*host));
+    }
+
+    /// Parts a host from the ledgers until the fault phase ends.
+    pub fn cut_uplinks(&mut self, host: usize) {
+        let ledgers = self.plan.wallets..self.plan.honest();
+        let is_uplink = |edge: &Edge| edge.ends.contains(&host) && edge.ends.iter().any(|end| ledgers.contains(end));
+        for uplink in self.edges.iter_mut().filter(|edge| is_uplink(edge)) {
+            (uplink.cuts, uplink.cut_until) = (uplink.cuts.map(|cuts| cuts + 1), [self.plan.fault_phase; 2]);
+        }
     }
 
     fn come_into_range(&mut self, ends: [usize; 2]) {

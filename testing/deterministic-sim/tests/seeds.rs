@@ -3,7 +3,7 @@
 #[path = "../../adversary/src/known_bugs.rs"]
 mod known_bugs;
 
-use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, SCENE_SEEDS, run, sweep};
+use kestrel_deterministic_sim::{CERTIFIED_LIAR_SEEDS, Coverage, Event, SCENES, run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, no kind of event is required.
 const SEEDS: u64 = 1000;
@@ -40,7 +40,7 @@ fn the_promises_hold_though_a_certified_node_lies() {
 
 #[test]
 fn the_promises_hold_in_the_staged_scenes() {
-    let sweep = sweep(SCENE_SEEDS.take(100), 4, 10);
+    let sweep = sweep(SCENES.into_iter().flat_map(|(first, _)| first..first + 15), 4, 10);
     assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
     assert!(sweep.coverage.count(Event::LeftAfterAnswer) > 0);
 }

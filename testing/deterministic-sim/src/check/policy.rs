@@ -13,6 +13,7 @@ use kestrel_lattice::{Address, BlockId, Body, Posting, Verdict};
 use kestrel_ledger::Entry;
 
 use super::Outcome;
+use crate::scenes::Scene;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -163,7 +164,9 @@ impl World {
             );
         }
         // Left to chance, a ledger would seldom lose its disk just after relying on a rival.
-        if !decision.written_off.is_empty() && !self.is_healed && self.random.percent(70) {
+        let is_staged =
+            self.plan.scene == Some(Scene::ForksAtTwoLedgers) && !self.oracle.claimed_losers[&number].is_empty();
+        if (is_staged || !decision.written_off.is_empty()) && !self.is_healed && self.random.percent(70) {
             let (host, delay) = (view.host, Duration::from_millis(self.random.skewed(0..=1500)));
             self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.wipe(host) });
         }
