@@ -1,7 +1,5 @@
 //! CSV for people: it opens in a spreadsheet in any script, has a row of HXL tags, and runs no formula.
 
-use std::borrow::Cow;
-
 /// A file that is being written.
 pub struct Spreadsheet {
     out: csv::Writer<Vec<u8>>,
@@ -47,15 +45,19 @@ impl Spreadsheet {
     }
 }
 
-fn as_text(cell: &str) -> Cow<'_, str> {
-    let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@']) || cell.starts_with(['\t', '\r']);
+fn as_text(cell: &str) -> String {
     let is_digits = cell.len() > 1 && cell.bytes().all(|byte| byte.is_ascii_digit());
     // A spreadsheet keeps 15 digits of a number.
-    if is_formula || is_digits && (cell.starts_with('0') || cell.len() > 15) {
-        format!("'{cell}").into()
-    } else {
-        cell.into()
+    let would_lose_digits = is_digits && (cell.starts_with('0') || cell.len() > 15);
+    let mut text = String::from(if would_lose_digits || cell.starts_with(['\t', '\r']) { "'" } else { "" });
+    // One that expects another separator does not heed our quotes, so a cell may begin after any of these.
+    for part in cell.split_inclusive([';', '\t', '\r', '\n']) {
+        if part.trim_start_matches(|next: char| next.is_whitespace() || next == '"').starts_with(['=', '+', '-', '@']) {
+            text.push('\'');
+        }
+        text.push_str(part);
     }
+    text
 }
 
 /// 1250 as `12.50`.
@@ -81,5 +83,11 @@ mod tests {
         sheet.row([amount(5), date(1_800_000_000)]);
         let text = "\u{feff}a,b\n#x,#y\n'=1+1,'00101\n' @SUM(A1),\"أمل, \"\"x\"\"\"\n0.05,2027-01-15T08:00:00Z\n";
         assert_eq!(String::from_utf8(sheet.finish()).unwrap(), text);
+    }
+
+    #[test]
+    fn no_formula_appears_when_a_row_is_split_at_other_separators() {
+        let cells = ["a;=3+3", "a; \"+1\";@b", "a\t-1", "a\r\n=1", "Diallo; Awa-Marie"];
+        assert_eq!(cells.map(as_text), ["a;'=3+3", "a;' \"+1\";'@b", "a\t'-1", "a\r\n'=1", "Diallo; Awa-Marie"]);
     }
 }
