@@ -66,5 +66,24 @@ A tester found one more hole, with 4dd88e3a's own binary. A cheat paid a victim 
 The old export paid the victim 11.00, and set 19.00 aside until the stall's claim came. The write-off covers both sends in full, so after the upgrade nobody owes the stall, and `compensate` pays nothing.
 
 Leaving the unclaimed short send out of the list is no cure. The loser that excuses it is written off, so the victim would owe the 19.00 from their own money.
-Leaving the loser out too pays the victim's 11.00 again. The write-off must keep 19.00 of each as a debt, so its entries need amounts, and its maker must follow the old trail as `earlier_losses.rs` does.
-That changes the arithmetic of both kinds of wallet and of the model, and is not built. Until it is, the agency must pay such a stall by an ordinary grant.
+Leaving the loser out too pays the victim's 11.00 again. The write-off must keep 19.00 of each as a debt, so its entries need amounts.
+
+| Option | Verdict |
+|---|---|
+| The agency pays every unclaimed short send directly. | Anybody can sign an unfunded send to a friend, so it needs the trail anyway, and a second kind of payment and of cap. |
+| Only the victim's send stays a debt, and it is excused for ever. | Nothing ever makes it due. |
+| **Each entry says how many cents stay a debt.** | Chosen. Wallets read "what a send lacks" through the write-off, and no other arithmetic changes. The model and `bench/rule.py` have no write-off. |
+
+The ledger finds the amounts by following each loss as the old export did, and then going back from the unclaimed sends (`debts/set_aside.rs`). Reading the old source showed four more cases.
+
+| Before the upgrade | Afterwards |
+|---|---|
+| The shortfall came from a forfeit, which was paid to the last payee even with no claim. | It is written off. |
+| A send was forced, and its money had not come. | What it forfeits later is paid out. The first write-off lost that money too. |
+| The victim's send reached the ledger late, so the export had listed the whole loss. | What the agency sent the victim in between counts as compensation, and the victim owes the stall from that. |
+| The victim had tapped "Pay the missing". | A later send of exactly the missing cents to that payee counts as that. The victim is repaid, and owes nothing. |
+
+The last two are guesses, since old sends name no purpose. An ordinary grant in that interval is taken for compensation, and a second purchase for just the missing amount is taken for a top-up. Both err towards not paying twice.
+An entry now takes 10 bytes, so one message holds about 415,000 sends.
+
+**What remains.** If a claim is anchored while its send is missing, the ledger cannot tell that from a loser which its backup lacks. It stays a debt if its payee has spent none of it, and has had nothing from the agency since. Otherwise, if it comes after the upgrade and loses, only what was set aside is paid.

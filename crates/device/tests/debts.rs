@@ -429,6 +429,32 @@ fn a_loser_from_before_the_upgrade_is_not_repaid_even_from_an_empty_disk_and_a_l
     }
 }
 
+/// An earlier version paid the stall the 1100 that she had kept, and set 1900 aside until her supplier claimed it.
+#[test]
+fn a_loss_that_an_earlier_version_set_aside_is_repaid_once() {
+    for kinds in KINDS_WITH_AGENCY {
+        let mut mesh = Mesh::new(kinds);
+        fork(&mut mesh, BALANCE);
+        let short = mesh.pay(STALL, SUPPLIER, BALANCE + 1900);
+        mesh.join(GATEWAY, STALL);
+        mesh.within(100, |mesh| mesh[LEDGER].payment(&short).is_some_and(|it| it.is_final));
+        upgrade(&mut mesh);
+        mesh.chain(&[AGENCY, LEDGER, GATEWAY, PAYER]);
+        mesh.within(100, |mesh| mesh[GATEWAY].signed_write_off().is_some());
+        hamlet_comes_to_town(&mut mesh);
+        pay_for_good(&mut mesh, GATEWAY, STALL, 500);
+        mesh.wait(30);
+        assert_eq!((settled(&mesh), arrears(&mesh, PAYER)), ([0, 500, 2 * BALANCE], 1900), "{kinds}");
+
+        pay_for_good(&mut mesh, GATEWAY, PAYER, 5000);
+        mesh.wait(60);
+        assert_eq!(settled(&mesh), [5000 - 1900, 500, 2 * BALANCE + 1900], "{kinds}");
+        for node in [STALL, SUPPLIER] {
+            assert_eq!(owing(&mut mesh, node, &short), Owing { owed: 0, due: 0, repaid: 1900 }, "{kinds} {node}");
+        }
+    }
+}
+
 /// The stall's claim has reached the agency's node, and not the ledger. No earlier version made such a loss good, so it
 /// stays a debt, whether or not that node first starts on an empty folder.
 #[test]

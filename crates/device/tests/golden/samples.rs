@@ -54,7 +54,7 @@ struct Items<'a> {
 impl<'de> Deserializer<'de> for &mut Maker {
     type Error = Error;
 
-    forward_to_deserialize_any!(i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str bytes byte_buf map);
+    forward_to_deserialize_any!(i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str bytes byte_buf);
     forward_to_deserialize_any!(unit unit_struct identifier ignored_any);
 
     /// Serde widens this to any type of number.
@@ -81,6 +81,10 @@ impl<'de> Deserializer<'de> for &mut Maker {
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.deserialize_tuple(1, visitor)
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_map(Items { maker: self, left: 1, fields: &[] })
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> Result<V::Value, Error> {
@@ -128,6 +132,18 @@ impl<'de> SeqAccess<'de> for Items<'_> {
         self.left = left;
         self.maker.names.extend(self.fields.split_off_first());
         seed.deserialize(&mut *self.maker).map(Some)
+    }
+}
+
+impl<'de> serde::de::MapAccess<'de> for Items<'_> {
+    type Error = Error;
+
+    fn next_key_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
+        self.next_element_seed(seed)
+    }
+
+    fn next_value_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value, Error> {
+        seed.deserialize(&mut *self.maker)
     }
 }
 

@@ -45,10 +45,10 @@ impl<S: BlockStore> Debts<'_, S> {
     /// The part of a forced send's final forfeit that its payee has yet to get. If the agency has repaid the send
     /// before its money came, the agency keeps that money.
     pub fn payable_forfeit(&self, send: Ref) -> u64 {
-        let Some(send) = self.send(send).filter(|send| !self.is_written_off(send)) else { return 0 };
+        let Some(send) = self.send(send) else { return 0 };
         let book = self.book(send.account);
         let paid_out = self.forfeited(&send) - self.unpaid_forfeit(&book, &send);
-        let lacks = (send.amount.cents() - self.lattice.moved(send.at)).saturating_sub(book.repaid(send.at));
-        self.lattice.forfeited_for_good(send.at).min(lacks).saturating_sub(paid_out)
+        let lacks = self.missing(&send).saturating_sub(book.repaid(send.at));
+        self.settled_view().forfeited(&send).min(lacks).saturating_sub(paid_out)
     }
 }

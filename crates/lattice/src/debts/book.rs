@@ -44,7 +44,7 @@ pub(super) struct LostSend {
     pub send: Send,
     /// The sequence number at which its branch leaves the winners.
     fork: u32,
-    /// Its amount, less the repayments that name it. For a lost repayment, which is no debt, it is zero.
+    /// What it lacks, less the repayments that name it. For a lost repayment, which is no debt, it is zero.
     pub unrepaid: u64,
     /// The part of that which no retry covers.
     pub owed: u64,
@@ -127,7 +127,7 @@ impl<S: BlockStore> Debts<'_, S> {
                 Some(prev) => ends.get(&prev).copied().unwrap_or(After::Fork(fields.seq)),
                 None => After::Fork(0),
             };
-            if let Some(send) = self.send(at).filter(|send| !self.is_written_off(send)) {
+            if let Some(send) = self.send(at).filter(|send| self.lacks(send) > 0) {
                 sends.push((send, after));
                 after = After::Loser(sends.len() - 1);
             }
@@ -169,7 +169,7 @@ impl<S: BlockStore> Debts<'_, S> {
         };
         let losers = Vec::from_iter(lost_sends.iter().map(|(send, after)| Loser {
             price: send.price(),
-            cents: send.amount.cents(),
+            cents: self.lacks(send),
             after: *after,
             role: role(send),
         }));
@@ -184,7 +184,7 @@ impl<S: BlockStore> Debts<'_, S> {
         for (index, &(send, _)) in lost_sends.iter().enumerate() {
             let mut unrepaid = 0;
             if let Role::Ordinary(repaid) = losers[index].role {
-                unrepaid = send.amount.cents().saturating_sub(repaid);
+                unrepaid = self.lacks(&send).saturating_sub(repaid);
                 let at_price = book.lost_by_price.entry(send.price()).or_default();
                 *at_price = at_price.saturating_add(owed[index]);
             }

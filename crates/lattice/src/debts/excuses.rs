@@ -14,6 +14,7 @@ use crate::{Acct, BlockStore, LocalBody, Ref, Verdict};
 const MOST_SHRINKING: usize = 256;
 
 /// What a winner claims.
+#[derive(Clone, Copy)]
 pub(super) enum Claim {
     /// It is its account's first receive of this send to that account.
     First(Send),
@@ -85,8 +86,8 @@ impl<S: BlockStore> Debts<'_, S> {
                 }
             }
         }
-        let gap = source.amount.cents() - moved;
-        if gap == 0 || self.is_written_off(&source) {
+        let gap = self.missing(&source);
+        if gap == 0 {
             return;
         }
         let repays_unheld = source.repays().is_some_and(|named| self.find(&named).is_none());

@@ -13,6 +13,7 @@
 //! | `heirs` | what an heir owes for a closed account |
 //! | `agency` | what the agency has paid for other accounts |
 //! | `write_off` | which rejections are from before the network had debts |
+//! | `set_aside` | how much of those an earlier version left unpaid |
 
 mod agency;
 mod book;
@@ -20,6 +21,7 @@ mod excuses;
 mod heirs;
 pub mod lost;
 mod sends;
+mod set_aside;
 mod write_off;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -202,9 +204,12 @@ impl<'a, S: BlockStore> Debts<'a, S> {
     }
 
     /// The short debts that would be due if all that is provisional became final. A wallet does not spend that money.
+    ///
+    /// A waiting send is left out. A light wallet that has seen its money has already taken it from the balance.
     pub fn held_back(&self, account: Acct) -> u64 {
         let book = self.book(account);
-        total(book.shortfalls.iter().map(|(send, cents)| cents.saturating_sub(self.excused(account, send.at))))
+        let rejected = book.shortfalls.iter().filter(|(send, _)| self.is_rejected(send.at));
+        total(rejected.map(|(send, cents)| cents.saturating_sub(self.excused(account, send.at))))
     }
 
     /// What the winners of a rejected send's account, and of the heirs, have signed to repay it.
@@ -224,10 +229,7 @@ impl<'a, S: BlockStore> Debts<'a, S> {
     }
 
     fn owing_for(&self, send: sends::Send) -> Owing {
-        if self.is_written_off(&send) {
-            return Owing::default();
-        }
-        let (book, missing) = (self.book(send.account), send.amount.cents() - self.lattice.moved(send.at));
+        let (book, missing) = (self.book(send.account), self.missing(&send));
         let own = book.owed_for(&send);
         let bounced = self.bounced_for(&send);
         let owed = total([own, bounced, self.unpaid_forfeit(&book, &send)]).min(missing);

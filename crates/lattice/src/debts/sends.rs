@@ -140,21 +140,31 @@ impl<S: BlockStore> Debts<'_, S> {
         matches!(self.lattice.status(send).verdict, Verdict::Lost | Verdict::Unfunded)
     }
 
-    pub(super) fn is_written_off(&self, send: &Send) -> bool {
-        let write_off = self.lattice.write_off();
-        write_off.sends() > 0 && write_off.covers(&self.lattice.id(send.at))
+    /// What a send has forfeited, less what is written off.
+    pub(super) fn forfeited(&self, send: &Send) -> u64 {
+        match self.whole_forfeit(send) {
+            0 => 0,
+            cents => self.lattice.write_off().spared_forfeit(&self.lattice.id(send.at), cents),
+        }
     }
 
-    pub(super) fn forfeited(&self, send: &Send) -> u64 {
+    /// All that a rejected send has failed to move, less what is written off.
+    pub(super) fn missing(&self, send: &Send) -> u64 {
+        self.lacks(send) + self.forfeited(send)
+    }
+
+    fn whole_forfeit(&self, send: &Send) -> u64 {
         if self.is_settled { self.lattice.forfeited_for_good(send.at) } else { self.lattice.forfeited(send.at) }
     }
 
-    /// A winner's amount, less what it has moved and forfeited.
+    /// A send's amount, less what it has moved and forfeited, and less what is written off.
     pub(super) fn lacks(&self, send: &Send) -> u64 {
-        if self.lattice.status(send.at).verdict == Verdict::Applied || self.is_written_off(send) {
+        if self.lattice.status(send.at).verdict == Verdict::Applied {
             return 0;
         }
-        send.amount.cents() - self.lattice.moved(send.at) - self.forfeited(send)
+        let write_off = self.lattice.write_off();
+        let lacks = send.amount.cents() - self.lattice.moved(send.at) - self.whole_forfeit(send);
+        if write_off.sends() == 0 { lacks } else { write_off.spared(&self.lattice.id(send.at), lacks) }
     }
 
     pub(super) fn repayment_chain(&self, send: Send) -> RepaymentChain {

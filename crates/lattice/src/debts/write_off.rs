@@ -3,15 +3,16 @@
 //! Earlier versions made losses good with ordinary sends, so nothing shows which of them were paid. A date cannot mark them
 //! off: a cheat chooses his send's minute, and a phone that is restored today forks at a place that was anchored long ago.
 //! So a write-off lists them: every final short send, and every loser with an anchored claim. No earlier version made any other
-//! good. A claim names its send, so the list is whole even on a ledger that lacks the losers.
+//! good. A claim names its send, so the list is whole even on a ledger that lacks the losers. Of each send it spares
+//! the cents that no earlier version can have paid: see `set_aside`.
 //!
 //! It also says which payments to the agency were final then, since an earlier version had no cashing out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Debts;
+use super::{Debts, set_aside};
 use crate::{BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref, Verdict};
 
 /// The sends that are written off. The default has none.
@@ -19,12 +20,20 @@ use crate::{BlockId, BlockStore, Hash, Lattice, LocalBody, Network, Ref, Verdict
 pub struct WriteOff {
     /// The last checkpoint that counted when the list was made.
     checkpoint: u64,
-    /// The start of each one's hash.
-    sends: BTreeSet<[u8; 8]>,
+    /// By the start of each one's hash.
+    sends: BTreeMap<[u8; 8], Entry>,
     /// How many of the agency's blocks were anchored.
     agency_height: u32,
     /// The anchored payments to the agency that none of those blocks claims.
     unclaimed_by_agency: BTreeSet<[u8; 8]>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Entry {
+    /// The cents that stay a debt.
+    spared: u64,
+    /// What the send had forfeited by then. The agency pays out only what it forfeits later.
+    forfeited: u64,
 }
 
 impl WriteOff {
@@ -43,12 +52,16 @@ impl WriteOff {
         let claims_send = |at: &Ref, send: &BlockId| lattice.block(*at).source_id() == Some(*send);
         claims.retain(|(send, payee)| !lattice.unanchored(*payee).iter().any(|at| claims_send(at, send)));
         let debts = Debts::settled(lattice);
-        let mut sends = BTreeSet::from_iter(claims.iter().map(|(send, _)| short_name(send)));
+        let mut sends = Vec::from_iter(claims.iter().map(|(send, _)| (*send, 0)));
         for account in BTreeSet::from_iter(lattice.accounts_that_may_be_short()) {
             let Some(first_short) = lattice.first_short_send(account) else { continue };
             let short = debts.winners_from(account, first_short).filter(|at| debts.is_rejected(*at));
-            sends.extend(short.map(|at| short_name(&lattice.id(at))));
+            sends.extend(short.map(|at| (lattice.id(at), lattice.forfeited_for_good(at))));
         }
+        let unpaid = set_aside::unpaid_cents(lattice);
+        let sends = BTreeMap::from_iter(sends.into_iter().map(|(send, forfeited)| {
+            (short_name(&send), Entry { spared: unpaid.get(&send).copied().unwrap_or(0), forfeited })
+        }));
         let mut write_off = Self { checkpoint: lattice.last_checkpoint().0, sends, ..Self::default() };
         write_off.list_payments_to_agency(lattice);
         write_off
@@ -71,12 +84,17 @@ impl WriteOff {
         received < self.agency_height || self.unclaimed_by_agency.contains(&short_name(send))
     }
 
-    /// Whether it covers a send.
-    pub fn covers(&self, send: &BlockId) -> bool {
-        self.sends.contains(&short_name(send))
+    /// How many of the cents that a rejected send lacks are a debt.
+    pub fn spared(&self, send: &BlockId, lacks: u64) -> u64 {
+        self.sends.get(&short_name(send)).map_or(lacks, |entry| entry.spared.min(lacks))
     }
 
-    /// How many sends it covers.
+    /// How many of the cents that a send has forfeited are for the agency to pay out.
+    pub(super) fn spared_forfeit(&self, send: &BlockId, forfeited: u64) -> u64 {
+        forfeited.saturating_sub(self.sends.get(&short_name(send)).map_or(0, |entry| entry.forfeited))
+    }
+
+    /// How many sends it lists.
     pub fn sends(&self) -> usize {
         self.sends.len()
     }

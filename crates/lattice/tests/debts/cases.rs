@@ -3,7 +3,7 @@
 use kestrel_lattice::debts::{Debts, LiabilityKind, MOST_LOSERS, Owing, WriteOff};
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, BlockId, Body};
+use kestrel_lattice::{Block, BlockId, Body, Verdict};
 
 const CHEAT: usize = 1;
 const VICTIM: usize = 2;
@@ -90,7 +90,6 @@ fn a_write_off_spares_an_unclaimed_loser_and_covers_a_claimed_one_after_it() {
 
 /// An earlier version paid the victim only what she had kept, and set the rest aside until the stall's claim came.
 #[test]
-#[should_panic(expected = "nobody owes the stall")]
 fn a_write_off_spares_a_loss_that_an_earlier_version_set_aside() {
     let mut town = Town::new(&[31, 0, 0]);
     let loser = town.pay(CHEAT, VICTIM, 30);
@@ -101,6 +100,12 @@ fn a_write_off_spares_a_loss_that_an_earlier_version_set_aside() {
     town.sign(STALL, Body::Receive { source: unclaimed });
     town.anchor();
     assert_eq!(owing(&town, &unclaimed).owed, 20, "nobody owes the stall");
+    assert_eq!([loser, unclaimed].map(|send| owing(&town, &send).due), [20, 0]);
+
+    repay(&mut town, CHEAT, VICTIM, 20);
+    assert_eq!([loser, unclaimed].map(|send| owing(&town, &send).due), [0, 20]);
+    repay(&mut town, VICTIM, STALL, 20);
+    assert_eq!([loser, unclaimed].map(|send| owing(&town, &send)), [Owing { owed: 0, due: 0, repaid: 20 }; 2]);
 }
 
 #[test]
@@ -113,7 +118,7 @@ fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     town.anchor();
     town.sign(VICTIM, Body::Receive { source: loser });
     town.lattice.update();
-    assert!(!WriteOff::of(&town.lattice).covers(&loser));
+    assert_eq!(WriteOff::of(&town.lattice).spared(&loser, 30), 30);
     town.anchor();
     town.lattice.set_write_off(WriteOff::of(&town.lattice));
 
@@ -121,6 +126,18 @@ fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     assert_eq!(town.sign(CHEAT, payment), loser);
     town.anchor();
     assert_eq!(Debts::new(&town.lattice).arrears(town.account(CHEAT)), 0);
+}
+
+/// A node that lacks the source of an income states this figure to a light wallet, which may have seen that money.
+#[test]
+fn nothing_is_held_back_for_a_send_that_only_waits() {
+    let mut town = Town::new(&[0, 10, 30]);
+    let late = Block::after(&town.heads[STALL], send(town.heads[CHEAT].account, 30));
+    town.sign(CHEAT, Body::Receive { source: town.fixture.network.id(&late) });
+    town.pay(CHEAT, VICTIM, 30);
+    let waiting = town.send(VICTIM, STALL, 35);
+    assert_eq!(town.lattice.status(town.at(&waiting)).verdict, Verdict::Waiting);
+    assert_eq!(Debts::new(&town.lattice).held_back(town.account(VICTIM)), 0);
 }
 
 #[test]

@@ -230,7 +230,7 @@ class View:
         if BREAK in ("spend-it", "all-short", "pool") or not (debts := self.shortfalls(account)):
             return 0
         excused = self.excused(account)
-        return sum(max(0, cents - excused[send.id]) for send, cents in debts)
+        return sum(max(0, cents - excused[send.id]) for send, cents in debts if self.results[send.id] != rule.WAITING)
 
     def claims_twice(self, account):
         """Whether one branch, winning or not, has two receives of one id."""

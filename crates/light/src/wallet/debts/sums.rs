@@ -88,10 +88,7 @@ impl<'a> DebtSums<'a> {
     }
 
     fn owing_for(&self, send: &Listed) -> Owing {
-        if self.known.write_off.covers(&send.id) {
-            return Owing::default();
-        }
-        let missing = send.cents - send.judgement.moved;
+        let missing = self.missing(send);
         let delivered = self.delivered.get(&send.id).copied().unwrap_or(0);
         if let Some(debt) = self.lost.get(&send.id) {
             let owed = debt.due.saturating_add(debt.signed.saturating_sub(delivered)).min(missing);
@@ -103,6 +100,11 @@ impl<'a> DebtSums<'a> {
         let repaid = (stated.repaid + since).min(missing);
         let owed = stated.owed.saturating_sub(since).min(missing - repaid);
         Owing { owed, due: stated.due.saturating_sub(since).min(owed), repaid }
+    }
+
+    /// What a send has failed to move, less what is written off.
+    fn missing(&self, send: &Listed) -> u64 {
+        self.known.write_off.spared(&send.id, send.cents - send.judgement.moved)
     }
 
     fn listed(&self, id: &BlockId) -> Option<Listed> {
@@ -146,16 +148,13 @@ impl<'a> DebtSums<'a> {
     /// What a send of the owner's lacks for good, if it is the send that a node says it is.
     fn final_shortfall(&self, stated: &Liability) -> u64 {
         let Some(send) = self.listed(&stated.send) else { return 0 };
-        let Judgement { verdict, moved, is_final } = send.judgement;
+        let Judgement { verdict, is_final, .. } = send.judgement;
         let is_hers = send.id.account == self.known.owner && send.price == (stated.to, stated.face);
-        let is_debt = is_hers && !self.known.write_off.covers(&send.id);
-        if is_debt && is_final && verdict == Verdict::Unfunded { send.cents - moved } else { 0 }
+        if is_hers && is_final && verdict == Verdict::Unfunded { self.missing(&send) } else { 0 }
     }
 
     fn unrepaid_shortfalls(&self) -> u64 {
-        let unrepaid = |send: Listed| {
-            (send.cents - send.judgement.moved).saturating_sub(self.signed_by(self.known.owner, &send.id))
-        };
+        let unrepaid = |send: Listed| self.missing(&send).saturating_sub(self.signed_by(self.known.owner, &send.id));
         self.winners_from(0).map(unrepaid).fold(0, u64::saturating_add)
     }
 
@@ -170,7 +169,7 @@ impl<'a> DebtSums<'a> {
                 None if self.listed(earlier).as_ref().is_some_and(Listed::has_lost) => After::Fork(0),
                 None => After::Fork(earlier.seq + 1),
             };
-            if self.known.write_off.covers(id) {
+            if self.missing(&send) == 0 {
                 ends.insert(*id, after);
             } else {
                 ends.insert(*id, After::Loser(sends.len()));
@@ -193,7 +192,7 @@ impl<'a> DebtSums<'a> {
         };
         let loser = |(send, after): &(Listed, After)| Loser {
             price: send.price,
-            cents: send.cents,
+            cents: self.missing(send),
             after: *after,
             role: role(send),
         };
@@ -207,7 +206,7 @@ impl<'a> DebtSums<'a> {
         for ((send, _), due) in sends.iter().zip(lost::owed(&losers, &winners)) {
             if send.repays.is_none() {
                 let ((to, face), signed) = (send.price, self.signed_by(owner, &send.id));
-                let (kind, optional) = (LiabilityKind::Lost, send.cents.saturating_sub(signed) - due);
+                let (kind, optional) = (LiabilityKind::Lost, self.missing(send).saturating_sub(signed) - due);
                 liabilities.insert(send.id, Liability { send: send.id, to, face, kind, due, optional, signed });
             }
         }
