@@ -18,14 +18,16 @@ aid      the agency grants every account at once. Timed from the first grant.
 cut      the uplink or the busiest trunk is cut while people pay, and cheats spend on both sides. Timed from healing.
 morning  a third of the phones restart within a minute, on an ordinary day. Timed until each may sign again.
 move     an ordinary day on which a tenth of the phones change all their neighbours every 40 s.
+power    every phone is killed at the peak, and all start again in random order. Timed until each may sign again.
 
 With --valley the other catchments pay too: at their peak in `peak` and `cut`, not at all in `idle`, and otherwise at a
 tenth of it. Each full node then needs about 0.5 GB of --scratch and memory. `ledger_blocks_s` shows the load.
 
 Times are [p50, p99, worst] in seconds, and null is a miss: not done --limit seconds after the phase's load ended.
 Polling makes a time to start up to a tenth too long. Bytes include IP and UDP headers. A link's rate is that of its
-busier way, and a phone's radio is all that it sends and receives. If `machine` shows little idle time or late packets,
-the run measured the machine. Wake-ups and heap are those of about 300 light wallets.
+busier way, the trunks' rates are [inward, outward], and a phone's radio is all that it sends and receives.
+If `machine` shows little idle time or late packets, the run measured the machine.
+Wake-ups and heap are those of about 300 light wallets.
 Needs Linux, `chrt`, `cc` for shaper.c, and for each phone 2 or 3 threads and about 6 MB.
 The last line is JSON. Exits 1 on a wrong answer, and 2 if there were only misses.
 """
@@ -98,7 +100,7 @@ async def pause(since: float, least: float = 0.1) -> None:
 class Run:
     """The phases. Each returns its figures. What a phase has missed goes on in the background."""
 
-    PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move")
+    PHASES: tuple[str, ...] = ("idle", "peak", "day", "aid", "cut", "morning", "move", "power")
     TOLD = "shown"
 
     def __init__(self, mesh: Mesh) -> None:
@@ -224,7 +226,14 @@ class Run:
         tasks = [self.spawn(self.boot(phone, n * seconds / len(phones))) for n, phone in enumerate(phones)]
         await asyncio.sleep(seconds)
         waits = await self.finish(tasks)
-        return {"phones": len(waits), "can_pay_s": spread(waits), "misses": waits.count(None)}
+        by_wait = sorted(zip(waits, phones, strict=True), key=lambda pair: pair[0] or math.inf, reverse=True)
+        slowest = Counter(f"{phone.kind} in village {phone.village}" for _, phone in by_wait[: len(phones) // 20])
+        return {
+            "phones": len(waits),
+            "can_pay_s": spread(waits),
+            "misses": waits.count(None),
+            "slowest_twentieth": slowest.most_common(5),
+        }
 
     async def rest(self) -> int | None:
         """The seconds until no road is a quarter full. One phase's backlog must not count in the next."""
@@ -294,10 +303,21 @@ class Run:
     async def morning(self) -> Json:
         meter, trade = Meter(self.mesh), self.spawn(self.trade(self.args.rate / 10, 60))
         figures = await self.boot_all(self.rng.sample(self.mesh.phones[1:], self.args.phones // 3), 60)
-        costs, started = meter.read(), await trade
+        return await self.after_restarts(figures | meter.read(), await trade)
+
+    async def power(self) -> Json:
+        started = await self.trade(self.args.rate, 10)
+        meter, phones = Meter(self.mesh), self.rng.sample(self.mesh.phones, self.args.phones)
+        for phone in phones:
+            assert phone.process
+            phone.process.kill()
+        figures = await self.boot_all(phones, len(phones) / self.args.join_rate)
+        return await self.after_restarts(figures | meter.read(), started)
+
+    async def after_restarts(self, figures: Json, started: dict[Payment, asyncio.Task]) -> Json:
         await self.finish(started.values())
         times = self.times(started)
-        return figures | times | {"not_back": figures["misses"], "misses": figures["misses"] + times["misses"]} | costs
+        return figures | times | {"not_back": figures["misses"], "misses": figures["misses"] + times["misses"]}
 
     async def move(self) -> Json:
         async def wander(here: list[Link], there: list[Link]) -> None:
