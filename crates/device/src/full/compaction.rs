@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::{Compactor, Disk};
-use kestrel_sync::Timer;
+use kestrel_sync::{Config, Timer};
 
 use super::Full;
 use crate::{Context, Device};
@@ -65,7 +65,8 @@ impl<D: Disk> Full<D> {
         let (timer, since) = self.compaction.pause;
         if self.is_compacting(cx) && cx.clock.expired(timer, since) {
             self.compaction.compactor.keeps_last_signatures = self.account.is_none() || self.has_certificate();
-            self.compaction.compactor.step(&mut cx.disk, &mut self.lattice, &cx.config)?;
+            let sizes = self.sizes(cx);
+            self.compaction.compactor.step(&mut cx.disk, &mut self.lattice, &sizes)?;
             self.compaction.pause = (Timer::CompactionSlice, cx.clock.now());
             if self.is_compacting(cx) {
                 cx.clock.wake_after(Timer::CompactionSlice);
@@ -75,6 +76,12 @@ impl<D: Disk> Full<D> {
     }
 
     fn is_compacting(&self, cx: &Context<D>) -> bool {
-        self.compaction.compactor.has_work(&self.lattice, &cx.config)
+        self.compaction.compactor.has_work(&self.lattice, &self.sizes(cx))
+    }
+
+    /// The ledger archives later than a phone, so that it can serve three days' backlog to all its gateways at full speed.
+    fn sizes(&self, cx: &Context<D>) -> Config {
+        let times = if self.ledger.is_some() { 2 } else { 1 };
+        Config { recent_blocks: cx.config.recent_blocks.saturating_mul(times), ..cx.config }
     }
 }

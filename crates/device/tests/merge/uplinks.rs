@@ -16,9 +16,13 @@ const LEDGER: usize = 0;
 
 /// Plays the database's part.
 pub fn anchor(mesh: &mut Mesh) {
+    anchor_up_to(mesh, 20_000);
+}
+
+fn anchor_up_to(mesh: &mut Mesh, blocks: usize) {
     let fixture = &mesh.fixture;
     mesh.phones[LEDGER].admit(|lattice| {
-        let (heads, (number, hash)) = (lattice.propose(20_000).heads, lattice.last_checkpoint());
+        let (heads, (number, hash)) = (lattice.propose(blocks).heads, lattice.last_checkpoint());
         if !heads.is_empty() {
             lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, hash, heads));
         }
@@ -226,6 +230,49 @@ fn gateways_whose_missing_sets_begin_and_end_alike_are_not_sent_each_others_cont
     };
     // The two share their first and last bundles, and neither asks for the other's second.
     assert_eq!([1, 2].map(bundles_fetched), [3, 6]);
+}
+
+#[test]
+fn gateways_that_each_hold_a_little_of_a_settled_backlog_share_its_bundles_while_people_pay() {
+    let valley = |history: &History, i: u64| history.trade(50 * i..50 * (i + 1), 1500);
+    let all = (0..8).fold(SHARED.clone(), |history, i| valley(&history, i));
+    let valleys = [1, 3, 5, 7].map(|i| valley(&SHARED, i));
+    let mut mesh = Mesh::new(&Vec::from_iter([&all].into_iter().chain(&valleys).map(Some)));
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    mesh.phones[LEDGER].set_config(Config { large_blocks: 400, bundle_blocks: 8000, ..Config::DEFAULT });
+    while mesh.phones[LEDGER].lattice().provisional() > 0 {
+        anchor_up_to(&mut mesh, 1000);
+    }
+    let offered = Rc::new(RefCell::new(Vec::new()));
+    let names = offered.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        if let Message::Session(session::Message::Frame(_, Frame::Answer { bundle, .. })) = &message
+            && let Delivery::Transfer(manifest) = bundle
+        {
+            names.borrow_mut().push(manifest.id());
+        }
+        vec![message]
+    });
+    for gateway in 1..=4 {
+        mesh.pay(gateway).unwrap();
+        mesh.join(LEDGER, gateway, SLOW);
+        let later = mesh.now.as_secs() + 3;
+        mesh.until(|mesh| {
+            anchor(mesh);
+            mesh.now.as_secs() >= later
+        });
+    }
+    mesh.until(|mesh| {
+        anchor(mesh);
+        mesh.agrees() && mesh.phones.iter().all(|phone| phone.lattice().provisional() == 0)
+    });
+    let offered = offered.take();
+    assert_eq!((offered.len(), BTreeSet::from_iter(offered).len()), (12, 3));
+    // No bundle had an owner's signature.
+    let lattice = mesh.phones[1].lattice();
+    let mut others = all.blocks.iter().skip(SHARED.blocks.len()).filter(|(who, ..)| !(50..100).contains(who));
+    assert!(others.all(|(_, id, _)| lattice.stored_proof(lattice.find(id).unwrap()).is_none()));
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl NextCheckpoints {
 
 impl MissingSet {
     /// The peer's next checkpoints, until they anchor `most` of these blocks, and those blocks.
-    pub(super) fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
+    pub(crate) fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let part = NextCheckpoints::new(self, most).advance(lattice, self, |at, _| self.lacks(at), usize::MAX);
         part.expect("that slice has room for everything")
     }

@@ -8,19 +8,22 @@ use std::time::Duration;
 use kestrel_lattice::{BlockStore, Enrolment, Ref, SecretKey};
 use siphasher::sip::SipHasher13;
 
+use super::backlog::Backlogs;
 use super::job::{Job, Outcome, Permit};
 use super::message::Delivery;
 use super::{Context, Output};
 use crate::bundle::slices::{Slicer, Slicing};
 use crate::bundle::{Draft, Extraction, blocks_in};
 use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Sketcher, Transfers};
-use crate::{MissingSet, Peer, Timer};
+use crate::{MissingSet, Peer, Role, Timer};
 
 /// So many blocks can be copied out in the time that it takes to admit one.
 pub(super) const COPIES_AN_ADMISSION: usize = 8;
 /// Checkpoints are large by themselves when they name this many times as many heads as a large bundle has blocks.
 const HEADS_A_BLOCK: usize = 16;
 const MOST_CACHED: usize = 64;
+/// An offer counts as settled while the ledger's provisional blocks are fewer than one in so many of the offer's.
+const SETTLED_ONE_IN: usize = 8;
 
 /// What a peer lacks, until it is packed.
 pub(super) struct Offer {
@@ -30,6 +33,10 @@ pub(super) struct Offer {
     /// Packing it takes real time and memory, and so the job permit.
     pub is_large: bool,
     is_continuation: bool,
+    /// It is the ledger's, and nearly all anchored. So it is cut between checkpoints, which are then its only proofs.
+    is_settled: bool,
+    /// It is a shared backlog, which leaves out the peer's latest missing blocks.
+    is_shared: bool,
     /// Its key in the cache, once that has been worked out.
     key: Option<u64>,
 }
@@ -43,7 +50,19 @@ impl Offer {
                 heads += cx.lattice.store().checkpoint(index).heads.len();
                 heads > HEADS_A_BLOCK * large
             });
-        Self { missing: missing.into(), fork_points, is_large, is_continuation: false, key: None }
+        let (missing, is_continuation, is_settled, is_shared) = (missing.into(), false, false, false);
+        Self { missing, fork_points, is_large, is_continuation, is_settled, is_shared, key: None }
+    }
+
+    /// What its next bundle is to hold, if that is at most so many blocks.
+    fn cut<S: BlockStore>(&self, cx: &Context<S>, most: usize) -> MissingSet {
+        if self.is_settled && self.missing.blocks.len() > most {
+            let part = self.missing.next_checkpoints(cx.lattice, most);
+            if part.most_checkpoints != Some(0) {
+                return part;
+            }
+        }
+        self.missing.cut(cx.lattice, most)
     }
 }
 
@@ -76,11 +95,38 @@ impl Order {
         if self.offer.is_large { COPIES_AN_ADMISSION * cx.config.slice_blocks } else { usize::MAX }
     }
 
-    /// See [`Cut::rest_from`].
-    fn rest_from(&self, mark: u32) -> Option<usize> {
+    /// What is left for a continuation, after a bundle of these blocks that has all below `mark`.
+    fn rest(&self, blocks: &[Ref], mark: u32, checkpoints: u64) -> Option<Rest> {
         let all = &self.offer.missing.blocks;
         let covered = all.partition_point(|at| at.0 < mark);
-        (self.offer.is_large && (1..all.len()).contains(&covered)).then_some(covered)
+        if self.offer.is_large && (1..all.len()).contains(&covered) {
+            return Some(Rest::From(covered));
+        }
+        if !self.offer.is_settled || covered > 0 || checkpoints == 0 || blocks.len() == all.len() {
+            return None;
+        }
+        let mut packed = blocks.iter().peekable();
+        Some(Rest::Unless(all.iter().map(|at| packed.next_if_eq(&at).is_some()).collect()))
+    }
+}
+
+/// Which of an offer's blocks its continuation has.
+#[derive(Clone)]
+enum Rest {
+    /// Those from this index on.
+    From(usize),
+    /// Those whose places here are false.
+    Unless(Arc<[bool]>),
+}
+
+impl Rest {
+    fn of(&self, all: &[Ref]) -> Vec<Ref> {
+        match self {
+            Self::From(index) => all[*index..].to_vec(),
+            Self::Unless(is_packed) => {
+                all.iter().zip(is_packed.iter()).filter(|(_, is_packed)| !**is_packed).map(|(at, _)| *at).collect()
+            }
+        }
     }
 }
 
@@ -90,8 +136,15 @@ pub(super) enum Step {
     Queued(Order),
     Copying(Order, Extraction),
     Slicing(Order, Slicer),
-    Sketching(Order, Copied, Sketcher),
+    Sketching(Order, Copied, Cut, Sketcher),
     Coded(Order, Cut, Coded),
+}
+
+impl Step {
+    fn sketching(order: Order, copied: Copied) -> Self {
+        let (cut, sketcher) = (copied.cut(&order), Sketcher::new(copied.blocks()));
+        Self::Sketching(order, copied, cut, sketcher)
+    }
 }
 
 /// A bundle that is out of the lattice.
@@ -116,9 +169,13 @@ impl Copied {
             Self::Whole(_, draft) => (draft.mark(), draft.blocks(), draft.checkpoints() as u64),
             Self::Sliced(slicer, _) => (slicer.missing().mark, slicer.missing().blocks.len(), 0),
         };
-        let rest_from = order.rest_from(mark);
-        let omits_blocks = blocks < rest_from.unwrap_or(order.offer.missing.blocks.len());
-        Cut { blocks, checkpoints, rest_from, omits_blocks }
+        let rest = order.rest(self.blocks(), mark, checkpoints);
+        let covered = match rest {
+            Some(Rest::From(index)) => index,
+            Some(Rest::Unless(_)) => self.blocks().len(),
+            None => order.offer.missing.blocks.len(),
+        };
+        Cut { blocks, checkpoints, rest, omits_blocks: blocks < covered || order.offer.is_shared }
     }
 }
 
@@ -130,12 +187,11 @@ pub(super) enum Coded {
 }
 
 /// How much of a missing set one bundle holds.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Cut {
     blocks: usize,
     checkpoints: u64,
-    /// The continuation starts at this index, if there is one.
-    rest_from: Option<usize>,
+    rest: Option<Rest>,
     omits_blocks: bool,
 }
 
@@ -153,6 +209,7 @@ pub(super) struct Packer {
     hasher: SipHasher13,
     /// The latest large bundles, by what they answered. Gateways that share a valley lack the same.
     cache: VecDeque<Cached>,
+    backlogs: Backlogs,
     /// How many blocks each peer's last large bundle had, and until when it is not packed such another.
     limits: BTreeMap<Peer, (usize, Duration)>,
 }
@@ -164,6 +221,7 @@ impl Packer {
             enrolment,
             hasher: SipHasher13::new_with_key(secret),
             cache: VecDeque::new(),
+            backlogs: Backlogs::default(),
             limits: BTreeMap::new(),
         }
     }
@@ -181,10 +239,7 @@ impl Packer {
         offer: &mut Offer,
     ) -> Option<Packed> {
         if offer.key.is_none() {
-            if let Some(wide) = offer.missing.widen(cx.lattice, cx.config.bundle_blocks) {
-                offer.missing = Arc::new(wide);
-            }
-            offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0)));
+            self.widen(cx, offer);
         }
         let cached = self.cache.iter().position(|cached| Some(cached.key) == offer.key);
         if let Some(packed) = cached.and_then(|index| self.deliver(cx, transfers, peer, offer, index)) {
@@ -194,6 +249,25 @@ impl Packer {
             !offer.is_continuation && 2 * offer.missing.blocks.len() > *blocks && !cx.clock.reached(*until)
         };
         self.limits.get(&peer).is_some_and(is_too_soon).then_some(Packed::REFUSED)
+    }
+
+    /// Makes an offer the same as other peers' if that costs little, and gives it its key.
+    fn widen<S: BlockStore>(&mut self, cx: &Context<S>, offer: &mut Offer) {
+        let is_ledger = Role::of(cx.lattice.network(), &self.key.public().address()).anchors();
+        offer.is_settled = is_ledger
+            && offer.missing.most_checkpoints.is_none()
+            && cx.lattice.provisional() as usize * SETTLED_ONE_IN < offer.missing.blocks.len();
+        if offer.is_settled
+            && let Some(backlog) = self.backlogs.share(cx.lattice, &offer.missing)
+        {
+            (offer.key, offer.is_shared) = (Some(self.hash(&backlog)), true);
+            offer.missing = backlog;
+            return;
+        }
+        if let Some(wide) = offer.missing.widen(cx.lattice, cx.config.bundle_blocks) {
+            offer.missing = Arc::new(wide);
+        }
+        offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0)));
     }
 
     /// Takes an order one step on. Returns the peer, the session and the answer when there is one.
@@ -206,7 +280,7 @@ impl Packer {
         match step {
             Step::Queued(order) => {
                 let most = if order.offer.is_large { cx.config.bundle_blocks } else { usize::MAX };
-                let missing = order.offer.missing.cut(cx.lattice, most);
+                let missing = order.offer.cut(cx, most);
                 let step = match order.may_slice && Slicer::may_gain(cx.lattice, &missing, cx.config) {
                     true => Step::Slicing(order, Slicer::new(cx.lattice, missing, *cx.config)),
                     false => Step::Copying(order, Extraction::new(cx.lattice, missing)),
@@ -226,8 +300,7 @@ impl Packer {
                     self.advance(cx, transfers, Step::Queued(Order { may_slice: false, ..order }))
                 }
                 Slicing::Packed(bytes) => {
-                    let sketcher = Sketcher::new(&slicer.missing().blocks);
-                    self.advance(cx, transfers, Step::Sketching(order, Copied::Sliced(slicer, bytes), sketcher))
+                    self.advance(cx, transfers, Step::sketching(order, Copied::Sliced(slicer, bytes)))
                 }
             },
             Step::Copying(order, mut extraction) => {
@@ -241,24 +314,19 @@ impl Packer {
                         ));
                     }
                     Some(draft) => {
-                        let sketcher = Sketcher::new(extraction.blocks());
-                        return self.advance(
-                            cx,
-                            transfers,
-                            Step::Sketching(order, Copied::Whole(extraction, draft), sketcher),
-                        );
+                        return self.advance(cx, transfers, Step::sketching(order, Copied::Whole(extraction, draft)));
                     }
                     None => cx.out.push(Output::Run(Job::yielding(Outcome::Pack(Step::Copying(order, extraction))))),
                 }
                 None
             }
-            Step::Sketching(order, copied, mut sketcher) => {
-                let last = copied.cut(&order).rest_from.and(order.offer.missing.blocks.last().copied());
+            Step::Sketching(order, copied, cut, mut sketcher) => {
+                let last = cut.rest.as_ref().and(order.offer.missing.blocks.last().copied());
                 let slice = blocks_in(cx.lattice, copied.blocks(), order.slice(cx));
                 match sketcher.advance(cx.lattice, copied.blocks(), last, slice) {
-                    Some(sketch) => self.encode(cx, order, copied, sketch),
+                    Some(sketch) => self.encode(cx, order, copied, cut, sketch),
                     None => {
-                        let step = Step::Sketching(order, copied, sketcher);
+                        let step = Step::Sketching(order, copied, cut, sketcher);
                         cx.out.push(Output::Run(Job::yielding(Outcome::Pack(step))));
                     }
                 }
@@ -288,15 +356,15 @@ impl Packer {
         }
     }
 
-    fn encode<S: BlockStore>(&mut self, cx: &mut Context<S>, order: Order, copied: Copied, sketch: Sketch) {
-        let (cut, blocks, is_large) = (copied.cut(&order), copied.blocks().len(), order.offer.is_large);
+    fn encode<S: BlockStore>(&mut self, cx: &mut Context<S>, order: Order, copied: Copied, cut: Cut, sketch: Sketch) {
+        let (blocks, is_large) = (copied.blocks().len(), order.offer.is_large);
         if is_large {
             let until = cx.clock.now() + Timer::Repack.period() * blocks as u32 / 1000;
             self.limits.retain(|_, (_, until)| cx.clock.now() < *until);
             self.limits.insert(order.peer, (blocks, until));
         }
         let may_inline =
-            cut.rest_from.is_none() && matches!(copied, Copied::Whole(..)) && !(is_large && order.needs_manifest);
+            cut.rest.is_none() && matches!(copied, Copied::Whole(..)) && !(is_large && order.needs_manifest);
         let (network, key, enrolment, config) =
             (cx.lattice.network().clone(), self.key.clone(), self.enrolment.clone(), *cx.config);
         cx.out.push(Output::Run(Job::new(1 + cut.blocks / 4096, move || {
@@ -324,16 +392,17 @@ impl Packer {
         offer: &Offer,
         index: usize,
     ) -> Option<Packed> {
-        let Cached { key, id, cut, .. } = self.cache[index];
+        let Cached { key, id, .. } = self.cache[index];
+        let cut = self.cache[index].cut.clone();
         let manifest = transfers.offer(cx.clock, peer, id)?;
-        let rest = cut.rest_from.map(|from| {
+        let rest = cut.rest.map(|rest| {
             let missing = self.cache[index].rest.upgrade().unwrap_or_else(|| {
                 let checkpoint = offer.missing.checkpoint + cut.checkpoints;
-                MissingSet { checkpoint, ..offer.missing.with(offer.missing.blocks[from..].to_vec()) }.into()
+                MissingSet { checkpoint, ..offer.missing.with(rest.of(&offer.missing.blocks)) }.into()
             });
             self.cache[index].rest = Arc::downgrade(&missing);
             let key = Some(self.hash((key, id.0)));
-            Offer { missing, fork_points: Vec::new(), is_large: true, is_continuation: true, key }
+            Offer { missing, fork_points: Vec::new(), is_continuation: true, key, ..*offer }
         });
         Some(Packed { delivery: Delivery::Transfer(manifest.into()), omits_blocks: cut.omits_blocks, rest })
     }
