@@ -145,6 +145,15 @@ Time ran out before every gateway had the backlog, so **no dump was checked,** a
 - Gateways fetched whole checkpoints here too (1.3 MB of requests). Their heap reached 565 MB.
 - The restart cost about 6 MB of sessions at once.
 
+### A question for more machines
+*Do sixty crashing gateways with 12 million blocks, and people paying throughout, ever all hold everything as final, with equal and right dumps? For how many copies, and how late are their people's proofs?*
+
+The 32-core run above could not say. Each gateway downloads about 22 MB, which takes 37 minutes at 10 KB/s, and needs 1.6 GB of memory and disk meanwhile.
+So the run needs about 100 GB for an hour without a break. The one idle machine of that size allows 15 minutes at a time, and restarting every node between parts changed what we measured.
+Our own machine has neither that memory nor that disk to spare.
+
+The smallest cluster that holds it has 40 cores, at 4 GB a core and 32 GB of disk a machine: four machines of 8 cores with fifteen gateways each, and one for the ledger, the uplinks, the wallets and the check.
+
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
 those into its books, and a gateway that has only the enrolments and grants catches up. There are 400,002 accounts and
