@@ -9,19 +9,28 @@ has anchored everything. The uplinks stay with settle.py, which counts their byt
 import functools
 import http.server
 import json
+import multiprocessing
 import os
 import random
 import shutil
 import sys
 import threading
 import time
-import urllib.request
 from pathlib import Path
+from typing import NamedTuple
 
 import rig
 import settled
 
 DOWN_S = 3  # how long a crashed gateway stays dead
+SURVEY_S = 10
+
+
+class Gateway(NamedTuple):
+    """Where a wallet reaches it."""
+
+    host: str
+    port: int
 
 
 class Coordinator(http.server.ThreadingHTTPServer):
@@ -37,11 +46,14 @@ class Coordinator(http.server.ThreadingHTTPServer):
         values = [self.reports.get(share, {}).get(field) for share in range(self.plan["shares"])]
         return all(value is not None for value in values) and values
 
+    def gateways(self) -> list[Gateway]:
+        return [Gateway(host, port) for host, ports in zip(self.all("host"), self.all("ports")) for port in ports]
+
 
 class Handler(http.server.SimpleHTTPRequestHandler):
     def do_POST(self):
         report = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.reports[report["share"]] = report
+        self.server.reports[report["share"]] = {"host": self.client_address[0]} | report
         self.send_response(200)
         self.end_headers()
         self.wfile.write(json.dumps({"phase": self.server.phase, "plan": self.server.plan}).encode())
@@ -68,7 +80,7 @@ class Share:
         """`forged` is settle.py's folder, if that is on this machine. It then checks the dumps itself."""
         self.forged, self.disks = forged, [second_disk or folder, folder, folder]
         self.binary, self.url, self.folder, self.nodes = binary, f"http://{coordinator}/", folder, []
-        self.report = {"share": share, "crashes": 0, "heap_mb": 0}
+        self.report = {"share": share, "crashes": 0, "heap_mb": 0, "final": []}
 
     def tell(self, **news):
         self.report |= news
@@ -104,6 +116,19 @@ class Share:
             node.start()
         for node in self.nodes:
             rig.wait_for(node.status, 900, "start")
+        self.report["ports"] = [node.port for node in self.nodes]
+        if plan["listen"] == rig.HOST:
+            self.report["host"] = rig.HOST
+        threading.Thread(target=self.survey, daemon=True).start()
+
+    def survey(self) -> None:
+        """Keeps count of each gateway's final blocks. A busy gateway answers slowly, so this has its own thread."""
+        self.report["final"] = final = [0] * len(self.nodes)
+        while True:
+            for i, node in enumerate(self.nodes):
+                if status := node.status():
+                    final[i] = status["blocks"] - status["provisional"]
+            time.sleep(SURVEY_S)
 
     def run(self):
         plan = rig.wait_for(lambda: self.tell()["plan"], 7200, "plan")
@@ -135,7 +160,9 @@ class Share:
             node.process.terminate()
         for node in self.nodes:
             node.process.wait(600)
-        self.tell(dumps=[settled.fingerprint(self.binary, node.data) for node in self.nodes if not self.forged])
+        folders = [(self.binary, node.data) for node in self.nodes if not self.forged]
+        with multiprocessing.get_context("spawn").Pool(min(os.cpu_count(), len(folders) or 1)) as pool:
+            self.tell(dumps=pool.starmap(settled.fingerprint, folders, chunksize=1))
 
     def run_and_clean(self):
         try:

@@ -39,7 +39,9 @@ class Payment:
             time.sleep(POLL_S)
 
     def time_of(self, *places: str) -> float:
-        return max(self.final_at.get(place, self.ordered_at + PATIENCE_S) for place in places)
+        """When it was final in all of them. A payment that is not yet counts with its wait so far."""
+        so_far = min(time.monotonic(), self.ordered_at + PATIENCE_S)
+        return max(self.final_at.get(place, so_far) for place in places)
 
 
 class Crowd:

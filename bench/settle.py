@@ -40,7 +40,7 @@ import paying
 import rig
 import rule
 import settled
-from gateways import Coordinator, Share, copy_folder, has_final
+from gateways import Coordinator, Gateway, Share, copy_folder, has_final
 from paying import RADIO
 
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
@@ -223,7 +223,7 @@ class Run:
             threading.Thread(target=share.run, daemon=True).start()
         rig.wait_for(lambda: coordinator.all("started"), args.limit, "start")
         await_signing(ledger)
-        crowd = paying.Crowd(ledger, self.start_wallets(self.gateways), args.seed)
+        self.crowd = crowd = paying.Crowd(ledger, self.start_wallets(coordinator.gateways(), host), args.seed)
         figures = self.watch(ledger, coordinator, links, until=lambda status: has_final(status, coordinator.plan["blocks"]))
         paid_until_drained = len(crowd.payments)
         lone = None if args.one_copy else ThreadPoolExecutor().submit(self.settle, "lone", before, self.whole)
@@ -237,7 +237,7 @@ class Run:
         if self.is_out_of_time():
             (self.folder / "paid.json").write_text(json.dumps(self.paid))
             figures["interrupted_s"] = figures.pop("all_final_s")
-            figures["gateways_hold"] = Counter((node.status() or {}).get("blocks", 0) // 10**5 * 10**5 for node in self.gateways)
+            figures["final_at_gateways"] = sorted(sum(coordinator.all("final"), []))
             sys.exit(f"interrupted: {json.dumps(figures)}")
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
@@ -252,10 +252,11 @@ class Run:
     def is_out_of_time(self) -> bool:
         return time.monotonic() - self.began > self.args.interrupt
 
-    def start_wallets(self, gateways):
+    def start_wallets(self, gateways, host=rig.HOST):
         people, count = [], self.args.paying
         for i, key in enumerate(wallets(self.args)):
-            radio = rig.Link(gateways[i // 2 * len(gateways) // count], **RADIO, loss=self.args.loss, seed=i)
+            gateway = gateways[i // 2 * len(gateways) // count]
+            radio = rig.Link(gateway, **RADIO, loss=self.args.loss, seed=i, host=host, node_host=gateway.host)
             radio.up = True
             node = rig.Node(self.args.kestrel, self.forged, self.folder / f"wallet-{i}", key)
             node.flags += ["--light", "--peer", radio.address]
@@ -276,18 +277,35 @@ class Run:
         while not until(status := ledger.status()) or not status:
             now, self.heap_mb = time.monotonic() - self.began, max(self.heap_mb, ledger.heap_mb())
             rule.require(now < self.args.limit, f"no settlement in {now:.0f} s")
+            if now > self.args.hurry:
+                for link in links:
+                    link.rate = 10 * self.args.rate
             has_died = any(report.get("died") for report in list(coordinator.reports.values()))
             rule.require(ledger.process.poll() is None and not has_died, "a node died")
             if self.args.watch and status and now >= shown_at:
-                shown_at, held = now + 10, [status[key] for key in ("blocks", "provisional", "heard_bytes")]
-                packets = sum(link.packets[link.far] for link in links)
-                print(round(now), *held, carried(links, "far"), packets, carried(links, "near"), file=sys.stderr, flush=True)
+                shown_at = now + 10
+                print(json.dumps({"s": round(now)} | self.progress(ledger, status, coordinator, links)), file=sys.stderr, flush=True)
             time.sleep(0.1)
         took, up = round(time.monotonic() - self.began, 1), carried(links, "far")
         if coordinator.phase == "draining":
             return {"drained_s": took, "up_when_drained": up}
         figures = {"all_final_s": took, "up": up, "down": carried(links, "near"), "ledger_heard": status["heard_bytes"]}
         return figures | {"ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
+
+    def progress(self, ledger: rig.Node, status: dict, coordinator: Coordinator, links: list[rig.Link]) -> dict:
+        """The figures so far, so that a run that is cut short still has some."""
+        final = sorted(sum(coordinator.all("final"), [])) or [0]
+        return {
+            "final_at_ledger": status["blocks"] - status["provisional"],
+            "final_at_gateways": [final[0], final[len(final) // 2], final[-1]],
+            "caught_up": sum(count >= coordinator.plan["blocks"] for count in final),
+            "crashes": sum(coordinator.all("crashes")),
+            "up": carried(links, "far"),
+            "down": carried(links, "near"),
+            "ledger_cpu_s": round(ledger.cpu_s()),
+            "people": self.crowd.figures(0),
+            "ledger_heard": status["heard_bytes"],
+        }
 
     def close(self, ledger, gateways):
         """Stops the gateways once all agree, and returns them."""
@@ -309,7 +327,7 @@ class Run:
         self.nodes.append(others)
         others.start(stdin=subprocess.PIPE)
         rig.wait_for(lambda: (others.status() or {}).get("peers"), 600, "start")
-        crowd = paying.Crowd(ledger, self.start_wallets([gateway]), self.args.seed)
+        crowd = paying.Crowd(ledger, self.start_wallets([Gateway(rig.HOST, gateway.port)]), self.args.seed)
         others.process.stdin.write(f"{self.args.elsewhere}\n".encode())
         others.process.stdin.flush()
 
@@ -436,10 +454,11 @@ if __name__ == "__main__":
     cli.add_argument("--crash-every", type=float, default=2, help="seconds between kills until the backlog has drained")
     cli.add_argument("--paying", type=int, default=0, help="gateways with people behind them, during a backlog")
     cli.add_argument("--rate", type=float, default=10_000, help="of an uplink, in bytes a second each way")
+    cli.add_argument("--hurry", type=float, default=float("inf"), metavar="S", help="after so long, uplinks carry ten times as much")
     cli.add_argument("--loss", type=float, default=0.02)
     cli.add_argument("--seed", type=int, default=1)
     cli.add_argument("--limit", type=float, default=3600, help="give up on any step after this many seconds")
-    cli.add_argument("--watch", action="store_true", help="show the ledger's progress")
+    cli.add_argument("--watch", action="store_true", help="show the figures so far, every 10 s")
     cli.add_argument("--keep", type=Path, help="leave the folders and logs here, and forge only if that was not done")
     cli.add_argument("--forge-only", action="store_true", help="with --keep")
     cli.add_argument("--interrupt", type=float, default=float("inf"), metavar="S", help="with --keep: kill all nodes after so long, once drained")
@@ -452,8 +471,6 @@ if __name__ == "__main__":
     args = cli.parse_args()
     if "valleys" in args.cases and args.gateways < economy.VALLEYS:
         cli.error(f"each of the {economy.VALLEYS} valleys needs a gateway")
-    if args.paying and args.shares:
-        cli.error("--paying needs the gateways on this machine")
     args.accounts = max(240, int(RESIDENTS * args.scale))
     for case in args.cases:
         with tempfile.TemporaryDirectory() as scratch:
