@@ -25,6 +25,8 @@ pub(super) struct Trigger {
     pub is_owed: bool,
     /// The feed is bringing one end level with the other, so this end starts none yet.
     pub is_left_to_feed: bool,
+    /// The ledger has said that it is busy since we fell behind it, and no session has caught us up yet.
+    pub is_put_off: bool,
     /// How many sessions in a row have come to nothing.
     pub failures: u32,
     /// When the last session started.
@@ -83,6 +85,7 @@ impl Trigger {
             pause_gossip: true,
             is_owed: true,
             is_left_to_feed: false,
+            is_put_off: false,
             failures: 0,
             started_at: None,
             due_since: None,
@@ -106,6 +109,7 @@ impl Trigger {
             self.finality.observe(cx.clock, cx.lattice);
         }
         let (Some(theirs), now) = (self.theirs, cx.clock.now()) else { return };
+        self.is_put_off = self.is_to_ledger() && cx.health.is_behind && (self.is_put_off || theirs.busy);
         if self.digests.0 != digest {
             self.changed_at = now;
         }
