@@ -18,6 +18,7 @@ quick link that loses nothing. Bytes are counted on the wire, headers and acknow
 gateway holds everything as final. Prints one line of JSON a case; exits 1 on a wrong answer.
 
 At scale 1 a gateway takes about 1.6 GB of memory, its folder included, so use --shares on a machine with under 128 GB.
+That run takes an hour. If time runs out, SIGUSR1 makes the uplinks ten times as fast.
 """
 import argparse
 import csv
@@ -25,6 +26,7 @@ import json
 import multiprocessing
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -211,6 +213,7 @@ class Run:
         before, blocks = self.forged / "before", int((self.forged / "blocks-before").read_text())
         ledger, coordinator = self.start("ledger", before, "ledger", "ledger"), Coordinator((host, int(port)), self.forged)
         links = [rig.Link(ledger, **self.uplink, seed=args.seed + i, host=host) for i in range(args.gateways)]
+        signal.signal(signal.SIGUSR1, lambda *_: speed_up(links))
         coordinator.plan = {
             "gateways": [(self.sides[i * len(self.sides) // len(links)], self.keys[i], link.address) for i, link in enumerate(links)],
             "files": {side: [file.name for file in (self.forged / side).iterdir()] for side in self.sides},
@@ -277,9 +280,6 @@ class Run:
         while not until(status := ledger.status()) or not status:
             now, self.heap_mb = time.monotonic() - self.began, max(self.heap_mb, ledger.heap_mb())
             rule.require(now < self.args.limit, f"no settlement in {now:.0f} s")
-            if now > self.args.hurry:
-                for link in links:
-                    link.rate = 10 * self.args.rate
             has_died = any(report.get("died") for report in list(coordinator.reports.values()))
             rule.require(ledger.process.poll() is None and not has_died, "a node died")
             if self.args.watch and status and now >= shown_at:
@@ -290,7 +290,7 @@ class Run:
         if coordinator.phase == "draining":
             return {"drained_s": took, "up_when_drained": up}
         figures = {"all_final_s": took, "up": up, "down": carried(links, "near"), "ledger_heard": status["heard_bytes"]}
-        return figures | {"ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
+        return figures | {"last_rate": links[0].rate, "ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
 
     def progress(self, ledger: rig.Node, status: dict, coordinator: Coordinator, links: list[rig.Link]) -> dict:
         """The figures so far, so that a run that is cut short still has some."""
@@ -302,6 +302,7 @@ class Run:
             "crashes": sum(coordinator.all("crashes")),
             "up": carried(links, "far"),
             "down": carried(links, "near"),
+            "rate": links[0].rate,
             "ledger_cpu_s": round(ledger.cpu_s()),
             "people": self.crowd.figures(0),
             "ledger_heard": status["heard_bytes"],
@@ -437,6 +438,11 @@ def pay(phone, gateway, order, key, due, waits):
         waits.append((there - saved_at + RADIO["delay_s"] if saved and saved["saved"] else PATIENCE_S, here - due, saved_at - due))
 
 
+def speed_up(links: list[rig.Link]) -> None:
+    for link in links:
+        link.rate *= 10
+
+
 def carried(links, way):
     return sum(link.bytes[getattr(link, way)] for link in links)
 
@@ -454,7 +460,6 @@ if __name__ == "__main__":
     cli.add_argument("--crash-every", type=float, default=2, help="seconds between kills until the backlog has drained")
     cli.add_argument("--paying", type=int, default=0, help="gateways with people behind them, during a backlog")
     cli.add_argument("--rate", type=float, default=10_000, help="of an uplink, in bytes a second each way")
-    cli.add_argument("--hurry", type=float, default=float("inf"), metavar="S", help="after so long, uplinks carry ten times as much")
     cli.add_argument("--loss", type=float, default=0.02)
     cli.add_argument("--seed", type=int, default=1)
     cli.add_argument("--limit", type=float, default=3600, help="give up on any step after this many seconds")
