@@ -50,6 +50,8 @@ RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
 PEAK, FOLLOWED, PATIENCE_S, CLIENTS = 230, 20, 120, 7
 BACKLOGS = ("same", "relayed", "valleys")
 CASES = (*BACKLOGS, "history", "peak", "day")
+# A side whose wallets claim in batches claims the rest at its end. Three quarters of a valley would then fork from the whole.
+FORGE_FLAGS = {"valleys": ["--exact-minutes"], "history": ["--settled"], "peak": ["--settled"], "day": ["--settled-all"]}
 WARM_UP_S = 90
 SEGMENT_BLOCKS = 4_000_000 // 3
 
@@ -111,7 +113,7 @@ class Run:
             self.folder.mkdir(parents=True)
         if not self.forged.exists():
             self.write_trace()
-            flags = {"history": ["--settled"], "peak": ["--settled"], "day": ["--settled-all"]}.get(case, [])
+            flags = FORGE_FLAGS.get(case, [])
             keys = [*self.keys, *self.payers]
             rig.forge(args.kestrel, folder / "sides.csv", folder / "forging", [*keys, *wallets(args)], flags, certified=keys)
             (folder / "forging").rename(self.forged)
