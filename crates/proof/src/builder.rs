@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Block, BlockId, Enrolment, Proof, Run};
+use kestrel_lattice::{Address, BlockId, Enrolment, Hash, Proof, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::{Base, BaseId, Evidence, Prover, Start};
@@ -54,7 +54,7 @@ pub struct Builder<'a, P> {
     most_bytes: usize,
     bytes: usize,
     bases: BTreeMap<BaseId, Shown>,
-    blocks: BTreeMap<BlockId, Block>,
+    blocks: BTreeSet<BlockId>,
     /// The blocks at which runs end. One that a leaf anchors needs no proof.
     ends: BTreeMap<BlockId, Option<(Proof, Vec<Enrolment>)>>,
     /// The blocks that are shown with all before them, from some sequence number on, and the block before those.
@@ -104,7 +104,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             most_bytes,
             bytes: 0,
             bases: BTreeMap::new(),
-            blocks: BTreeMap::new(),
+            blocks: BTreeSet::new(),
             ends: BTreeMap::new(),
             chains: BTreeMap::new(),
             known_funds: None,
@@ -177,7 +177,7 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// For each account of which it has blocks, the sequence numbers of the first and the last.
     pub fn spans(&self) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
-        for id in self.blocks.keys() {
+        for id in &self.blocks {
             match spans.last_mut() {
                 Some(span) if span.account == id.account => span.last = id.seq,
                 _ => spans.push(Span { account: id.account, first: id.seq, last: id.seq }),
@@ -374,7 +374,9 @@ impl<'a, P: Prover> Builder<'a, P> {
         let (mut runs, mut signers) = (Vec::new(), BTreeMap::<Address, Enrolment>::new());
         for (last, proof) in self.ends {
             let (mut after, mut bodies) = (last, Vec::new());
-            while let Some(block) = self.blocks.remove(&after) {
+            while self.blocks.remove(&after)
+                && let Some(block) = self.prover.block(&after)
+            {
                 after = block.prev_id().expect("an open is no block of a run");
                 bodies.push(block.body);
             }
@@ -437,6 +439,9 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// Adds the blocks from sequence number `first` to `id` that the reader lacks, and on to the next proof. No page goes
     /// without a proof. Returns the block before those.
     fn add_signed(&mut self, first: u32, id: &BlockId) -> Result<BlockId, TooLarge> {
+        if let Some(reached) = self.start_of_chain_through(first, id) {
+            return Ok(reached);
+        }
         let mut next = *id;
         while self.lacks(first, &next) {
             next = match self.prover.proved_descendant(&next) {
@@ -451,6 +456,17 @@ impl<'a, P: Prover> Builder<'a, P> {
             self.added.push(Added::Chain(*id, first));
         }
         Ok(next)
+    }
+
+    /// If a later block's chain from sequence number `first` on has this block: the block before that chain. A stall may have
+    /// thousands of one payer's sends, and must not read that payer's chain once for each.
+    fn start_of_chain_through(&self, first: u32, id: &BlockId) -> Option<BlockId> {
+        let rivals = self.blocks.range(BlockId { hash: Hash::default(), ..*id }..=BlockId { hash: Hash::MAX, ..*id });
+        if !rivals.eq([id]) || !self.lacks(first, id) {
+            return None;
+        }
+        let mut later = self.chains.range((*id, 0)..).take_while(|((last, _), _)| last.account == id.account);
+        later.find(|((_, from), reached)| *from == first && reached.seq < id.seq).map(|(_, reached)| *reached)
     }
 
     /// Whether a chain that is shown from sequence number `first` on has yet to take in this block.
@@ -496,15 +512,15 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     /// Returns the block before it.
     fn add_block(&mut self, id: &BlockId) -> Result<BlockId, TooLarge> {
-        if !self.blocks.contains_key(id) {
-            let block = self.prover.block(id).ok_or(TooLarge)?;
+        let block = self.prover.block(id).ok_or(TooLarge)?;
+        if !self.blocks.contains(id) {
             // A repayment names a send as well as its payee.
             let is_repayment = matches!(block.body.purpose(), Some(kestrel_lattice::Purpose::Repays { .. }));
             self.spend(if is_repayment { 2 * BLOCK_BYTES } else { BLOCK_BYTES })?;
-            self.blocks.insert(*id, block);
+            self.blocks.insert(*id);
             self.added.push(Added::Block(*id));
         }
-        self.blocks[id].prev_id().ok_or(TooLarge)
+        block.prev_id().ok_or(TooLarge)
     }
 
     fn add_end(&mut self, id: BlockId, proof: Option<(Proof, Vec<Enrolment>)>) -> Result<(), TooLarge> {

@@ -378,11 +378,12 @@ impl Holdings {
 
     fn rebuild(&mut self, evidence: &Evidence) {
         let network = self.held.network().clone();
-        let evidence = evidence.clone().trusted(&network);
-        let before = std::mem::replace(&mut self.held, PartialLattice::new(network));
-        let accounts = self.held.insert(&evidence).accounts;
-        for id in self.witnessed.charges.keys().filter(|id| !self.held.holds(id)) {
-            self.unrooted.entry(*id).or_insert_with(|| signed_runs(&before, id));
+        let witnessed = Vec::from_iter(self.witnessed().map(|id| (*id, signed_runs(&self.held, id))));
+        // The old lattice goes first, or the heap would have both.
+        self.held = PartialLattice::new(network.clone());
+        let accounts = self.held.insert(&evidence.clone().trusted(&network)).accounts;
+        for (id, runs) in witnessed.into_iter().filter(|(id, _)| !self.held.holds(id)) {
+            self.unrooted.entry(id).or_insert(runs);
         }
         self.touched.retain(|account, _| accounts.contains(account));
         self.kept_heap = self.held.heap();

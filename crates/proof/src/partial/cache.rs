@@ -67,6 +67,17 @@ impl PartialLattice {
 
     /// Drops the verdicts that these changes bear on, adds them to the changes, and finds the accounts' heads again.
     pub(super) fn forget_verdicts(&mut self, changes: &mut Changes) {
+        if !self.cache.get_mut().is_empty() {
+            self.drop_stale_verdicts(changes);
+        }
+        for account in &changes.accounts {
+            let is_revised = changes.revised.contains(account);
+            let from = if is_revised { self.newest_base_head(account) } else { self.accounts[account].head };
+            self.find_head(account, from);
+        }
+    }
+
+    fn drop_stale_verdicts(&mut self, changes: &mut Changes) {
         let mut stale = Vec::new();
         for id in &changes.blocks {
             stale.push(Goal::Block(*id));
@@ -85,11 +96,6 @@ impl PartialLattice {
                     changes.blocks.insert(id);
                 }
             }
-        }
-        for account in &changes.accounts {
-            let is_revised = changes.revised.contains(account);
-            let from = if is_revised { self.newest_base_head(account) } else { self.accounts[account].head };
-            self.find_head(account, from);
         }
     }
 

@@ -65,7 +65,7 @@ impl PartialLattice {
 
     /// The item for a send in the newest of its payee's leaves that shows one, and that leaf's number.
     pub(super) fn listed(&self, payee: &Address, send: &BlockId) -> Option<(u64, Unclaimed)> {
-        let mut leaves = self.leaves(payee).peekable();
+        let mut leaves = self.leaves(payee).filter(|proof| proof.leaf.unclaimed != MerkleProof::Empty).peekable();
         leaves.peek()?;
         let key = Leaf::key_of_send(send);
         leaves.find_map(|proof| match proof.leaf.unclaimed.get(&key) {
