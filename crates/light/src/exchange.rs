@@ -19,6 +19,8 @@ use crate::{Item, Message, Want};
 
 /// So many requests may be open on a link, each way.
 const WINDOW: usize = 8;
+/// No further chain is asked for only to carry it while so many blocks are on their way, which is about a second of a link.
+const CARRIED_BLOCKS_IN_FLIGHT: u32 = 256;
 /// So many of a link's offers are remembered.
 const MOST_REMEMBERED: usize = 8192;
 /// The kilobytes that are supplied to one key: at once, and then in a second.
@@ -79,6 +81,8 @@ struct Fetch {
     is_needed: bool,
     /// The end of the last page, for a chain that takes several.
     after: Option<BlockId>,
+    /// About how many blocks of a chain it has been asked for.
+    blocks: u32,
 }
 
 impl Default for Exchange {
@@ -263,6 +267,13 @@ impl Link {
         self.asked.range(earlier).any(|(_, (_, at))| !clock.expired(Timer::ItemRequest, *at))
     }
 
+    /// Whether one more chain to carry would hold up something that is needed, now or in the next seconds.
+    fn is_busy(&self, clock: &Clock) -> bool {
+        let open = self.asked.values().filter(|(_, at)| !clock.expired(Timer::ItemRequest, *at));
+        let blocks = open.map(|(fetch, _)| if fetch.is_needed { CARRIED_BLOCKS_IN_FLIGHT } else { fetch.blocks });
+        blocks.fold(0, u32::saturating_add) >= CARRIED_BLOCKS_IN_FLIGHT
+    }
+
     /// The proof of one payment brings its payer's chain, so the request for another waits and starts where that one ends.
     fn awaits_payment_by(&self, clock: &Clock, payer: Address) -> bool {
         let is_by_payer = |item: &Item| matches!(item, Item::Payment(send) if send.account == payer);
@@ -273,7 +284,8 @@ impl Link {
         if self.asked.len() >= WINDOW && !self.available.is_empty() {
             self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
         }
-        let (mut messages, mut done, mut is_held_up) = (Vec::new(), Vec::new(), false);
+        let (mut messages, mut done) = (Vec::new(), Vec::new());
+        let mut is_held_up = self.available.iter().any(|(item, _)| matches!(item, Item::ProofPage(_)));
         for (item, fetch) in self.available.iter() {
             if self.asked.len() >= WINDOW {
                 break;
@@ -282,7 +294,7 @@ impl Link {
             if let Item::Chain(id) = item
                 && !fetch.is_needed
             {
-                is_held_up = is_held_up || self.awaits_segment_before(clock, id);
+                is_held_up = is_held_up || self.awaits_segment_before(clock, id) || self.is_busy(clock);
                 if is_held_up {
                     continue;
                 }
@@ -299,12 +311,17 @@ impl Link {
             } else if is_turn {
                 done.push(*item);
                 awaited.entry(*item).or_insert(clock.now());
-                self.asked.insert(*item, (*fetch, clock.now()));
+                let known = fetch.after.or_else(|| host.known(item));
+                let blocks = match item {
+                    Item::Chain(id) => id.seq.saturating_sub(known.map_or(0, |known| known.seq)),
+                    _ => 0,
+                };
+                self.asked.insert(*item, (Fetch { blocks, ..*fetch }, clock.now()));
                 clock.wake_after(Timer::ItemRequest);
                 if let Item::ProofPage(_) = item {
                     messages.push(Message::Holding(host.held_chains()));
                 }
-                messages.push(Message::Want(Want { item: *item, known: fetch.after.or_else(|| host.known(item)) }));
+                messages.push(Message::Want(Want { item: *item, known }));
             }
         }
         done.iter().for_each(|item| self.available.remove(item));

@@ -111,3 +111,50 @@ fn the_chains_that_were_fetched_for_a_proof_are_not_offered_to_carriers() {
     let carries = [PAYER, TRADERS[1]].map(|account| held.blocks_of(mesh.address(account)).count() > 0);
     assert_eq!(carries, [true, false]);
 }
+
+/// The payer also carries the long chains of four busy neighbours, and offers them to the stall when they meet.
+#[test]
+fn a_proof_of_several_pages_does_not_wait_for_carried_chains() {
+    let (mut mesh, neighbours, [customer, trader]) = (Mesh::new("LGllllll"), 4..8, [8, 9]);
+    for neighbour in neighbours.clone() {
+        (0..1000).for_each(|_| _ = mesh.town.pay(customer, neighbour, 1));
+        mesh.publish_to(KIOSK);
+        mesh.lose_disk(neighbour);
+        mesh.join(KIOSK, neighbour);
+        mesh.within(30, |mesh| mesh[neighbour].view().unwrap().holds(&mesh.town.heads[neighbour]));
+        mesh.cut_off(KIOSK);
+    }
+    mesh.join(KIOSK, PAYER);
+    for _ in 0..4 {
+        (0..900).for_each(|_| _ = mesh.town.send(trader, 0, 1));
+        let income = mesh.town.send(trader, PAYER, 10);
+        mesh.publish_to(KIOSK);
+        mesh.within(30, |mesh| mesh.is_applied(PAYER, &income) && mesh.is_claimed(PAYER, &income));
+    }
+    mesh.cut_off(KIOSK);
+    neighbours.clone().for_each(|neighbour| mesh.join(neighbour, PAYER));
+    let carries_all = |mesh: &mut Mesh, carrier: usize| {
+        neighbours.clone().all(|neighbour| mesh[carrier].view().unwrap().holds(&mesh.town.heads[neighbour]))
+    };
+    mesh.within(60, |mesh| carries_all(mesh, PAYER));
+    mesh.cut_off(PAYER);
+
+    mesh.has_lanes = true;
+    mesh.limit_rate(PAYER, STALL, 20_000);
+    mesh.join(PAYER, STALL);
+    mesh.wait(1);
+    let send = mesh.pay(PAYER, STALL, BALANCE + 40);
+    mesh.within(4, |mesh| mesh.is_applied(STALL, &send));
+    mesh.within(30, |mesh| carries_all(mesh, STALL));
+}
+
+#[test]
+fn the_proofs_of_many_sends_of_one_payer_share_her_chain_and_its_signature() {
+    let mut mesh = Mesh::new("LGll");
+    let sends = Vec::from_iter((0..50).map(|_| mesh.pay(PAYER, KIOSK, 1)));
+    let mut builder = kestrel_proof::Builder::new(mesh[PAYER].light_wallet().unwrap().held(), usize::MAX);
+    for send in sends.iter().rev() {
+        builder.add_payment(&mesh.address(KIOSK), send, kestrel_proof::Sources::Fewest).unwrap();
+    }
+    assert_eq!(builder.finish().runs.len(), 1);
+}
