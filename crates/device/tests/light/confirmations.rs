@@ -542,3 +542,19 @@ fn a_payer_does_not_claim_her_own_unproved_send_after_a_restart() {
     assert!(mesh[STALL].may_sign());
     assert_eq!((mesh[STALL].view().unwrap().head(), spendable(&mesh)), (Some(paid), PRICE - 1));
 }
+
+#[test]
+fn restored_neighbours_fetch_no_proofs_of_old_payments_from_each_other() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.join(KIOSK, NEIGHBOUR);
+    let send = mesh.pay(STALL, NEIGHBOUR, BALANCE + 1);
+    mesh.within(10, |mesh| mesh.is_claimed(NEIGHBOUR, &send));
+    mesh.wait(5);
+    mesh.on_send = Box::new(|_, _, message, _| {
+        assert!(!matches!(message, Message::Light(Light::Supply(kestrel_light::Item::Payment(_), _))));
+    });
+    [STALL, NEIGHBOUR].into_iter().for_each(|node| mesh.lose_disk(node));
+    mesh.chain(&[KIOSK, STALL, NEIGHBOUR]);
+    mesh.wait(30);
+    assert_eq!(confirmed(&mesh, NEIGHBOUR, &send), Some(Verdict::Applied));
+}

@@ -128,7 +128,8 @@ impl LightWallet {
     /// Ends the first pass once nothing more can be asked for at once.
     pub(in crate::wallet) fn poll_first_proofs(&mut self, clock: &Clock) {
         if self.confirmations.proofs.is_first_pass {
-            let has_more = self.claims_want().is_some() || !self.proof_wants(clock).is_empty();
+            let is_prompt = self.queries.congestion().is_zero();
+            let has_more = self.claims_want().is_some() || is_prompt && !self.proof_wants(clock).is_empty();
             self.confirmations.proofs.is_first_pass = has_more && self.reach.is_working;
         }
     }

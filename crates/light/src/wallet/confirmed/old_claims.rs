@@ -43,6 +43,12 @@ impl LightWallet {
             || self.is_unknown_to_ledger(send)
     }
 
+    /// Whether a certified node in reach makes a neighbour's offer of a proof needless. A payer who gets her chain back offers
+    /// all her old payments again, and can seldom prove them.
+    pub(in crate::wallet) fn is_left_to_node(&self, send: &BlockId) -> bool {
+        self.reach.claimed.is_some() && (!self.is_restored || self.can_do_without_proof(send))
+    }
+
     /// Takes the sends of a page out of a report's evidence. `verdicts` are a certified node's, or empty.
     pub(in crate::wallet) fn read_claims(
         &mut self,
