@@ -558,3 +558,21 @@ fn restored_neighbours_fetch_no_proofs_of_old_payments_from_each_other() {
     mesh.wait(30);
     assert_eq!(confirmed(&mesh, NEIGHBOUR, &send), Some(Verdict::Applied));
 }
+
+/// No report has room for the blocks from the send up to its payer's leaf.
+#[test]
+fn her_own_leaf_settles_a_confirmed_payment_from_a_busy_payer() {
+    let mut mesh = Mesh::new("LGllG");
+    (0..HUGE).for_each(|_| _ = mesh.town.send(PAYER, TRADER, 1));
+    let send = mesh.town.send(PAYER, STALL, 7);
+    (0..HUGE).for_each(|_| _ = mesh.town.send(PAYER, TRADER, 1));
+    mesh.publish_to(KIOSK);
+    mesh.chain(&[KIOSK, NEIGHBOUR, STALL]);
+    mesh.within(3, |mesh| mesh.is_claimed(STALL, &send));
+    mesh.wait(1);
+    assert_eq!(confirmed(&mesh, STALL, &send), Some(Verdict::Applied));
+    mesh.join(KIOSK, LEDGER);
+    mesh.within(60, |mesh| mesh.is_final(KIOSK, &send));
+    mesh.within(5, |mesh| mesh.is_final(STALL, &send));
+    assert_eq!((mesh.balance(STALL), money(&mut mesh).at_risk), (BALANCE + 7, 0));
+}

@@ -765,7 +765,7 @@ impl Payments {
         Some(entry)
     }
 
-    /// The final verdict on a send, if it or her claim of it was in a gap, and her leaf speaks of that sequence number.
+    /// The final verdict on a send, if it or her claim of it is not held, and her leaf speaks of that sequence number.
     fn judge_by_gap(
         &self,
         held: &PartialLattice,
@@ -779,7 +779,12 @@ impl Payments {
         if send.account == self.owner && self.anchored.contains_key(&send.seq) {
             return held.judge_anchored_send(send, terms?.amount);
         }
-        let claim = claim.filter(|claim| self.is_anchored_claim(claim, send))?;
+        let claim = claim?;
+        // Of a confirmed payment only the entry has the amount, and the send may be too far behind its payer's leaf to be shown.
+        let is_only_named = !held.holds(send) && held.claims(self.owner, *send).any(|other| other == claim);
+        if !(self.is_anchored_claim(&claim, send) || is_only_named && held.is_anchored(&claim)) {
+            return None;
+        }
         let terms = terms.filter(|terms| terms.to == self.owner)?;
         held.judge_by_anchored_claim(&claim, send, terms.amount)
     }
