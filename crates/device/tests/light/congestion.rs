@@ -334,9 +334,8 @@ fn heap_of_unchecked_payments(mesh: &mut Mesh, payments: usize) -> BlockId {
     last
 }
 
-/// She claims about 320 a round trip, and each is slow, since every relay takes a whole message before it sends any of it on.
+/// Her own leaf shows 256 a round trip, and each trip is slow, since every relay takes a whole message before it sends any of it on.
 #[test]
-#[should_panic(expected = "the heap took")]
 fn a_far_stall_claims_a_heap_of_a_thousand_payments_within_a_minute() {
     let mut mesh = slow_road();
     heap_of_unchecked_payments(&mut mesh, 1000);

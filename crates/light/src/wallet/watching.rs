@@ -16,6 +16,7 @@ use super::confirmed::SMALL_PROOF_KB;
 use super::sources::is_funded;
 use super::watches::Watch;
 use super::{Entry, LightWallet};
+use crate::query::MOST_BLOCKS;
 use crate::{Destination, Item, Want};
 
 /// A run of more blocks than this is long. Many wallets may hold the same one of a busy payer's, and a route cannot bear it from each.
@@ -232,6 +233,9 @@ impl LightWallet {
             return wants;
         }
         if self.open_entry(id).is_some() || self.watches.incoming.contains(id) {
+            if let Some(last) = self.last_of_settled_heap(id, watch) {
+                return vec![Want { item: Item::Leaf(last), known: Some(last) }];
+            }
             if !self.wants_proof(clock, id, watch) {
                 return Vec::new();
             }
@@ -244,6 +248,19 @@ impl LightWallet {
             return wants;
         }
         if self.wants_leaf(id, watch) { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() }
+    }
+
+    /// If an unclaimed send is one of a heap that the ledger has begun to anchor, its payer's last held block. One leaf of the
+    /// payer's settles them all, where the owner's leaf takes 150 bytes for each.
+    fn last_of_settled_heap(&self, send: &BlockId, watch: &Watch) -> Option<BlockId> {
+        let (held, payer) = (self.held(), send.account);
+        let is_unclaimed = payer != self.me && self.open_entry(send)?.claim.is_none();
+        if watch.repeats > 0 || !is_unclaimed || !held.holds(send) || held.covered_since(send).is_some() {
+            return None;
+        }
+        let beyond_leaf = held.newest(&payer)?.head.seq + 1..=u32::MAX;
+        let is_settling = self.payments.settled_incomes(payer, beyond_leaf).next().is_some();
+        if is_settling && self.payments.open_from(payer).nth(MOST_BLOCKS).is_some() { held.head(&payer) } else { None }
     }
 
     /// The block of its payer's at which the proof of a send can start. A run with no base proves nothing, so it does not count.
