@@ -38,6 +38,14 @@ impl<D: Disk> Device<D> {
         self.cx.clock.note_waking(until);
     }
 
+    /// See [`kestrel_sync::Clock::is_overloaded`].
+    pub fn note_overload(&mut self) {
+        if !self.cx.clock.is_overloaded() {
+            tracing::info!("this device is short of processor time, so it waits longer for answers");
+        }
+        self.cx.clock.note_overload();
+    }
+
     /// A resting peer may link up again as late as this, and be the only one with the owner's last block. She signs nothing sooner.
     pub fn await_callers(&mut self, until: Duration) {
         self.sleep.callers_due_at = until;

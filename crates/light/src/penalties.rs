@@ -10,6 +10,8 @@
 //!   to be, until time or the others' demotion undoes that. A liar that drops only some queries is not demoted.
 //! - A neighbour that has forged a report is used only if there is no other route of any kind.
 //!
+//! A device that is itself [overloaded](Clock::is_overloaded) takes no neighbour to have failed.
+//!
 //! None of this is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
 
 use std::collections::BTreeMap;
@@ -90,7 +92,7 @@ impl Penalties {
 
     /// Further failures while one lasts are most likely the same one. The neighbour claims a route of so many links.
     pub fn note_failure(&mut self, clock: &Clock, address: Address, links: usize) {
-        if self.has_failed(&address) {
+        if self.has_failed(&address) || clock.is_overloaded() {
             return;
         }
         let repeats = self.failures.get(&address).map_or(0, |failure| failure.repeats + 1);

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
+use crate::lateness::Lateness;
 use crate::{
     Alarm, Clock, Error, Event, Gate, Hub, Lane, LinkId, PeerAddress, RadioId, Route, Socket, Stats, SystemClock,
     Transports,
@@ -40,6 +42,7 @@ struct Shared {
     runtime: Handle,
     wake: Notify,
     stop: Notify,
+    was_overloaded: AtomicBool,
     /// Carries nothing, and closes when the socket does.
     running: mpsc::Sender<()>,
 }
@@ -67,6 +70,7 @@ impl Links {
             runtime: Handle::current(),
             wake: Notify::new(),
             stop: Notify::new(),
+            was_overloaded: AtomicBool::new(false),
             running,
         }));
         let driver = links.clone();
@@ -193,6 +197,11 @@ impl Links {
         self.hub().waking_at(self.now())
     }
 
+    /// Whether this device has been short of processor time since the last call.
+    pub fn take_overload(&self) -> bool {
+        self.0.was_overloaded.swap(false, Ordering::Relaxed)
+    }
+
     /// The peers that have dialled this end, and may believe that they have a link to it.
     pub fn callers(&self) -> BTreeSet<Route> {
         self.hub().callers()
@@ -235,13 +244,18 @@ impl Links {
         events: mpsc::Sender<Event<G::Peer>>,
     ) {
         let (mut incoming, mut outgoing) = (vec![0; READ_BYTES], Vec::new());
+        let mut lateness = Lateness::default();
         loop {
+            if lateness.wake() {
+                self.0.was_overloaded.store(true, Ordering::Relaxed);
+            }
             let more_to_read = (0..BATCH).all(|_| self.receive(&transports, &mut incoming));
             self.hub().tick(self.now());
             let owner_is_behind = !self.deliver(&gate, &events);
             let more_to_send = (0..BATCH).all(|_| self.transmit(&transports, &mut outgoing));
             let now = self.now();
             let idle_for = self.hub().deadline(now).map(|deadline| deadline.saturating_duration_since(now));
+            lateness.sleep(idle_for);
 
             // Waiting on what is always ready would never let another task run. Yielding costs a system call.
             if more_to_read || more_to_send {

@@ -3,11 +3,13 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kestrel_device::{Lane, Message};
 use kestrel_lattice::{BlockId, Keyring};
 use kestrel_light::Message as Light;
 
+use super::routes::claim_to_be_the_ledger;
 use crate::rig::{LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
@@ -107,4 +109,48 @@ fn the_checks_of_an_outage_are_not_flooded_again_when_it_ends() {
     mesh.join(LEDGER, payer);
     mesh.within(30, |mesh| mesh.is_final(stall, &paid));
     assert_eq!(floods.get(), 0);
+}
+
+/// For a minute each device takes three seconds to pass a message on.
+#[test]
+fn a_village_that_is_short_of_processor_time_neither_floods_nor_changes_its_routes() {
+    let mut mesh = village();
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.wait(60);
+    let needless = Rc::new(Cell::new(0));
+    let counter = needless.clone();
+    mesh.on_send = Box::new(move |_, _, message, _| {
+        if matches!(message, Message::Light(Light::FloodedQuery(_) | Light::Route(_))) {
+            counter.set(counter.get() + 1);
+        }
+    });
+    let delay_all = |mesh: &mut Mesh, seconds| {
+        for [one, other] in mesh.links() {
+            mesh.delay(one, other, Duration::from_secs(seconds));
+            mesh.delay(other, one, Duration::from_secs(seconds));
+        }
+    };
+    let sends = everybody_pays(&mut mesh);
+    // The delay falls no faster than time passes, so no message overtakes another.
+    for left in (0..60).rev() {
+        delay_all(&mut mesh, left.min(3));
+        (0..WALLETS.end).for_each(|device| mesh[device].note_overload());
+        mesh.wait(1);
+    }
+    mesh.within(30, |mesh| WALLETS.zip(&sends).all(|(payer, send)| mesh.is_final(further(payer, 1), send)));
+    assert_eq!(needless.get(), 0);
+}
+
+#[test]
+fn a_wallet_that_is_always_overloaded_still_gets_round_a_false_route() {
+    let (mut mesh, payer, liar) = (Mesh::new("LGlll"), 3, 4);
+    claim_to_be_the_ledger(&mut mesh, liar);
+    mesh.chain(&[LEDGER, GATEWAY, 2, payer, liar]);
+    mesh[payer].note_overload();
+    mesh.wait(5);
+    let send = mesh.pay(payer, 2, 7);
+    mesh.within(60, |mesh| {
+        mesh[payer].note_overload();
+        mesh.is_final(payer, &send)
+    });
 }

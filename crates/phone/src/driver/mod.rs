@@ -247,6 +247,9 @@ impl Driver {
             if let Some(at) = self.links.waking_at() {
                 self.device.note_waking(at - self.started);
             }
+            if self.links.take_overload() {
+                self.device.note_overload();
+            }
             // A call that only reads leaves the device with nothing to do.
             let has_news = !is_only_call || self.device.wake_at().is_some_and(|at| at <= self.uptime());
             let actions = self.device.flush(self.uptime())?;

@@ -1,0 +1,47 @@
+//! Whether this device is short of processor time, which shows in how late its timers ring.
+#![expect(clippy::disallowed_methods, reason = "a phone that was asleep was not short of anything")]
+
+use std::time::{Duration, Instant};
+
+/// A device whose timers are this late on average delays a message by more than a link does.
+const LATE: Duration = Duration::from_millis(60);
+/// No timer counts as later than this, so that one pause or one slow call shows nothing.
+const LATEST: Duration = Duration::from_millis(200);
+/// The average is that of about so many.
+const TIMERS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Lateness {
+    due_at: Option<Instant>,
+    average: Duration,
+}
+
+impl Lateness {
+    /// The task is about to sleep for so long, unless something wakes it.
+    pub(crate) fn sleep(&mut self, duration: Option<Duration>) {
+        self.due_at = duration.filter(|it| !it.is_zero()).map(|it| Instant::now() + it);
+    }
+
+    /// It runs again. Says whether it is late, as it has been for a while.
+    pub(crate) fn wake(&mut self) -> bool {
+        let late = self.due_at.and_then(|at| Instant::now().checked_duration_since(at));
+        late.is_some_and(|late| self.note(late))
+    }
+
+    fn note(&mut self, late: Duration) -> bool {
+        self.average = (self.average * (TIMERS - 1) + late.min(LATEST)) / TIMERS;
+        self.average > LATE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_pause_is_no_overload_and_three_late_timers_are() {
+        let mut lateness = Lateness::default();
+        assert!([1, 60_000, 1, 1, 1, 1].into_iter().all(|millis| !lateness.note(Duration::from_millis(millis))));
+        assert!([300; 3].into_iter().any(|millis| lateness.note(Duration::from_millis(millis))));
+    }
+}
