@@ -11,6 +11,7 @@ mod claims;
 mod confirmations;
 mod congestion;
 mod cost;
+mod crowds;
 mod cut_off_stall;
 mod delivery;
 mod denials;

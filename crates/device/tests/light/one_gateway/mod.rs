@@ -198,11 +198,16 @@ impl Catchment {
     /// Starts these phones again, evenly over so many seconds, while people pay at this rate.
     fn restart(&mut self, phones: &[usize], seconds: usize, rate: usize, restart: fn(&mut Mesh, usize)) {
         let ticks = seconds * TICKS_A_SECOND;
-        self.trade(rate, seconds, |this, tick| {
-            for &phone in &phones[phones.len() * tick / ticks..phones.len() * (tick + 1) / ticks] {
+        let due = |tick: usize| phones.len() * tick.min(ticks) / ticks;
+        self.trade(rate, seconds + 1, |this, tick| {
+            for &phone in &phones[due(tick)..due(tick + 1)] {
                 restart(&mut this.mesh, phone);
-                this.map.link_phone(&mut this.mesh, phone);
+                this.map.off.insert(phone);
                 this.starts.push(Start { phone, at: this.mesh.now, ready_at: None });
+            }
+            // A start and a handshake take about a second.
+            if let Some(then) = tick.checked_sub(TICKS_A_SECOND) {
+                phones[due(then)..due(then + 1)].iter().for_each(|phone| this.map.link_phone(&mut this.mesh, *phone));
             }
         });
     }
@@ -288,7 +293,10 @@ impl Catchment {
         for (index, name) in STAGES.into_iter().enumerate() {
             print_times(name, self.payments.iter().map(|it| Some(it.times[index]?.saturating_sub(it.ordered_at))));
         }
-        print_times("can pay", self.starts.iter().map(|start| Some(start.ready_at? - start.at)));
+        let wait = |start: &Start| Some(start.ready_at? - start.at);
+        print_times("can pay", self.starts.iter().map(wait));
+        let full_nodes = self.starts.iter().filter(|start| self.mesh[start.phone].lattice_if_full().is_some());
+        print_times("can pay on a full node", full_nodes.map(wait));
     }
 }
 
