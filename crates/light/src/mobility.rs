@@ -34,7 +34,7 @@ impl Mobility {
         self.lost_at.retain(|at| now < *at + Timer::CutOff.period());
         let kept = links.filter(|up_at| now >= *up_at + Timer::LostQuery.period()).count();
         if self.lost_at.len() >= LEAST_LOST && self.lost_at.len() > 3 * kept {
-            self.moved_at = Some(now);
+            self.moved_at = self.lost_at.last().copied();
         }
     }
 
