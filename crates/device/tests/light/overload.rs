@@ -154,3 +154,25 @@ fn a_wallet_that_is_always_overloaded_still_gets_round_a_false_route() {
         mesh.is_final(payer, &send)
     });
 }
+
+#[test]
+fn a_village_does_not_ask_for_its_heads_again_when_its_gateway_has_been_cut_off() {
+    let mut mesh = village();
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.wait(60);
+    mesh.cut(LEDGER, GATEWAY);
+    mesh.wait(60);
+    let asked = Rc::new(Cell::new(0));
+    let counter = asked.clone();
+    mesh.on_send = Box::new(move |_, to, message, _| {
+        if to == GATEWAY
+            && matches!(message, Message::Light(Light::Query { query, .. }) if query.question.is_head_query())
+        {
+            counter.set(counter.get() + 1);
+        }
+    });
+    mesh.delay(LEDGER, GATEWAY, Duration::from_millis(350));
+    mesh.join(LEDGER, GATEWAY);
+    mesh.wait(30);
+    assert_eq!(asked.get(), 0);
+}
