@@ -63,8 +63,8 @@ impl Backoff {
         if is_large_mesh {
             share = (1.0 + share * (CATCHMENT - 1.0)).log(CATCHMENT);
         }
-        let respite = if clock.is_overloaded() { Timer::SilentRoute.period() } else { Duration::ZERO };
-        if clock.reached(since + respite + (window + respite).mul_f64(share)) {
+        let delay = clock.overload_delay();
+        if clock.reached(since + delay + (window + delay).mul_f64(share)) {
             self.due = None;
             return true;
         }

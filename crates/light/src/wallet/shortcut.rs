@@ -79,7 +79,7 @@ impl Shortcut {
 
     /// The last query there is still unanswered.
     pub fn note_waiting(&mut self, clock: &Clock) {
-        if !self.may_hold(clock) && clock.expired(Timer::LongestQueue, self.asked_at) {
+        if !self.may_hold(clock) && clock.expired(Timer::LongestQueue, self.asked_at + clock.overload_delay()) {
             self.avoided_until = clock.now() + Timer::RepeatedDemotion.period();
         }
     }
@@ -134,6 +134,7 @@ impl LightWallet {
         let Some((reported_at, served_since)) = watch.reported_at.zip(self.queries.shortcut.served_since) else {
             return false;
         };
-        clock.now() >= reported_at.max(served_since) + Timer::SettlementStall.period() + self.queries.congestion()
+        let patience = Timer::SettlementStall.period() + self.queries.congestion() + clock.overload_delay();
+        clock.now() >= reported_at.max(served_since) + patience
     }
 }
