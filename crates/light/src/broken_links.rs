@@ -53,10 +53,12 @@ impl BrokenLinks {
         self.0.iter().map(|it| it.link).find(|link| link.is_on(route))
     }
 
-    /// Forgets the old ones, and says whether there were any.
-    pub fn poll(&mut self, clock: &Clock) -> bool {
-        let before = self.0.len();
-        self.0.retain(|it| !clock.expired(Timer::Relink, it.at));
-        self.0.len() < before
+    pub fn forget_old(&mut self, now: Duration) {
+        self.0.retain(|it| now < it.at + Timer::Relink.period());
+    }
+
+    /// When the next is forgotten.
+    pub fn next_expiry(&self) -> Option<Duration> {
+        Some(self.0.back()?.at + Timer::Relink.period())
     }
 }
