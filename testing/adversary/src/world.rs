@@ -17,6 +17,18 @@ pub const VICTIM: usize = 1;
 pub const WITNESS: usize = 2;
 pub const CHEAT: usize = 3;
 
+/// At these sizes so short a history takes the paths of a long one.
+pub const SIZES: Config = Config {
+    inline_bytes: 1000,
+    piece_bytes: 256,
+    large_blocks: 16,
+    gossip_blocks: 16,
+    aggregate_heads: 4,
+    slice_blocks: 16,
+    bundle_blocks: 200,
+    ..Config::DEFAULT
+};
+
 pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
 
 pub struct World {
@@ -58,6 +70,10 @@ impl World {
         world
     }
 
+    pub fn head(&self, who: usize) -> BlockId {
+        self.heads[&who]
+    }
+
     /// Gives a lattice the first so many blocks, and the checkpoints among them.
     pub fn fill(&self, lattice: &mut Lattice<impl BlockStore>, blocks: usize) {
         for (count, (id, block, proof)) in (1..).zip(self.blocks.iter().take(blocks)) {
@@ -84,16 +100,7 @@ impl World {
 
     pub fn open_device(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {
         let mut device = Device::open(disk, &self.fixture.network, self.people[who].clone(), [who as u8; 32])?;
-        device.set_config(Config {
-            inline_bytes: 1000,
-            piece_bytes: 256,
-            large_blocks: 16,
-            gossip_blocks: 16,
-            aggregate_heads: 4,
-            slice_blocks: 16,
-            bundle_blocks: 200,
-            ..Config::DEFAULT
-        });
+        device.set_config(SIZES);
         Ok(device)
     }
 

@@ -1,4 +1,4 @@
-//! Replays each fuzz target's seeds and kept inputs. One test, because the allocator counts for the whole process.
+//! Replays each fuzz target's seeds, some mutants of those, and its kept inputs. One test, because the allocator counts for the whole process.
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
@@ -14,6 +14,7 @@ static HEAP: PeakAlloc = PeakAlloc;
 /// What a target may allocate: its own small world and the coder's tables, and so much for each byte of input.
 const FIXED: usize = 4 << 20;
 const A_BYTE: usize = 1024;
+const MUTANTS: usize = 50;
 
 #[test]
 fn no_input_panics_or_takes_memory_out_of_proportion() {
@@ -31,8 +32,10 @@ fn no_input_panics_or_takes_memory_out_of_proportion() {
             kept.map(|file| file.unwrap().path()).map(|path| (path.display().to_string(), fs::read(path).unwrap()));
         let seeds =
             (target.seeds)().into_iter().enumerate().map(|(at, seed)| (format!("{} seed {at}", target.name), seed));
+        let mutants =
+            target.mutants(MUTANTS).into_iter().map(|it| (format!("{} mutant {}", target.name, hex::encode(&it)), it));
         (target.run)(&[]);
-        for (name, input) in seeds.chain(kept) {
+        for (name, input) in seeds.chain(kept).chain(mutants) {
             let before = HEAP.current_usage();
             HEAP.reset_peak_usage();
             _ = std::panic::catch_unwind(|| (target.run)(&input));

@@ -1,8 +1,11 @@
 //! What a disk gives back.
 
+use kestrel_device::STANDINGS_FILE;
 use kestrel_lattice::Ref;
 use kestrel_node::files::{self, KeyFile};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{MemoryDisk, RecordLog, WalletLog};
+use kestrel_wallet::LogEntry;
+use serde::ser::{Serialize, SerializeTuple, Serializer};
 
 use super::peer::Pair;
 use crate::input::Input;
@@ -32,6 +35,38 @@ pub fn folder(bytes: &[u8]) {
     WORLD.check(device.lattice(), &[VICTIM]);
     let sound = WORLD.open_device(VICTIM, USED.with(MemoryDisk::copy)).unwrap();
     assert!((0..device.lattice().len()).all(|at| sound.lattice().find(&device.lattice().id(Ref(at))).is_some()));
+}
+
+/// A record's bytes, as they are.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut fields = out.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| fields.serialize_element(byte))?;
+        fields.end()
+    }
+}
+
+/// A device starts with any record under a sound checksum. The first byte chooses the wallet log, or one of the small files.
+pub fn records(bytes: &[u8]) {
+    let Some((choice, record)) = bytes.split_first() else { return };
+    let (mut disk, owner) = (USED.with(MemoryDisk::copy), WORLD.people[VICTIM].address());
+    let files =
+        ["write-offs.log".into(), "closing-orders.log".into(), STANDINGS_FILE.into(), format!("notes-{owner}.log")];
+    _ = match files.get(usize::from(*choice)) {
+        Some(name) => RecordLog::open::<()>(&mut disk, name.clone()).unwrap().0.append(&[Raw(record)]),
+        None => WalletLog::open::<LogEntry>(&mut disk, &owner).unwrap().0.write(&Raw(record)),
+    };
+    let Ok(mut device) = WORLD.open_device(VICTIM, disk) else { return };
+    device.flush(std::time::Duration::ZERO).unwrap();
+    while !device.review_history() {}
+}
+
+pub fn record_seeds() -> Vec<Vec<u8>> {
+    let small_files = (0..4).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
+    let entries = super::RECORDS.iter().filter(|bytes| postcard::from_bytes::<LogEntry>(bytes).is_ok());
+    small_files.chain(entries.map(|entry| [&[4], &entry[..]].concat())).collect()
 }
 
 /// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's database.

@@ -43,6 +43,11 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
 
 /// The input is a request's first line and any headers, then an empty line, then its body.
 pub fn request(bytes: &[u8]) {
+    // These calls would make the node dial an address of the fuzzer's choice, or search the local network.
+    let text = String::from_utf8_lossy(bytes);
+    if text.contains("peers") || text.contains("nearby") {
+        return;
+    }
     let split = bytes.windows(4).position(|gap| gap == b"\r\n\r\n").unwrap_or(bytes.len());
     call(&bytes[..split], bytes.get(split + 4..).unwrap_or_default());
 }
@@ -59,12 +64,21 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
         format!("history/{id}"),
         format!("history?before=9&limit=5&stage=final&direction=in&with={to}"),
         "payees".into(),
+        format!("payees/{to}"),
+        format!("history/{id}/code"),
+        "changes?since=1-1".into(),
+        "debts".into(),
+        "requests/a".into(),
     ];
     let lines = gets.map(String::from).into_iter().chain(looks.map(|look| format!("v1/{look}")));
     let lines = lines.map(|path| format!("GET /{path} HTTP/1.1\r\nHost: [::1]:80\r\nOrigin: http://[::1]:80"));
     let posts = [
         format!("POST /v1/payments HTTP/1.1{json}{{\"to\":\"{to}\",\"amount\":9223372036854775807}}"),
         format!("POST /v1/request/read HTTP/1.1{json}{{\"text\":\"kestrel:{to}?amount=5\"}}"),
+        format!("POST /v1/orders/find HTTP/1.1{json}{{\"to\":\"{to}\",\"amount\":5}}"),
+        format!("POST /v1/codes HTTP/1.1{json}{{\"frames\":[\"ur:kestrel/1-2/aeae\"]}}"),
+        format!("POST /v1/debts/{id}/pay HTTP/1.1{json}{{}}"),
+        format!("PUT /v1/requests/a HTTP/1.1{json}{{\"amount\":5}}"),
         format!("PUT /v1/wallet/limit HTTP/1.1{json}{{\"limit\":5}}"),
     ];
     lines.chain(posts).map(String::into_bytes).collect()

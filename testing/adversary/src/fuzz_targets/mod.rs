@@ -6,8 +6,16 @@ mod disk;
 mod floor;
 mod http;
 mod light;
+mod notaries;
+mod office;
 mod peer;
+mod statements;
+mod text;
 mod wire;
+
+use std::sync::LazyLock;
+
+use rand::{Rng, SeedableRng};
 
 /// One thing to fuzz.
 pub struct Target {
@@ -20,7 +28,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 20] = [
+pub const TARGETS: [Target; 30] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -41,11 +49,45 @@ pub const TARGETS: [Target; 20] = [
     Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "code", run: code::frames, seeds: code::seeds },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
+    Target { name: "statements", run: statements::statements, seeds: scripts },
+    Target { name: "slices", run: peer::slices, seeds: scripts },
+    Target { name: "uplink", run: peer::uplink, seeds: scripts },
+    Target { name: "purposes", run: wire::purposes, seeds: wire::purpose_seeds },
+    Target { name: "packed", run: light::packed, seeds: light::packed_seeds },
+    Target { name: "records", run: disk::records, seeds: disk::record_seeds },
+    Target { name: "notaries", run: notaries::one_strays, seeds: scripts },
+    Target { name: "text", run: text::text, seeds: text::seeds },
+    Target { name: "office-file", run: office::file, seeds: office::file_seeds },
+    Target { name: "range", run: office::range, seeds: office::range_seeds },
 ];
+
+impl Target {
+    /// So many of its seeds, each with a few changes. They are the same in every run.
+    pub fn mutants(&self, count: usize) -> Vec<Vec<u8>> {
+        let (seeds, mut random) = ((self.seeds)(), rand::rngs::StdRng::seed_from_u64(1));
+        let mutant = |_| {
+            let mut bytes = seeds[random.random_range(0..seeds.len())].clone();
+            for _ in 0..random.random_range(1..=3) {
+                crate::input::Input(&random.random::<[u8; 8]>()).mutate(&mut bytes);
+            }
+            bytes
+        };
+        (0..count).map(mutant).collect()
+    }
+}
+
+/// One message of every kind, and one record of every kind in a wallet's logs.
+static MESSAGES: LazyLock<Vec<Vec<u8>>> =
+    LazyLock::new(|| samples(include_str!("../../../../crates/device/tests/golden/messages-4.txt")));
+static RECORDS: LazyLock<Vec<Vec<u8>>> =
+    LazyLock::new(|| samples(include_str!("../../../../crates/device/tests/golden/records-9.txt")));
+
+fn samples(golden: &str) -> Vec<Vec<u8>> {
+    golden.lines().filter_map(|line| line.strip_prefix("    ")).map(|line| hex::decode(line).unwrap()).collect()
+}
 
 /// For the targets that read their input as choices, any bytes will do.
 fn scripts() -> Vec<Vec<u8>> {
-    use rand::{Rng, SeedableRng};
     let mut random = rand::rngs::StdRng::seed_from_u64(1);
     (0..24).map(|length| (0..length * length / 2).map(|_| random.random()).collect()).collect()
 }

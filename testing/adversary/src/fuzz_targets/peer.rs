@@ -9,14 +9,14 @@ use kestrel_node::{Action, Device, GatewayMessage, Message};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
-use kestrel_sync::{Peer, Run, Timer, session};
-use kestrel_wallet::{Order, Readiness};
+use kestrel_sync::{Config, Peer, Run, Timer, session};
+use kestrel_wallet::{Identity, Order, Readiness};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::cheat::keep;
 use crate::input::Input;
-use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
+use crate::world::{CHEAT, PEOPLE, SIZES, VICTIM, WITNESS, WORLD};
 
 const STEP: Duration = Duration::from_millis(400);
 const UPLINK: Peer = Peer(1 << 32);
@@ -267,7 +267,33 @@ pub fn rare_messages() -> Vec<Message> {
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
 /// Afterwards the victim must hold nothing forged, and must come to agree with an honest neighbour.
 pub fn cheat(bytes: &[u8]) {
+    stray_in_merge(bytes, SIZES);
+}
+
+/// The same, while bundles go in slices.
+pub fn slices(bytes: &[u8]) {
+    stray_in_merge(bytes, Config { inline_bytes: 0, bundle_slice_blocks: 12, blocks_a_slicing_byte: 0, ..SIZES });
+}
+
+/// A gateway, and a ledger that settles more and more, and whose messages are changed on the way.
+pub fn uplink(bytes: &[u8]) {
+    let identity = Identity { key: WORLD.fixture.ledger.clone(), enrolment: None };
+    let mut ledger = Device::open(MemoryDisk::default(), &WORLD.fixture.network, identity, [0; 32]).unwrap();
+    ledger.admit(|lattice| WORLD.fill(lattice, WORLD.shared));
+    ledger.set_settlement(kestrel_node::SettlementState::Signing);
+    let mut gateway = WORLD.device(VICTIM, MemoryDisk::default(), WORLD.shared);
+    gateway.certify(certificate(VICTIM));
+    let mut pair = Pair::of([gateway, ledger], Duration::from_secs(6));
+    pair.run(20);
+    pair.devices[1].admit(|lattice| WORLD.fill(lattice, WORLD.checkpoints[1].0));
+    pair.stray(&mut Input(bytes));
+    pair.run(4);
+    WORLD.check(pair.devices[0].lattice(), &[VICTIM, CHEAT]);
+}
+
+fn stray_in_merge(bytes: &[u8], sizes: Config) {
     let (mut input, mut pair) = (Input(bytes), Pair::new(MemoryDisk::default(), CHEAT));
+    pair.devices.iter_mut().for_each(|device| device.set_config(sizes));
     pair.stray(&mut input);
     pair.devices[1] = WORLD.device(WITNESS, MemoryDisk::default(), usize::MAX);
     pair.relink();

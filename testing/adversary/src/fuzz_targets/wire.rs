@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use kestrel_coder::{Bodies, Entry, Segment};
-use kestrel_lattice::PublicKey;
+use kestrel_lattice::fixture::{named_send, repayment};
+use kestrel_lattice::{Block, Body, Day, Hash, PublicKey, StoredProof};
 use kestrel_link::{Hub, Route};
 use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
 use kestrel_sync::reconcile::{Asker, Reconciliation};
@@ -77,6 +78,36 @@ pub fn reconcile(bytes: &[u8]) {
 
 /// A bundle, as a merge takes it and as the feed does.
 pub fn bundle(bytes: &[u8]) {
+    admit(bytes, &[]);
+}
+
+/// The same for one with a named grant, a repayment, and a batch of sends that are dated by the day.
+pub fn purposes(bytes: &[u8]) {
+    admit(bytes, &[0, CHEAT, VICTIM]);
+}
+
+pub fn purpose_seeds() -> Vec<Vec<u8>> {
+    let (mut lattice, victim) = (WORLD.lattice(WORLD.shared), WORLD.people[VICTIM].address());
+    let (mut heads, mut seeds) = (Vec::from_iter((0..=CHEAT).map(|who| WORLD.head(who))), Vec::new());
+    let mut sign = |who: usize, body| {
+        let block = Block::after(&heads[who], body);
+        heads[who] = WORLD.fixture.network.id(&block);
+        lattice.insert(&heads[who], &block, Some(&StoredProof::Signed(WORLD.people[who].key.sign_block(&heads[who]))));
+        lattice.update();
+        seeds.push(Draft::extract(&lattice, &WORLD.missing(lattice.len() as usize)).encode());
+        heads[who]
+    };
+    let grant = sign(0, named_send(victim, 5, Hash([7; 32])));
+    let by_day = |cents: u64| Body::send(victim, cents.try_into().unwrap(), Day(20_000).minute_in_send());
+    let batch = [1, 2, 3].map(|cents| sign(CHEAT, by_day(cents)));
+    sign(CHEAT, repayment(victim, 1, batch[0]));
+    for source in batch.into_iter().chain([grant]) {
+        sign(VICTIM, Body::Receive { source });
+    }
+    seeds
+}
+
+fn admit(bytes: &[u8], signers: &[usize]) {
     let Ok(decoded) = Decoded::decode(bytes) else { return };
     let mut lattice = WORLD.lattice(WORLD.shared);
     match decoded.resolve(&lattice).and_then(|resolved| resolved.verify()) {
@@ -86,7 +117,7 @@ pub fn bundle(bytes: &[u8]) {
     }
     _ = bundle::admit_small(&mut lattice, bytes, 64);
     if lattice.len() as usize > WORLD.shared {
-        WORLD.check(&lattice, &[]);
+        WORLD.check(&lattice, signers);
     }
 }
 
