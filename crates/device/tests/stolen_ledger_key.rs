@@ -1034,6 +1034,32 @@ fn a_phone_needs_no_person_after_the_ledger_is_rebuilt() {
     }
 }
 
+/// A full phone's archive drops signatures, so her wallet log must have her last block before the ledger has answered.
+#[test]
+fn a_wiped_phone_that_has_seen_her_last_signature_does_not_need_it_again() {
+    for is_caught_up in [false, true] {
+        let mut mesh = Mesh::new("LGF");
+        let paid = settle_without_a_signature(&mut mesh, &[LEDGER, GATEWAY]);
+        mesh.configure(PHONE, Config { segment_blocks: 4, snapshot_blocks: 4, recent_blocks: 0, ..Config::DEFAULT });
+        mesh.lose_disk(PHONE);
+        mesh.publish_to(PHONE);
+        mesh[PHONE].admit(|lattice| lattice.store_mut().set_caught_up(is_caught_up));
+        for _ in 0..30 {
+            mesh.town.send(THIEF, VICTIM, 1);
+            mesh.town.anchor();
+            mesh.publish();
+            mesh.wait(2);
+        }
+        mesh.cut_power(PHONE);
+        let view = mesh[PHONE].view().unwrap();
+        assert!(view.holds(&paid) && !view.is_signed(&paid), "it has not been archived");
+        drop(view);
+
+        mesh.chain(&[LEDGER, GATEWAY, PHONE]);
+        mesh.within(60, |mesh| mesh[PHONE].may_sign());
+    }
+}
+
 /// Nothing tells this from a forgery, so she must say that she made the payment.
 #[test]
 fn an_old_disk_whose_last_signature_nobody_has_waits_for_its_owner() {

@@ -167,14 +167,14 @@ fn a_damaged_stand_in_can_pass_on_its_owners_block() {
     replay(44800456);
 }
 
-/// B30: a full node holds every block, and waits for the signature of its owner's last one.
+/// Directed: `a_wiped_phone_that_has_seen_her_last_signature…` in `device/tests/stolen_ledger_key.rs`.
 #[test]
 fn a_wallet_signs_again_after_a_flipped_bit() {
-    replay_open(1000004420, "may not sign");
+    replay(1000004420);
 }
 
-/// B30: a gateway on an old disk forks after its owner has overruled a wait.
+/// The check was wrong: the ledger had named once more the very block whose wait the owner had overruled.
 #[test]
 fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
-    replay_open(1500010162, "though an answer had told it of that block");
+    replay(1500010162);
 }

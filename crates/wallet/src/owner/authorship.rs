@@ -65,12 +65,9 @@ impl Owner {
         Ok(())
     }
 
-    /// The entry to write if her chain is back and ends in a block of hers that her wallet log does not name. Her store may
-    /// drop the signature once the block is settled.
+    /// The entry to write if her store ends in a block of hers that her wallet log does not name. The store may drop the
+    /// signature once the block is settled, even while she waits for the ledger or for a later block.
     pub fn authorship_entry(&self, view: &dyn View) -> Option<LogEntry> {
-        if self.has_lost_chain() || self.later_block().is_some() || !view.is_caught_up() {
-            return None;
-        }
         let head = self.stored_head(view)?;
         let is_news = !self.authorship.logged.contains(&head) && self.authorship.is_hers(view, &head);
         if is_news { Some(LogEntry::Accepted(head)) } else { None }
