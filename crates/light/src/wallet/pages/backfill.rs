@@ -45,7 +45,7 @@ impl Backfill {
             return;
         }
         if let Some((first, last)) = payments.hidden_claims_before(self.reached.unwrap_or(u32::MAX)) {
-            let after = (first.seq - 1).max(last.seq.saturating_sub(page_blocks.into()));
+            let after = first.seq.saturating_sub(1).max(last.seq.saturating_sub(page_blocks.into()));
             self.reached = Some(after + 1);
             return reader.plan(Purpose::HiddenClaims, last, after);
         }
