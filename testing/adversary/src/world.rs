@@ -17,18 +17,6 @@ pub const VICTIM: usize = 1;
 pub const WITNESS: usize = 2;
 pub const CHEAT: usize = 3;
 
-/// At these sizes so short a history takes the paths of a long one.
-pub const SIZES: Config = Config {
-    inline_bytes: 1000,
-    piece_bytes: 256,
-    large_blocks: 16,
-    gossip_blocks: 16,
-    aggregate_heads: 4,
-    slice_blocks: 16,
-    bundle_blocks: 200,
-    ..Config::DEFAULT
-};
-
 pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
 
 pub struct World {
@@ -100,7 +88,16 @@ impl World {
 
     pub fn open_device(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {
         let mut device = Device::open(disk, &self.fixture.network, self.people[who].clone(), [who as u8; 32])?;
-        device.set_config(SIZES);
+        device.set_config(Config {
+            inline_bytes: 1000,
+            piece_bytes: 256,
+            large_blocks: 16,
+            gossip_blocks: 16,
+            aggregate_heads: 4,
+            slice_blocks: 16,
+            bundle_blocks: 200,
+            ..Config::DEFAULT
+        });
         Ok(device)
     }
 

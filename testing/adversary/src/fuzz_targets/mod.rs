@@ -50,7 +50,7 @@ pub const TARGETS: [Target; 30] = [
     Target { name: "code", run: code::frames, seeds: code::seeds },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
     Target { name: "statements", run: statements::statements, seeds: scripts },
-    Target { name: "slices", run: peer::slices, seeds: scripts },
+    Target { name: "slices", run: wire::sliced, seeds: wire::sliced_seeds },
     Target { name: "uplink", run: peer::uplink, seeds: scripts },
     Target { name: "purposes", run: wire::purposes, seeds: wire::purpose_seeds },
     Target { name: "packed", run: light::packed, seeds: light::packed_seeds },

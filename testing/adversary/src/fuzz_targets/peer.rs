@@ -9,14 +9,14 @@ use kestrel_node::{Action, Device, GatewayMessage, Message};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
-use kestrel_sync::{Config, Peer, Run, Timer, session};
+use kestrel_sync::{Peer, Run, Timer, session};
 use kestrel_wallet::{Identity, Order, Readiness};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::cheat::keep;
 use crate::input::Input;
-use crate::world::{CHEAT, PEOPLE, SIZES, VICTIM, WITNESS, WORLD};
+use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
 
 const STEP: Duration = Duration::from_millis(400);
 const UPLINK: Peer = Peer(1 << 32);
@@ -267,12 +267,17 @@ pub fn rare_messages() -> Vec<Message> {
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
 /// Afterwards the victim must hold nothing forged, and must come to agree with an honest neighbour.
 pub fn cheat(bytes: &[u8]) {
-    stray_in_merge(bytes, SIZES);
-}
-
-/// The same, while bundles go in slices.
-pub fn slices(bytes: &[u8]) {
-    stray_in_merge(bytes, Config { inline_bytes: 0, bundle_slice_blocks: 12, blocks_a_slicing_byte: 0, ..SIZES });
+    let (mut input, mut pair) = (Input(bytes), Pair::new(MemoryDisk::default(), CHEAT));
+    pair.stray(&mut input);
+    pair.devices[1] = WORLD.device(WITNESS, MemoryDisk::default(), usize::MAX);
+    pair.relink();
+    let view = |device: &Device<MemoryDisk>| (device.lattice().len(), device.lattice().digest());
+    let agrees = (0..1000).any(|_| {
+        pair.run(1);
+        view(&pair.devices[0]) == view(&pair.devices[1])
+    });
+    assert!(agrees, "the cheat has kept two honest devices apart");
+    WORLD.check(pair.devices[0].lattice(), &[VICTIM, WITNESS, CHEAT]);
 }
 
 /// A gateway, and a ledger that settles more and more, and whose messages are changed on the way.
@@ -289,21 +294,6 @@ pub fn uplink(bytes: &[u8]) {
     pair.stray(&mut Input(bytes));
     pair.run(4);
     WORLD.check(pair.devices[0].lattice(), &[VICTIM, CHEAT]);
-}
-
-fn stray_in_merge(bytes: &[u8], sizes: Config) {
-    let (mut input, mut pair) = (Input(bytes), Pair::new(MemoryDisk::default(), CHEAT));
-    pair.devices.iter_mut().for_each(|device| device.set_config(sizes));
-    pair.stray(&mut input);
-    pair.devices[1] = WORLD.device(WITNESS, MemoryDisk::default(), usize::MAX);
-    pair.relink();
-    let view = |device: &Device<MemoryDisk>| (device.lattice().len(), device.lattice().digest());
-    let agrees = (0..1000).any(|_| {
-        pair.run(1);
-        view(&pair.devices[0]) == view(&pair.devices[1])
-    });
-    assert!(agrees, "the cheat has kept two honest devices apart");
-    WORLD.check(pair.devices[0].lattice(), &[VICTIM, WITNESS, CHEAT]);
 }
 
 /// Most of the bytes of a query or a report are evidence, so the rest is mutated by itself.

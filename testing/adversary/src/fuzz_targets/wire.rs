@@ -5,10 +5,12 @@ use std::time::Instant;
 
 use kestrel_coder::{Bodies, Entry, Segment};
 use kestrel_lattice::fixture::{named_send, repayment};
-use kestrel_lattice::{Block, Body, Day, Hash, PublicKey, StoredProof};
+use kestrel_lattice::{Block, Body, Day, Hash, Lattice, MemoryStore, PublicKey, StoredProof};
 use kestrel_link::{Hub, Route};
+use kestrel_sync::bundle::slices::{self, Slicer, Slicing};
 use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
 use kestrel_sync::reconcile::{Asker, Reconciliation};
+use kestrel_sync::{Config, MissingSet};
 use kestrel_wallet::Credential;
 
 use crate::cluster::Member;
@@ -78,12 +80,12 @@ pub fn reconcile(bytes: &[u8]) {
 
 /// A bundle, as a merge takes it and as the feed does.
 pub fn bundle(bytes: &[u8]) {
-    admit(bytes, &[]);
+    admit(&mut WORLD.lattice(WORLD.shared), bytes, &[]);
 }
 
 /// The same for one with a named grant, a repayment, and a batch of sends that are dated by the day.
 pub fn purposes(bytes: &[u8]) {
-    admit(bytes, &[0, CHEAT, VICTIM]);
+    admit(&mut WORLD.lattice(WORLD.shared), bytes, &[0, CHEAT, VICTIM]);
 }
 
 pub fn purpose_seeds() -> Vec<Vec<u8>> {
@@ -107,17 +109,44 @@ pub fn purpose_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-fn admit(bytes: &[u8], signers: &[usize]) {
+/// A bundle in slices, each of which is admitted before the next is read.
+pub fn sliced(bytes: &[u8]) {
+    let Some(places) = slices::places(bytes, bytes.len()) else { return };
+    let mut lattice = WORLD.lattice(WORLD.checkpoints[1].0);
+    for place in places {
+        admit(&mut lattice, &bytes[place], &[]);
+    }
+}
+
+pub fn sliced_seeds() -> Vec<Vec<u8>> {
+    let lattice = WORLD.lattice(usize::MAX);
+    let pack = |bundle_slice_blocks| {
+        let blocks = lattice.refs(WORLD.checkpoints[1].0 as u32..lattice.len()).collect();
+        let missing = MissingSet { mark: lattice.len(), blocks, checkpoint: 2, ..MissingSet::default() };
+        let config = Config { bundle_slice_blocks, blocks_a_slicing_byte: 0, ..Config::DEFAULT };
+        let mut slicer = Slicer::new(&lattice, missing, config);
+        loop {
+            match slicer.copy(&lattice, 1000) {
+                Slicing::Unfinished => slicer.work(),
+                Slicing::Packed(bytes) => return bytes,
+                Slicing::Unprofitable => panic!("the world makes only one slice"),
+            }
+        }
+    };
+    [8, 16, 24].map(pack).into()
+}
+
+fn admit(lattice: &mut Lattice<MemoryStore>, bytes: &[u8], signers: &[usize]) {
     let Ok(decoded) = Decoded::decode(bytes) else { return };
-    let mut lattice = WORLD.lattice(WORLD.shared);
-    match decoded.resolve(&lattice).and_then(|resolved| resolved.verify()) {
-        Ok(Checked::Verified(verified)) => _ = verified.admit(&mut lattice),
+    let before = lattice.len();
+    match decoded.resolve(lattice).and_then(|resolved| resolved.verify()) {
+        Ok(Checked::Verified(verified)) => _ = verified.admit(lattice),
         Ok(Checked::Unrepaired(doubted)) => _ = doubted.request(7),
         Err(_) => {}
     }
-    _ = bundle::admit_small(&mut lattice, bytes, 64);
-    if lattice.len() as usize > WORLD.shared {
-        WORLD.check(&lattice, signers);
+    _ = bundle::admit_small(lattice, bytes, 64);
+    if lattice.len() > before {
+        WORLD.check(lattice, signers);
     }
 }
 
