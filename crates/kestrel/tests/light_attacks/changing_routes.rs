@@ -10,12 +10,11 @@ use kestrel_adversary::known_bugs::assert_unless_listed;
 use kestrel_light::{Destination, Message as Light};
 
 use super::nodes::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, cluster, first_advice, has_conflict, light,
-    mainland, page, ready,
+    CHEAT, GATEWAY, MULE, STALL, after, cluster, first_advice, has_conflict, light, mainland, page, ready,
 };
 use super::rig::{
-    FAR, MIDDLE, NEAR, SEVEN, Tap, cut_off_village, during, every, happens_within, pay_again, relay, route_to, row,
-    sees_finality, settles_beyond_the_row, spend_the_grant,
+    FAR, MIDDLE, NEAR, SEVEN, Tap, cut_off_village, during, every, happens_within, pay_again, pay_and_relay, relay,
+    route_to, row, sees_finality, settle_on_old_phone, settles_beyond_the_row, spend_the_grant,
 };
 
 /// An honest light wallet between `FAR` and the stall.
@@ -73,22 +72,14 @@ fn flap_a_route_that_keeps_being_lost_does_not_make_a_restored_wallet_fork() {
     let [ledger, gateway] = &nodes;
     let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
 
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let wallet = while_flapping(&cluster, &near, gateway, || {
         let wallet = light(&cluster, STALL, &[NEAR]);
-        let (mut wire, mut link) = (cheat.wire(&wallet), cheat.wire(&village));
-        wire.send(route_to(Destination::Certified));
-        wire.keep(id, after(&leaf, [run]));
-        happens_within(90, || {
-            relay(&mut wire, &mut link);
-            page(&wallet, &id)["claimed"] == true
-        });
+        pay_and_relay(90, &cheat, (id, after(&leaf, [run])), &wallet, &village);
         wallet
     });
     eventually("she claims the cent", || page(&wallet, &id)["claimed"] == true);
@@ -169,22 +160,14 @@ fn seesaw_an_alternating_route_does_not_make_a_restored_wallet_fork() {
     let [ledger, gateway] = &nodes;
     let row = row(&cluster, [NEAR, MIDDLE, FAR, FURTHEST]);
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
 
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let wallet = during(seesaw(&cluster, gateway, &row[0], [FAR, FURTHEST]), || {
         let wallet = light(&cluster, STALL, &[FURTHEST]);
-        let (mut wire, mut link) = (cheat.wire(&wallet), cheat.wire(&village));
-        wire.send(route_to(Destination::Certified));
-        wire.keep(id, after(&leaf, [run]));
-        happens_within(90, || {
-            relay(&mut wire, &mut link);
-            page(&wallet, &id)["claimed"] == true
-        });
+        pay_and_relay(90, &cheat, (id, after(&leaf, [run])), &wallet, &village);
         wallet
     });
     let is_branded = happens_within(40, || has_conflict(ledger, &head));

@@ -12,11 +12,12 @@ use kestrel_proof::Evidence;
 use serde_json::Value;
 
 use super::nodes::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, cluster, first_advice, has_advice,
-    has_conflict, invented, light, mainland, page, payment, ready, show_pages,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, cluster, first_advice, has_advice, has_conflict, invented, light,
+    mainland, page, payment, ready, show_pages,
 };
 use super::rig::{
-    NEAR, cut_off_village, happens_within, pass_on, query, relay, route_to, spend_the_grant, take_report,
+    NEAR, cut_off_village, happens_within, pass_on, query, relay, route_to, settle_on_old_phone, spend_the_grant,
+    take_report,
 };
 
 /// The mule's cent uses up the one retry that the gateway next door gets in five seconds. The cheat's new epochs get him
@@ -197,11 +198,9 @@ fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork
     let [ledger, gateway] = &nodes;
     let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
     let (mut wire, mut links) = (cheat.wire(&near), [cheat.wire(gateway), cheat.wire(&village)]);
     let mule = Cheat::new(&cluster, MULE).wire(&near);
     wire.claim_to_be_the_ledger();
@@ -209,8 +208,9 @@ fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork
     let wallet = light(&cluster, STALL, &[NEAR]);
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let mut to_her = cheat.wire(&wallet);
-    let her_blocks = links[1].ask(Item::Tail(old_phone.head, 64)).runs;
-    to_her.show(after(&links[1].leaf(old_phone.head), her_blocks));
+    let old_head = Cheat::new(&cluster, STALL).head;
+    let her_blocks = links[1].ask(Item::Tail(old_head, 64)).runs;
+    to_her.show(after(&links[1].leaf(old_head), her_blocks));
     to_her.keep(id, after(&leaf, [run]));
     eventually("she claims the cent", || {
         pass_on(&mule, (0, query(&cluster, MULE, Vec::new())));
@@ -287,11 +287,9 @@ fn latch_two_seconds_alone_with_a_restored_wallet_do_not_make_it_fork() {
     let nodes = mainland(&cluster);
     let [ledger, gateway] = &nodes;
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
 
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let (mut link, wallet) = (cheat.wire(&village), light(&cluster, STALL, &[]));

@@ -9,12 +9,12 @@ use kestrel_adversary::wire::Wire;
 use kestrel_light::{Destination, Message as Light, Route};
 
 use super::nodes::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, first_advice,
-    has_conflict, light, mainland, overruled, page, ready,
+    CHEAT, GATEWAY, MULE, STALL, after, await_signing, cluster, first_advice, has_conflict, light, mainland, overruled,
+    page, ready,
 };
 use super::rig::{
-    MIDDLE, NEAR, Tap, VILLAGE, cut_off_village, during, every, happens_within, pay_again, relay, route_to, row,
-    sees_finality, spend_the_grant,
+    MIDDLE, NEAR, Tap, VILLAGE, cut_off_village, during, every, happens_within, pay_again, pay_and_relay, relay,
+    route_to, row, sees_finality, settle_on_old_phone, spend_the_grant,
 };
 
 fn route(path: Vec<[u8; 4]>) -> Light {
@@ -175,22 +175,14 @@ fn name_a_route_that_lists_a_neighbour_does_not_make_a_restored_wallet_fork() {
     let [ledger, gateway] = &nodes;
     let [near, middle] = row(&cluster, [NEAR, MIDDLE]);
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
 
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let wallet = during(name_and_blink(&cluster, [gateway, &near, &middle]), || {
         let wallet = light(&cluster, STALL, &[MIDDLE]);
-        let (mut wire, mut link) = (cheat.wire(&wallet), cheat.wire(&village));
-        wire.send(route_to(Destination::Certified));
-        wire.keep(id, after(&leaf, [run]));
-        happens_within(90, || {
-            relay(&mut wire, &mut link);
-            page(&wallet, &id)["claimed"] == true
-        });
+        pay_and_relay(90, &cheat, (id, after(&leaf, [run])), &wallet, &village);
         wallet
     });
     let is_branded = happens_within(40, || has_conflict(ledger, &head));

@@ -8,16 +8,16 @@ use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually};
 use kestrel_adversary::known_bugs::assert_unless_listed;
 use kestrel_adversary::wire::Wire;
-use kestrel_light::{Destination, Message as Light};
+use kestrel_light::Message as Light;
 use serde_json::Value;
 
 use super::nodes::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, has_advice,
-    has_conflict, light, mainland, page, payment, ready,
+    CHEAT, GATEWAY, MULE, STALL, after, await_signing, cluster, has_advice, has_conflict, light, mainland, page,
+    payment, ready,
 };
 use super::rig::{
-    FAR, MIDDLE, NEAR, SEVEN, Tap, cut_off_village, during, every, happens_within, pass_on, pay_again, query, relay,
-    route_to, row, sees_finality, spend_the_grant, take_report,
+    FAR, MIDDLE, NEAR, SEVEN, Tap, cut_off_village, during, every, happens_within, pass_on, pay_again, pay_and_relay,
+    query, relay, row, sees_finality, settle_on_old_phone, spend_the_grant, take_report,
 };
 
 /// The liar draws the route of the stall's only neighbour, and drops her queries alone. The mule's queries keep that
@@ -143,22 +143,14 @@ fn burn_wasted_hedges_do_not_make_a_restored_wallet_fork() {
     let [ledger, gateway] = &nodes;
     let (near, middle) = (light(&cluster, NEAR, &[GATEWAY]), light(&cluster, MIDDLE, &[NEAR]));
     let village = cut_off_village(&cluster, &nodes);
-    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(gateway).leaf(cheat.head);
-    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
-    old_phone.give(gateway, [run]);
-    await_applied_for_good(gateway, head);
+    let head = settle_on_old_phone(&cluster, gateway);
 
     let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
     let wallet = during(burn(&cluster, [gateway, &near, &middle], Waste::TooFewHops), || {
         let wallet = light(&cluster, STALL, &[MIDDLE]);
-        let (mut wire, mut link) = (cheat.wire(&wallet), cheat.wire(&village));
-        wire.send(route_to(Destination::Certified));
-        wire.keep(id, after(&leaf, [run]));
-        happens_within(180, || {
-            relay(&mut wire, &mut link);
-            page(&wallet, &id)["claimed"] == true
-        });
+        pay_and_relay(180, &cheat, (id, after(&leaf, [run])), &wallet, &village);
         wallet
     });
     let is_branded = happens_within(40, || has_conflict(ledger, &head));

@@ -14,7 +14,7 @@ use kestrel_proof::Evidence;
 use serde_json::Value;
 
 use super::nodes::{
-    BYSTANDER, CHEAT, GATEWAY, STALL, after, await_applied_for_good, await_signing, first_advice, light, payment,
+    BYSTANDER, CHEAT, GATEWAY, STALL, after, await_applied_for_good, await_signing, first_advice, light, page, payment,
 };
 
 pub const CUSTOMER: usize = 3;
@@ -210,4 +210,24 @@ pub fn settles_beyond_the_row(cluster: &Cluster) -> bool {
     let paid = village.pay(1, cluster.addresses[BYSTANDER]).1;
     let id = paid["id"].as_str().unwrap();
     happens_within(200, || payment(&village, id)["final"] == true)
+}
+
+/// The stall's old phone makes two payments, which the ledger settles. Returns the second.
+pub fn settle_on_old_phone(cluster: &Cluster, gateway: &Process) -> BlockId {
+    let old_phone = Cheat::new(cluster, STALL);
+    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
+    old_phone.give(gateway, [run]);
+    await_applied_for_good(gateway, head);
+    head
+}
+
+/// A cheat pays a wallet, and takes its queries to a certified node until it has claimed that, or for so many seconds.
+pub fn pay_and_relay(seconds: u64, cheat: &Cheat, (id, proof): (BlockId, Evidence), wallet: &Process, node: &Process) {
+    let (mut wire, mut link) = (cheat.wire(wallet), cheat.wire(node));
+    wire.send(route_to(Destination::Certified));
+    wire.keep(id, proof);
+    happens_within(seconds, || {
+        relay(&mut wire, &mut link);
+        page(wallet, &id)["claimed"] == true
+    });
 }
