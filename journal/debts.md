@@ -67,7 +67,34 @@ An old phone now also turns up with a send that overspends, or with an order tha
 | `debtor-cleared`, `waiting-payer-in-arrears` | 0, 4 |
 | `late-money-stays-closed`, `closed-key-goes-on` | 23, 23 |
 
-The simulation has no agency's node, so compensation is checked only on real processes.
+In the seeds from 2^61 on, one full node has the agency's key, so every fault strikes it too. Most cheats are closed to it, and it runs the product's `Plan` and signs the payments (`check/compensation.rs`).
+A separate small simulation was rejected, since it would have needed its own faults. The budget, approvals and the console's handler are not simulated.
+
+| Planted bug | Caught by seed 2^61 plus |
+|---|---|
+| `compensation-paid-again` | 18 |
+| `compensation-without-cap`, `compensation-skips-losers` | 7, 7 |
+
+Of the first 208 such seeds 20 failed, all because older checks did not know the agency: its repayments clear a debtor, and no client orders its grants or its payouts of forfeits. Payouts now have their own check.
+
+## A waiting send was held back
+A light wallet with 9.15 refused an order for 8.55, since 1.23 was "kept to repay a rejected payment" (run 210483657). The first guess, a fork that had flipped, was wrong.
+The gateway's dump shows that it was behind: a receive of 45.76 waited there, and so did a send of 46.99. It stated the difference as a shortfall, though the wallet had already taken that send from its balance.
+Only rejected sends are held back now. The model had the same mistake. A full node never showed it, since it signs nothing while a send waits.
+
+## What shows each aim
+| Aim | Shown by | Run again with the write-off's amounts |
+|---|---|---|
+| Forks, retries, the agency's backup and a phone left behind | `regressions/forks.py` and `clearing.py`. The expected failures have twins in `repaid.py`. | Yes |
+| Travel with old and empty disks | [Ten runs](#the-last-check) | No |
+| A stolen phone, colluding keys, and victims who pass compensation on | `regressions/closing.py` | Yes |
+| A cascade of 10,000 | [Two cases](compensation.md) | With full shops |
+| A crash or a restore pays nothing twice | `a_crash_or_a_restore_at_any_moment_of_a_repayment_pays_nothing_twice`, and the agency's seeds | Yes |
+| Planted bugs in the simulation | The tables above | Those of compensation |
+| Planted lies in `bench/history.py` | Those named `p68`, `p110`, `p116` and `p117` | No |
+| The Rust agrees with the model, which runs on `bench/rule.py` | `lattice/tests/debts/agreement.rs` | Yes |
+| Old data opens whole, and nothing is paid again | `regressions/upgrade.py`, and [whole upgrades](upgrade-write-off.md#whole-upgrades) | Yes |
+| No more bytes for a payment | [The same within noise](#the-last-check) | No |
 
 ## The last check
 All on real processes, in a debug build on a loaded machine.

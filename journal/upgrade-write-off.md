@@ -87,3 +87,16 @@ The last two are guesses, since old sends name no purpose. An ordinary grant in 
 An entry now takes 10 bytes, so one message holds about 415,000 sends.
 
 **What remains.** If a claim is anchored while its send is missing, the ledger cannot tell that from a loser which its backup lacks. It stays a debt if its payee has spent none of it, and has had nothing from the agency since. Otherwise, if it comes after the upgrade and loses, only what was set aside is paid.
+
+## Whole upgrades
+The tester's case ran with 4dd88e3a's binary, upgrading the ledger first and then last. Each time the cheat's wallet repaid 19.00, the victim kept 11.00, the stall had its 20.00, `compensate` paid nothing, and all four audits passed.
+
+A programme was also made by 4dd88e3a, and another by 30086d5, with a compensated double spend, provisional payments, killed phones, a locked key and a backup. Each was upgraded once.
+In both, 23 of 29 checks passed, among them all those of balances, histories, postings, keys, backups, audits and paying twice. The other six lose nothing, and were left as they are.
+
+| What failed | Why it stays |
+|---|---|
+| A phone that is not updated does not link. | No code is kept for old peers. Its payment became final once it was updated. |
+| The ledger waits for a kiosk that drowned, until it is overruled. | It has no notaries. |
+| An old and a new `losses.csv` cannot be paid as grants. | They would pay twice. |
+| `restore` needs `--gateway` or `--no-new-gateways`, with a backup or without. | 4dd88e3a demands that too. |

@@ -11,6 +11,7 @@ impl World {
         let first = usize::from(self.plan.agency_cheats);
         let account = self.cheats[first + self.random.below(self.cheats.len() - first)].address;
         let (wallet, other) = (self.wallet(1), self.cheats[self.random.below(self.cheats.len())].address);
+        let wallet = self.plan.agency_node.filter(|_| self.random.percent(80)).unwrap_or(wallet);
         let heir = if other != account && self.random.percent(40) { other } else { self.hosts[wallet].address };
         let lifetime = if self.random.percent(25) { self.random.within(0..=3) } else { 100_000 };
         let (network, agency) = (&self.fixture.network, self.fixture.key(0));

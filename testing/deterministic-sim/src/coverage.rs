@@ -190,6 +190,7 @@ kinds! {
     Closed: "accounts closed",
     BeatenByClose: "closes that beat a block of the account's key",
     ClaimedForHeir: "payments that the ledger claimed for a closed account",
+    Compensated: "repayments by the agency for a closed account",
     RepaidByHeir: "repayments of an inherited debt",
     InheritedTwice: "inheritances that were passed on, since the heir was closed too",
     SavedLost: "allowed: saved payments that lost to such a fork",
@@ -213,7 +214,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. `FalseConfirmation` has seeds of its own. All but the first three count the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 23] = [
+const RARE: [Event; 24] = [
     Event::FalseConfirmation,
     Event::RepaidByHeir,
     Event::ForcedTogether,
@@ -234,6 +235,8 @@ const RARE: [Event; 23] = [
     Event::SavedLost,
     Event::SharedBlock,
     Event::GoneWithLyingWitness,
+    // Only the seeds of `tests/agency.rs` have this.
+    Event::Compensated,
     // Only the seeds of `tests/days.rs` have these.
     Event::DatedByDay,
     Event::Batched,

@@ -12,6 +12,8 @@ use crate::scenes::Scene;
 
 /// In these seeds a certified node lies, if there is one and a light wallet. All other seeds keep their meaning.
 pub const CERTIFIED_LIAR_SEEDS: std::ops::Range<u64> = 1 << 60..1 << 61;
+/// In these, if there is a cheat, one full node is the agency's, and compensates.
+pub const AGENCY_SEEDS: std::ops::Range<u64> = 1 << 61..1 << 62;
 /// In these, wallets soon offer the day and so claim in batches, and small bundles go in slices.
 const BATCH_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// These have more payments too, since few of a usual seed's reach a payee who is cut off.
@@ -87,6 +89,8 @@ pub struct Plan {
     /// A certified node that confirms every provisional payment, and calls old ones unclaimed. It is honest in all else.
     pub certified_liar: Option<usize>,
     pub scene: Option<Scene>,
+    /// The full wallet that has the agency's key.
+    pub agency_node: Option<usize>,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -127,6 +131,11 @@ impl Plan {
             plan.certified_liar = rare.pick(&plan.certified).copied();
             // Few proofs then fit, so most payments rest on a node's word.
             plan.config.proof_bytes = rare.within(1200..=3000) as usize;
+        }
+        if plan.cheats > 0 && AGENCY_SEEDS.contains(&seed) {
+            plan.agency_node = Some(rare.below(plan.wallets - plan.light_wallets));
+            (plan.agency_cheats, plan.closings) = (false, rare.within(3..=6));
+            plan.fault_phase += Duration::from_secs(15);
         }
         if BATCH_SEEDS.contains(&seed) {
             plan.config.offer_day_after = rare.millis(0..=4000);
@@ -227,6 +236,7 @@ impl Plan {
             closings: 0,
             certified_liar: None,
             scene: None,
+            agency_node: None,
             edges: Vec::new(),
         };
         if random.percent(50) {

@@ -21,7 +21,7 @@ use crate::{Checked, Coverage, Event};
 type Task = Box<dyn FnOnce(&mut World) -> Checked>;
 
 /// What each account starts with, unless its owner is poor.
-const GRANT: u64 = 1000;
+pub const GRANT: u64 = 1000;
 
 pub struct World {
     pub random: Random,
@@ -51,6 +51,7 @@ impl World {
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
+                _ if plan.agency_node == Some(index) => ("agency", resident(0)),
                 _ if index < plan.gateways => ("gateway", resident(1 + index as u64)),
                 _ if plan.is_light(index) => ("light", resident(1 + index as u64)),
                 _ if index < plan.wallets => ("phone", resident(1 + index as u64)),
@@ -58,7 +59,7 @@ impl World {
                 _ if plan.is_forger(index) => ("forger", resident(1 + index as u64)),
                 _ => ("liar", resident(1 + index as u64)),
             };
-            let is_poor = index < plan.wallets && random.percent(plan.poverty);
+            let is_poor = index < plan.wallets && random.percent(plan.poverty) && role != "agency";
             let mut host = Host::new(format!("{role}{index}"), identity, is_poor, &mut random);
             if plan.config.offer_day_after < kestrel_sync::Config::DEFAULT.offer_day_after {
                 // A send is dated by the day only if both calendars show that day. It ends in a minute or two.
@@ -112,6 +113,7 @@ impl World {
         self.scatter(self.plan.calendar_faults, Self::set_calendar_back);
         self.scatter(self.plan.shortages, Self::shorten_disk);
         self.scatter(self.plan.closings, Self::order_closing);
+        self.scatter(if self.plan.agency_node.is_some() { 20 } else { 0 }, Self::compensate);
         if self.plan.withholds_receipts {
             self.after(Duration::from_secs(3), Self::part_full_nodes);
         }
@@ -155,6 +157,7 @@ impl World {
         let agency = Identity { key: self.fixture.key(0), enrolment: Some(self.fixture.enrolment(0)) };
         let cheats = self.cheats.iter().skip(self.plan.agency_cheats.into()).map(|cheat| cheat.identity.clone());
         let residents: Vec<Identity> = wallets.chain(cheats).collect();
+        let reserve = if self.plan.agency_node.is_some() { 1000 } else { 1 };
 
         let mut history = Vec::new();
         let mut sign = |world: &mut Self, owner: &Identity, block: Block| -> BlockId {
@@ -164,8 +167,8 @@ impl World {
         };
         let open = |owner: &Identity| Block::open(owner.enrolment.clone().expect("a resident is enrolled"));
         let mut head = sign(self, &agency, open(&agency));
-        head = sign(self, &agency, Block::after(&head, mint(GRANT * (1 + residents.len() as u64))));
-        for (index, resident) in residents.iter().enumerate() {
+        head = sign(self, &agency, Block::after(&head, mint(GRANT * (reserve + residents.len() as u64))));
+        for (index, resident) in residents.iter().enumerate().filter(|(_, it)| it.address() != agency.address()) {
             let is_poor = index < self.plan.wallets && self.hosts[index].is_poor;
             let grant = if is_poor { self.random.within(1..=20) } else { GRANT };
             let opened = sign(self, resident, open(resident));

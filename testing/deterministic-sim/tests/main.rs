@@ -1,6 +1,7 @@
 //! The crate's integration tests. They are one binary, so that the crate's generic code is compiled and linked once.
 #![allow(clippy::unwrap_used)]
 
+mod agency;
 mod days;
 mod notaries;
 mod seeds;

@@ -12,14 +12,18 @@ use crate::{Checked, Event, Violation};
 type Price = (Address, Amount);
 
 impl World {
-    /// No client has a key for a repayment. One that has just been signed is registered only by a flush that writes it.
+    /// No client has a key for a repayment, or for the agency's grants. One that has just been signed is registered only by a flush that writes it.
     pub fn check_named_without_key(&mut self, host: usize) -> Checked {
         if self.hosts[host].process().device.is_storage_full() {
             return Ok(());
         }
         for id in std::mem::take(&mut self.hosts[host].process().observed.named_without_key) {
             let name = &self.hosts[host].name;
-            ensure!(self.oracle.is_repayment(&id), "{name} has lost the key of {id:?}, though no fault took it");
+            let is_grant = self.plan.agency_node == Some(host) && !self.oracle.requests.contains_key(&id);
+            ensure!(
+                is_grant || self.oracle.is_repayment(&id),
+                "{name} has lost the key of {id:?}, though no fault took it"
+            );
         }
         Ok(())
     }
@@ -28,6 +32,9 @@ impl World {
     pub(super) fn check_paid_at_most_once(&mut self, name: &str, id: &BlockId) -> Checked {
         let oracle = &self.oracle;
         if let Some(named) = repaid_by(&oracle.blocks[id]).filter(|named| named.account != id.account) {
+            if id.account == self.fixture.network.agency_address() {
+                return self.check_compensation(id, &named);
+            }
             return self.check_inherited_repayment(name, id, &named);
         }
         let Some((price, _)) = priced(&oracle.blocks[id]) else { return Ok(()) };
@@ -85,7 +92,7 @@ impl Oracle {
     }
 
     /// The cents that a branch sends at a price, apart from the top-ups of short sends.
-    fn promised(&self, tip: &BlockId, price: Price) -> u64 {
+    pub(super) fn promised(&self, tip: &BlockId, price: Price) -> u64 {
         let branch = BTreeSet::from_iter(self.chain(tip).map(|(id, _)| *id));
         let is_own_loser = |named: BlockId| named.account == tip.account && !branch.contains(&named);
         let sends = self.chain(tip).filter(|(_, block)| repaid_by(block).is_none_or(is_own_loser));
@@ -97,9 +104,13 @@ pub(super) fn repaid_by(block: &Block) -> Option<BlockId> {
     if let Some(Purpose::Repays { send, .. }) = block.body.purpose() { Some(send) } else { None }
 }
 
-/// A send's price and its amount.
-fn priced(block: &Block) -> Option<(Price, u64)> {
+/// A send's price and its amount. A payout of a forfeit has a name, and no price.
+pub(super) fn priced(block: &Block) -> Option<(Price, u64)> {
     let Body::Send { to, amount, .. } = block.body else { return None };
-    let face = if let Some(Purpose::Repays { face, .. }) = block.body.purpose() { face } else { amount };
+    let face = match block.body.purpose() {
+        Some(Purpose::Repays { face, .. }) => face,
+        Some(Purpose::Name(_)) => return None,
+        None => amount,
+    };
     Some(((to, face), amount.cents()))
 }

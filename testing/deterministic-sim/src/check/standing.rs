@@ -27,17 +27,20 @@ impl Oracle {
 
     /// Whether some branch of an account has ordered more at one price than all its winners pay at that price.
     fn has_unpaid_purchase(&self, observed: &Observed, account: Address) -> bool {
-        self.is_any_purchase_unpaid(observed.of_account(account).map(|held| (held.id, held.outcome.verdict)))
+        let by_agency = observed.by_id().filter(|held| self.compensates(&held.id, account));
+        self.is_any_purchase_unpaid(observed.of_account(account).chain(by_agency).map(|it| (it.id, it.outcome.verdict)))
     }
 
-    /// The same, given one account's blocks.
+    /// The same, given one account's blocks and the agency's repayments for it.
     fn is_any_purchase_unpaid(&self, blocks: impl Iterator<Item = (BlockId, Verdict)>) -> bool {
         let (mut paid, mut losers) = (BTreeMap::<Price, u128>::new(), Vec::new());
         for (id, verdict) in blocks {
             let body = &self.blocks[&id].body;
             let Body::Send { to, amount, .. } = *body else { continue };
             if verdict == Verdict::Lost {
-                losers.push(id);
+                if !self.compensations.contains_key(&id) {
+                    losers.push(id);
+                }
                 continue;
             }
             let face = if let Some(Purpose::Repays { face, .. }) = body.purpose() { face } else { amount };
@@ -76,7 +79,9 @@ impl Oracle {
                 let has_cause = may_owe(address) || self.closed_to(address).any(may_owe);
                 assert!(has_cause, "{address:?} is in arrears, and neither it nor a predecessor has a rejected send");
             } else if address != lattice.network().agency_address() {
-                let is_unpaid = self.is_any_purchase_unpaid(held.iter().map(|(id, verdict)| (*id, *verdict)));
+                let by_agency = blocks.values().flatten().filter(|(id, _)| self.compensates(id, address));
+                let is_unpaid =
+                    self.is_any_purchase_unpaid(held.iter().chain(by_agency).map(|(id, verdict)| (*id, *verdict)));
                 assert!(!is_unpaid, "{address:?} has not paid for a purchase, and is not in arrears");
             }
             if is_in_arrears || self.has_second_receive(&held.keys().copied().collect()) {

@@ -1,0 +1,127 @@
+//! The agency's node compensates, under every fault that strikes a full node. It pays a closed cheat's payees at most once, no more
+//! than the account had, and at least its grant. The checks use none of the product's arithmetic.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_agency::compensation::{Plan, Terms};
+use kestrel_agency::{CapSearch, sure_reserve};
+use kestrel_lattice::debts::forfeit_name;
+use kestrel_lattice::{Address, Block, BlockId, Body, Purpose, Verdict};
+
+use super::debts::{priced, repaid_by};
+use super::{Held, Oracle};
+use crate::world::{GRANT, World};
+use crate::{Checked, Event, Violation};
+
+impl Oracle {
+    /// Whether this is the agency's repayment of a send of that account.
+    pub(super) fn compensates(&self, id: &BlockId, debtor: Address) -> bool {
+        self.compensations.get(id) == Some(&debtor)
+    }
+}
+
+impl World {
+    /// Somebody runs `kestrel compensate --pay`, with a budget that never binds.
+    pub fn compensate(&mut self) -> Checked {
+        let Some(host) = self.plan.agency_node else { return Ok(()) };
+        self.on(host, Duration::ZERO, move |world| {
+            let device = &mut world.hosts[host].process().device;
+            let Ok(lattice) = device.agency_record().map(|record| record.lattice) else { return Ok(()) };
+            let terms = Terms { budget: Some(u64::MAX), ..Terms::default() };
+            let plan = Plan::of(lattice, &CapSearch::whole(lattice), &terms);
+            if plan.payments.is_empty() || lattice.is_changing_key() || plan.total() > sure_reserve(lattice) {
+                return Ok(());
+            }
+            let signed = device.pay_for_others(plan.payments);
+            trace!(world, "THE AGENCY COMPENSATES {:?}: {signed:?}", plan.cases);
+            world.flush_soon(host);
+            if !world.is_healed && world.random.percent(30) { world.crash_soon(host) } else { Ok(()) }
+        });
+        Ok(())
+    }
+
+    /// At most once. Runs when the agency has signed a repayment of another account's send.
+    pub(super) fn check_compensation(&mut self, id: &BlockId, named: &BlockId) -> Checked {
+        let (oracle, debtor) = (&self.oracle, named.account);
+        let is_heir = oracle.closed_to(id.account).any(|closed| closed == debtor);
+        ensure!(is_heir, "the agency repays {named:?} with {id:?}, and is not its heir");
+        let terms = |send: &BlockId| oracle.blocks.get(send).and_then(priced).map(|(price, _)| price);
+        ensure!(terms(id) == terms(named), "{id:?} does not have the payee and the amount of {named:?}");
+
+        let repaid = |is_counted: &dyn Fn(BlockId) -> bool| -> u64 {
+            let blocks = oracle.chain(id).map(|(_, block)| block);
+            blocks.filter(|block| repaid_by(block).is_some_and(is_counted)).map(cents).sum()
+        };
+        let missing = cents(&oracle.blocks[named]) - oracle.finals.get(named).map_or(0, |outcome| outcome.moved);
+        let paid = repaid(&|send| send == *named);
+        ensure!(paid <= missing, "with {id:?}, the agency has paid {paid} cents of the {missing} that {named:?} lacks");
+
+        // Once for what it has left to the agency, and once for its cap.
+        let is_income = |block: &Block| block.account == debtor && block.source_id().is_some();
+        let incomes = oracle.finals.iter().filter(|(id, _)| oracle.blocks.get(id).is_some_and(is_income));
+        let had: u64 = incomes.map(|(_, outcome)| outcome.moved).sum();
+        let paid = repaid(&|send| send.account == debtor);
+        ensure!(paid <= 2 * had, "with {id:?}, the agency has paid {paid} cents for an account that had {had}");
+        self.oracle.compensations.insert(*id, debtor);
+        self.coverage.note(Event::Compensated);
+        Ok(())
+    }
+
+    /// The payouts of a forced send's forfeit, together with its repayments, give its payee no more than it lacks.
+    pub(super) fn check_payout(&self, prev: &BlockId, payout: &Block) -> Checked {
+        let (oracle, name) = (&self.oracle, payout.body.purpose());
+        let is_named = |send: &&BlockId| name == Some(Purpose::Name(forfeit_name(&self.fixture.network, send)));
+        let Some(forced) = oracle.anchors.keys().find(is_named) else {
+            return Err(Violation(format!("the agency pays out a forfeit of no anchored send: {payout:?}")));
+        };
+        let payee = oracle.terms(forced).map(|terms| terms.to);
+        let pays_payee = matches!(payout.body, Body::Send { to, .. } if Some(to) == payee);
+        ensure!(pays_payee, "the agency pays the forfeit of {forced:?} to another account");
+        let blocks = oracle.chain(prev).map(|(_, block)| block).chain([payout]);
+        let paid: u64 =
+            blocks.filter(|it| it.body.purpose() == name || repaid_by(it) == Some(*forced)).map(cents).sum();
+        let missing = cents(&oracle.blocks[forced]) - oracle.finals.get(forced).map_or(0, |outcome| outcome.moved);
+        ensure!(paid <= missing, "the agency has paid out {paid} cents of the {missing} that {forced:?} lacks");
+        Ok(())
+    }
+
+    /// At least once. Fails while a closed account's lost send is not repaid, unless the agency has paid out its grant.
+    pub(super) fn is_compensation_done(&self) -> Checked {
+        let (ledger, agency) = (self.observed_at_ledger(), self.fixture.network.agency_address());
+        let has_lost = |held: &&Held| held.outcome.verdict == Verdict::Lost;
+        let can_be_paid =
+            |payee: Address| payee != agency && ledger.get(&self.fixture.network.open_id(payee)).is_some();
+        for debtor in self.oracle.closed_to(agency).filter(|_| self.plan.agency_node.is_some()) {
+            let (losers, winners): (Vec<_>, Vec<_>) =
+                ledger.by_id().filter(|held| held.id.account == debtor).partition(has_lost);
+            let is_for_debtor = |held: &&Held| repaid_by(&held.block).is_some_and(|named| named.account == debtor);
+            let repayments = Vec::from_iter(ledger.by_id().filter(is_for_debtor));
+            let paid: u64 = repayments.iter().map(|held| held.outcome.moved).sum();
+            // Equal shares leave less than a cent for each payee.
+            let payees =
+                BTreeSet::from_iter(losers.iter().chain(&winners).filter_map(|it| Some(priced(&it.block)?.0.0)));
+            let has_grant = winners.get(1).is_some_and(|first| first.outcome.moved == GRANT);
+            let Some(head) = winners.last().filter(|_| has_grant && paid + (payees.len() as u64) < GRANT) else {
+                continue;
+            };
+            for loser in losers {
+                let Some((price, _)) = priced(&loser.block) else { continue };
+                let at_price = repayments.iter().filter(|held| priced(&held.block).is_some_and(|it| it.0 == price));
+                let made_good =
+                    self.oracle.promised(&head.id, price) + at_price.map(|it| it.outcome.moved).sum::<u64>();
+                let is_owed = price.0 != debtor && can_be_paid(price.0);
+                ensure!(
+                    !is_owed || made_good >= self.oracle.promised(&loser.id, price),
+                    "the agency has paid only {paid} cents for a closed account, and has not repaid {:?}",
+                    loser.id
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn cents(block: &Block) -> u64 {
+    if let Body::Send { amount, .. } = block.body { amount.cents() } else { 0 }
+}
