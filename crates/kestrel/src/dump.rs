@@ -75,15 +75,20 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     write(rows, name)
 }
 
-/// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` and `forfeited` are empty.
+/// Prints the blocks in a light wallet's log. It knows of no checkpoint, so `anchored` and `forfeited` are empty.
 fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
     let Records { sound: records, dropped_bytes, .. } = RecordLog::read(folder, &format!("light-{owner}.log"))?;
     if dropped_bytes > 0 {
         eprintln!("kestrel: the last {dropped_bytes} bytes of the log are torn or corrupt, and are left out");
     }
+    write(light_rows(records)?.into_iter(), |address| address.to_string())
+}
+
+/// Its evidence, and then the sends of the confirmed payments that the evidence lacks.
+fn light_rows(records: Vec<Record>) -> Result<Vec<Row>> {
     let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
     let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1])), BTreeMap::new());
-    let mut evidence = Evidence::default();
+    let (mut evidence, mut confirmed) = (Evidence::default(), BTreeMap::new());
     for record in records {
         match record {
             Record::EvidencePart(part) => evidence.append(part),
@@ -92,14 +97,19 @@ fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
                 held.insert(&std::mem::take(&mut evidence).trusted(held.network()));
             }
             Record::Entry(send, entry) => _ = entries.insert(send, entry.judgement),
+            Record::SignedSend(send, signed) => {
+                confirmed
+                    .extend(signed.runs.iter().flat_map(|run| run.blocks(held.network())).find(|(id, _)| *id == send));
+            }
             Record::Handover(carrier) => held.follow(held.network().with_handover(Some(&carrier))),
             _ => {}
         }
     }
     let ids = held.addresses().flat_map(|account| held.blocks_of(account)).map(|(id, _)| id);
     let judge = |id| entries.get(&id).copied().unwrap_or_else(|| held.judge_block(&id));
-    let row = |id| Some(Row { id, block: held.block(&id)?, anchor: 0, judgement: judge(id), forfeited: None });
-    write(ids.filter_map(row), |address| address.to_string())
+    confirmed.retain(|send, _| !held.holds(send));
+    let blocks = ids.filter_map(|id| Some((id, held.block(&id)?))).chain(confirmed);
+    Ok(blocks.map(|(id, block)| Row { id, block, anchor: 0, judgement: judge(id), forfeited: None }).collect())
 }
 
 struct Row {
@@ -158,4 +168,24 @@ fn anchors(lattice: &Lattice<impl BlockStore>) -> Vec<u32> {
         }
     }
     anchors
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::Run;
+    use kestrel_lattice::town::Town;
+
+    use super::*;
+
+    #[test]
+    fn a_light_wallet_s_dump_has_the_send_of_a_confirmed_payment() {
+        let mut town = Town::new(&[100, 100]);
+        let send = town.send(1, 2, 7);
+        let block = town.lattice.block(town.at(&send));
+        let prev = block.prev_id().unwrap().hash;
+        let run = Run { account: send.account, seq: send.seq, prev, bodies: vec![block.body.clone()], proof: None };
+        let log = vec![Record::of_network(town.lattice.network()), Record::SignedSend(send, Evidence::of_run(run))];
+        let rows = light_rows(log).unwrap().into_iter().map(|row| (row.id, row.block, row.judgement));
+        assert_eq!(Vec::from_iter(rows), [(send, block, Judgement::WAITING)]);
+    }
 }
