@@ -84,6 +84,10 @@ impl<D: Disk> Device<D> {
         } else {
             self.expediter.late.lose_route();
         }
+        // The nearest neighbour keeps changing then, and all would be sent again to each.
+        if gateway.is_none() && self.cx.floor.is_losing_ledger(&self.cx.clock) {
+            return;
+        }
         for queue in [&mut self.expediter.heads, &mut self.expediter.chains] {
             for (peer, evidence) in queue.poll(&self.cx.clock, next_hop) {
                 self.cx.send(peer, Message::Expedited(evidence));

@@ -176,3 +176,29 @@ fn a_village_does_not_ask_for_its_heads_again_when_its_gateway_has_been_cut_off(
     mesh.wait(30);
     assert_eq!(asked.get(), 0);
 }
+
+#[test]
+fn nothing_is_flooded_and_little_expedited_while_a_lost_distance_slowly_counts_to_infinity() {
+    let mut mesh = village();
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.wait(60);
+    for [one, other] in mesh.links() {
+        mesh.delay(one, other, Duration::from_secs(1));
+        mesh.delay(other, one, Duration::from_secs(1));
+    }
+    let counts = Rc::new(Cell::new((0, 0)));
+    let counter = counts.clone();
+    mesh.on_send = Box::new(move |_, _, message, _| {
+        let (flooded, expedited) = counter.get();
+        match message {
+            Message::Light(Light::FloodedQuery(_)) => counter.set((flooded + 1, expedited)),
+            Message::Expedited(_) => counter.set((flooded, expedited + 1)),
+            _ => {}
+        }
+    });
+    mesh.cut(GATEWAY, WALLETS.start);
+    let sends = everybody_pays(&mut mesh);
+    mesh.within(90, |mesh| WALLETS.zip(&sends).all(|(payer, send)| mesh.is_claimed(further(payer, 1), send)));
+    let (flooded, expedited) = counts.get();
+    assert!(flooded == 0 && expedited < 15 * sends.len(), "{flooded} flooded, {expedited} expedited");
+}

@@ -27,6 +27,8 @@ const CATCHMENT: f64 = 8192.0;
 /// The other askers that have lately flooded.
 pub(super) struct Crowd {
     pub askers: usize,
+    /// Whether the mesh has other work that a flood would only prolong.
+    pub is_busy: bool,
     pub hears_ledger: bool,
     /// The distance to the ledger, or 0. A liar can only lower it.
     pub links: u8,
@@ -63,7 +65,7 @@ impl Backoff {
         if is_large_mesh {
             share = (1.0 + share * (CATCHMENT - 1.0)).log(CATCHMENT);
         }
-        let delay = clock.overload_delay();
+        let delay = if crowd.is_busy { Timer::SilentRoute.period() } else { Duration::ZERO };
         if clock.reached(since + delay + (window + delay).mul_f64(share)) {
             self.due = None;
             return true;

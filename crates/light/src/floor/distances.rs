@@ -18,6 +18,8 @@ const INFINITE: u8 = FURTHEST + 1;
 /// A distance on a link may rise by so much at once, which allows for eight losses. After that it may rise by one in each
 /// [`Timer::DistanceRefill`]. It can fall only as far as it has risen, so this bounds what a flapping distance costs.
 const RISES: u32 = 8 * INFINITE as u32;
+/// A distance that has risen so many times in a row is most likely counting to infinity.
+const COUNTING_RISES: u32 = 3;
 
 /// The number of links to each kind of trusted node, by the shortest way that anybody claims.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,14 @@ pub(super) struct Announcer {
     told: Distances,
     told_at: Option<Duration>,
     rises: Meter<Destination>,
+}
+
+/// How the distance to the ledger has lately changed.
+#[derive(Default)]
+pub(super) struct Trend {
+    last: Option<u8>,
+    rises: u32,
+    rose_at: Duration,
 }
 
 impl Distances {
@@ -102,6 +112,22 @@ impl Announcer {
         }
         self.rises.spend(clock.now(), node, rise.into());
         actual
+    }
+}
+
+impl Trend {
+    pub fn follow(&mut self, clock: &Clock, distance: Option<u8>) {
+        if self.last.is_some() && distance > self.last {
+            (self.rises, self.rose_at) = (self.rises + 1, clock.now());
+        } else if distance.is_some() && distance != self.last {
+            self.rises = 0;
+        }
+        self.last = distance;
+    }
+
+    /// Whether it is counting to infinity. A liar can make it rise only up to the length of an honest path.
+    pub fn is_counting(&self, clock: &Clock) -> bool {
+        self.rises >= COUNTING_RISES && !clock.expired(Timer::Relink, self.rose_at)
     }
 }
 

@@ -28,6 +28,7 @@ use kestrel_lattice::{Address, Enrolment, Hash, Network, SecretKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::backoff::{Backoff, Crowd};
+use self::distances::Trend;
 use self::flooded_query::Age;
 use self::heartbeat::Heartbeats;
 use self::link::Link;
@@ -70,6 +71,7 @@ pub struct Floor {
     budgets: [Meter<(Address, Age)>; 3],
     backoffs: [Backoff; 3],
     heartbeats: Heartbeats,
+    trend: Trend,
 }
 
 /// A flooded query that no enrolled asker signed, or that is too large. No honest device passes one on.
@@ -96,6 +98,7 @@ impl Floor {
             budgets: ASKER_BYTES.map(|(burst, rate)| Meter::new(burst, Duration::from_secs(1) / rate)),
             backoffs: Default::default(),
             heartbeats: Heartbeats::default(),
+            trend: Trend::default(),
         }
     }
 
@@ -149,6 +152,11 @@ impl Floor {
         claims.min().map(|(_, peer)| peer)
     }
 
+    /// Whether the distance to the ledger is counting to infinity, as it does after a cut. It then leads nowhere.
+    pub fn is_losing_ledger(&self, clock: &Clock) -> bool {
+        self.trend.is_counting(clock)
+    }
+
     /// Takes a heartbeat from a neighbour.
     pub fn hear_heartbeat(&mut self, clock: &Clock, network: &Network, peer: Peer, heartbeat: Heartbeat) {
         self.heartbeats.hear(clock, network, self.minute, peer, heartbeat);
@@ -187,6 +195,7 @@ impl Floor {
 
     /// The messages that are due.
     pub fn poll(&mut self, clock: &Clock) -> Vec<(Peer, Message)> {
+        self.trend.follow(clock, self.distances().ledger);
         for key in std::mem::take(&mut self.unpaid) {
             self.pay_for(clock, key);
         }
@@ -228,6 +237,7 @@ impl Floor {
         let draw = blake3::Hasher::new().update(&self.me.0).update(&self.number.to_le_bytes()).finalize();
         let crowd = Crowd {
             askers: crowd,
+            is_busy: clock.is_overloaded() || self.is_losing_ledger(clock),
             hears_ledger: self.heartbeats.is_live(),
             links: self.distances().ledger.unwrap_or(0),
         };
