@@ -43,6 +43,7 @@ pub(super) struct Trend {
     last: Option<u8>,
     rises: u32,
     rose_at: Duration,
+    counted_at: Option<Duration>,
 }
 
 impl Distances {
@@ -118,16 +119,21 @@ impl Announcer {
 impl Trend {
     pub fn follow(&mut self, clock: &Clock, distance: Option<u8>) {
         if self.last.is_some() && distance > self.last {
+            // A distance that has used up its budget creeps up for minutes, and that costs the mesh nothing.
+            let is_quick = clock.now() < self.rose_at + Timer::DistanceRefill.period() * 3 / 4;
             (self.rises, self.rose_at) = (self.rises + 1, clock.now());
+            if is_quick && self.rises >= COUNTING_RISES {
+                self.counted_at = Some(clock.now());
+            }
         } else if distance.is_some() && distance != self.last {
-            self.rises = 0;
+            (self.rises, self.counted_at) = (0, None);
         }
         self.last = distance;
     }
 
     /// Whether it is counting to infinity. A liar can make it rise only up to the length of an honest path.
     pub fn is_counting(&self, clock: &Clock) -> bool {
-        self.rises >= COUNTING_RISES && !clock.expired(Timer::Relink, self.rose_at)
+        self.counted_at.is_some_and(|at| !clock.expired(Timer::Relink, at))
     }
 }
 
