@@ -22,7 +22,7 @@ pub enum Item {
     Conflict(Conflict),
     /// The verdict on this send, by a proof of funds.
     Payment(BlockId),
-    /// The last so many blocks up to this one, for their owner, who has lost them.
+    /// The last so many blocks up to this one, for their owner, who has lost them. See also [`Item::unsigned`].
     Tail(BlockId, u16),
     /// The newest leaf of this block's account, and the blocks that lead up to its head.
     Leaf(BlockId),
@@ -51,6 +51,11 @@ pub struct Want {
 impl Item {
     /// The blocks in a page of [`Item::Claims`].
     pub const CLAIM_PAGE: usize = 512;
+
+    /// One block with no signature, for an asker who only wants to know what its id stands for. It is a tail of no signed blocks.
+    pub fn unsigned(id: BlockId) -> Self {
+        Self::Tail(id, 0)
+    }
 
     /// Whose blocks it is about.
     pub fn account(&self) -> Address {
@@ -99,6 +104,7 @@ impl Want {
                 let mut held = sources_in_page(prover, last).filter(|send| send.account != last.account);
                 held.try_for_each(|send| builder.add_unsigned(&send))
             }
+            Item::Tail(id, 0) => builder.add_unsigned(&id),
             Item::Tail(id, count) => builder.whole(PAGE_BYTES, |builder| builder.add_tail(&id, count.into())),
             Item::Leaf(BlockId { account, .. }) | Item::NewerLeaf(account, _) => {
                 builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, account, known))

@@ -186,3 +186,20 @@ fn a_restored_wallet_whose_history_has_room_lists_a_payment_that_a_look_up_finds
     assert!(mesh[WALLET].payment(&send).is_some(), "her history lacks it");
     assert!(!mesh[WALLET].light_wallet().unwrap().has_history_overflowed());
 }
+
+/// A whole village may be asked at once, and has one road to its node.
+#[test]
+fn a_hundred_wallets_behind_one_link_deny_a_stranger_s_payment_within_three_seconds() {
+    let (mut mesh, hub, wallets) = (Mesh::new(&format!("LG{}", "l".repeat(101))), 2, 3..103);
+    let send = mesh.town.send(103, 104, 7);
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.chain(&[LEDGER, 1, hub]);
+    wallets.clone().for_each(|wallet| mesh.join(hub, wallet));
+    mesh.wait(10);
+    mesh.limit_rate(1, hub, 20_000);
+    mesh.within(3, |mesh| {
+        let answers = wallets.clone().map(|wallet| mesh[wallet].look_up_payment(&send));
+        answers.filter(|answer| *answer == Lookup::Absent).count() == wallets.len()
+    });
+}

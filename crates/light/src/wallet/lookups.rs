@@ -144,7 +144,7 @@ impl LightWallet {
         let mut asked = Asked::default();
         for (&send, sought) in &self.lookups.sought {
             let item = match sought.stage {
-                Stage::Send => Item::Tail(send, 1),
+                Stage::Send => Item::unsigned(send),
                 Stage::Leaves(_) | Stage::Searched(..) => Item::Payment(send),
                 _ => continue,
             };
