@@ -88,6 +88,17 @@ An entry now takes 10 bytes, so one message holds about 415,000 sends.
 
 **What remains.** If a claim is anchored while its send is missing, the ledger cannot tell that from a loser which its backup lacks. It stays a debt if its payee has spent none of it, and has had nothing from the agency since. Otherwise, if it comes after the upgrade and loses, only what was set aside is paid.
 
+## A loss after the last export
+A second tester let the cut-off stall come in reach after the last export had been paid, while the old ledger still ran. Its loss became final, was in no paid file, and was written off. Any loss in that interval has the same fate.
+
+| Option | Verdict |
+|---|---|
+| Spare whatever the agency has not sent to the victim since the loss. | The ledger makes the list at its start, perhaps before the agency's last payments have reached it. Those losses would be paid twice, and so would any that were settled in cash. Losses that the agency had refused under a cap would come back as debts. |
+| The agency corrects the list before it signs. | Its folder may be old or empty, which is why its own list was deleted above. |
+| **Stop the old ledger before the last export.** | Chosen. The export and the write-off then end at one checkpoint. It is an upgrade step and no guard: an operator who skips it still loses the interval's losses. |
+
+None of the rejected options was built.
+
 ## Whole upgrades
 The tester's case ran with 4dd88e3a's binary, upgrading the ledger first and then last. Each time the cheat's wallet repaid 19.00, the victim kept 11.00, the stall had its 20.00, `compensate` paid nothing, and all four audits passed.
 

@@ -108,6 +108,18 @@ fn a_write_off_spares_a_loss_that_an_earlier_version_set_aside() {
     assert_eq!([loser, unclaimed].map(|send| owing(&town, &send)), [Owing { owed: 0, due: 0, repaid: 20 }; 2]);
 }
 
+/// The ledger cannot know that, since the agency's payment of a later export might be on its way.
+#[test]
+#[should_panic(expected = "nobody owes the victim")]
+fn a_loss_that_became_final_after_the_last_export_stays_a_debt() {
+    let mut town = Town::new(&[31, 0, 0]);
+    let loser = town.pay(CHEAT, VICTIM, 30);
+    town.fork(CHEAT, &loser, true);
+    town.anchor();
+    town.lattice.set_write_off(WriteOff::of(&town.lattice));
+    assert_eq!(owing(&town, &loser).owed, 30, "nobody owes the victim");
+}
+
 #[test]
 fn a_write_off_covers_a_claimed_loser_that_its_maker_lacks() {
     let mut town = Town::new(&[40, 0, 0]);
