@@ -1,0 +1,231 @@
+"""One catchment of valley.py: the map of catchment_mesh.py with uplinks to other machines, and its clients.
+
+The clients keep no state. After a power cut they place every order again with its key, and look each payment up again.
+"""
+
+import argparse
+import asyncio
+import csv
+import ipaddress
+import multiprocessing
+import os
+import shutil
+import socket
+import subprocess
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import rig
+import rule
+import settled
+from catchment import Run, pause
+from catchment_mesh import Json, Mesh, Meter, Node, now
+from valley_machine import LEDGER_PORT, Machine, fingerprint, own_ip_towards
+from valley_plan import CUT_OFF, LOSES_POWER, Order, Phone, Plan
+
+AUDITED_A_SECOND = 100
+
+
+class Catchment(Mesh):
+    def __init__(self, plan: Plan, number: int, kestrel: str, data: Path) -> None:
+        # Only the certified half of the full nodes fit the disk that loses its power, which has 8 GiB.
+        full, certified = (0.005, 1) if number == LOSES_POWER else (0.01, 0.5)
+        args = argparse.Namespace(kestrel=kestrel, phones=plan.phones, seed=plan.seed + number, limit=plan.join)
+        vars(args).update(full=full, certified=certified, warm=True, join_rate=50)
+        vars(args).update(phases=[], cut="uplink", cheats=0, elsewhere=0, tally=False, verbose=False)
+        self.outward_ip: ipaddress.IPv4Address | None = None
+        super().__init__(args, data)
+        for phone in self.phones:
+            phone.key = int(phone.key) + number * plan.phones
+        self.by_account = {int(phone.key): phone for phone in self.phones}
+        self.visitors: list[Node] = []
+        for _, order in plan.double_spends:
+            if order.payer.catchment == number:
+                self.visitors.append(Node(self, order.payer.account, "light"))
+                self.by_account[order.payer.account] = self.visitors[-1]
+                self.link(self.visitors[-1], self.by_account[order.payee.account], "village")
+
+    def new_place(self) -> tuple[ipaddress.IPv4Address, int]:
+        ip, port = super().new_place()
+        return self.outward_ip or ip, port
+
+    def dial(self, hosts: list[str]) -> None:
+        """Replaces the gateway's uplink by one to each host. A loopback address cannot send to another machine."""
+        self.gateway.flags.remove("--ledger")
+        self.gateway.flags.remove(f"{self.uplink.ip}:{self.uplink.port}")
+        self.cut = []
+        for host in hosts:
+            self.ledger = Node(self, "ledger", "ledger")
+            self.ledger.ip, self.ledger.port = ipaddress.IPv4Address(socket.gethostbyname(host)), LEDGER_PORT
+            if not self.ledger.ip.is_loopback:
+                self.outward_ip = ipaddress.IPv4Address(own_ip_towards(host))
+            self.cut.append(self.link(self.gateway, self.ledger, "uplink"))
+
+    def install(self, forged: Path) -> None:
+        (self.folder / "keys").mkdir(parents=True)
+        shutil.copy(forged / "network.json", self.folder)
+        for account, phone in self.by_account.items():
+            shutil.copy(forged / "keys" / f"{account}.key", self.folder / "keys")
+            if phone.kind != "light":
+                shutil.copytree(forged / "all", phone.data)
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+
+
+def new_blocks(kestrel: str, accounts: set[str] | None, data: Path) -> Json:
+    """What a disk has of these accounts, or of all, beyond their forged blocks."""
+    lines = (line.decode() for line in settled.export(kestrel, "dump", data))
+    try:
+        rows = csv.DictReader(
+            line for n, line in enumerate(lines) if not n or not accounts or line.partition(".")[0] in accounts
+        )
+        columns = ("id", "anchored", "verdict", "final", "moved")
+        return {"blocks": [[row[column] for column in columns] for row in rows if int(row["seq"]) > 1]}
+    except rule.Wrong as wrong:
+        return {"blocks": [], "failed": str(wrong)}
+
+
+class Phones(Machine):
+    def __init__(self, args: argparse.Namespace) -> None:
+        super().__init__(args)
+        self.record("boot")
+        self.mesh = Catchment(self.plan, self.number, self.kestrel, self.data)
+        self.mesh.dial(self.ledgers)
+        addresses = rig.addresses(self.forged)
+        self.mesh.addresses = {account: addresses[account] for account in self.plan.residents}
+        self.data, self.joining = self.mesh.folder, Run(self.mesh)
+        self.orders = [it for it in self.plan.orders.values() if self.is_here(it.payer) or self.is_here(it.payee)]
+
+    def is_here(self, phone: Phone) -> bool:
+        return phone.catchment == self.number
+
+    def run(self) -> None:
+        is_restart = self.mesh.folder.exists()
+        if is_restart:
+            ours = {phone.address for phone in self.mesh.phones}
+            self.record_disks("disk-after-cut", partial(new_blocks, self.kestrel, ours))
+            for phone in self.mesh.phones:
+                (phone.data / "api-token").unlink(missing_ok=True)
+        else:
+            self.mesh.install(self.forged)
+        self.mesh.start_shapers()
+        asyncio.run(self.live(is_restart))
+        self.stop({node.data.name: node.process for node in self.mesh.nodes if node.process})
+        self.record_disks("last-disk", partial(fingerprint, self.kestrel))
+
+    def end(self) -> None:
+        self.mesh.end()
+
+    def record_disks(self, event: str, read_full: Callable[[Path], Json]) -> None:
+        with multiprocessing.get_context("spawn").Pool(min(8, os.cpu_count() or 1)) as pool:
+            for is_light, read in ((False, read_full), (True, partial(new_blocks, self.kestrel, None))):
+                phones = [phone for phone in self.mesh.by_account.values() if (phone.kind == "light") == is_light]
+                for phone, disk in zip(phones, pool.imap(read, [phone.data for phone in phones]), strict=True):
+                    self.record(event, account=phone.key, light=is_light, **disk)
+
+    async def live(self, is_restart: bool) -> None:
+        work = [self.restart() if is_restart else self.join(), self.watch_gateway(), self.meter(), self.audit()]
+        work += [self.cut_off()] if self.number in CUT_OFF else []
+        work += [self.pay(order) for order in self.orders if self.is_here(order.payer)]
+        work += [self.follow(order, "in") for order in self.orders if self.is_here(order.payee)]
+        try:
+            await asyncio.wait_for(asyncio.gather(*work), self.until(self.plan.stop))
+        except TimeoutError:
+            self.record_usage()
+
+    async def join(self) -> None:
+        for phone in self.mesh.phones:
+            if phone.kind != "light":
+                phone.start()
+        await asyncio.sleep(self.until(-self.plan.join))
+        asyncio.get_running_loop().call_later(self.until(-10), self.mesh.set_rates, 1)
+        for visitor in self.mesh.visitors:
+            visitor.start()
+        figures = await self.joining.join()
+        self.record("joined", **figures, wrong=self.joining.wrong)
+
+    async def restart(self) -> None:
+        self.mesh.set_rates(1)
+        self.mesh.gateway.start()
+        self.record("restarting")
+        phones = self.mesh.rng.sample(self.mesh.phones[1:], self.plan.phones - 1)
+        figures = await self.joining.boot_all(phones, len(phones) / 100)
+        started = {phone.key: round(self.now() - (now() - phone.started_at), 1) for phone in self.mesh.phones}
+        self.record("restarted", **figures, started=started)
+
+    async def cut_off(self) -> None:
+        for at, is_up in ((self.plan.cut, False), (self.plan.heal, True)):
+            await asyncio.sleep(self.until(at))
+            self.mesh.switch(self.mesh.cut, is_up)
+
+    async def ask(self, event: str, account: int, path: str, body: Json | None = None, key: str | None = None) -> Any:
+        sent = self.now()
+        status, told = await self.mesh.by_account[account].call(path, body, key)
+        self.record(event, account=account, order=key, sent=sent, status=status, told=told)
+        return status, told
+
+    async def pay(self, order: Order) -> None:
+        await asyncio.sleep(self.until(order.due))
+        began, body = now(), {"to": self.mesh.addresses[order.payee.account], "amount": order.amount}
+        while True:
+            status, told = await self.ask("order", order.payer.account, "payments", body, order.key)
+            if told.get("saved"):
+                return await self.follow(order, "out")
+            if status in (409, 422):
+                return
+            await pause(began)
+
+    async def follow(self, order: Order, direction: str) -> None:
+        """Reads the history whenever it changes, as the page does, until the payment is final. This uses no radio."""
+        await asyncio.sleep(self.until(order.due))
+        own, other = (order.payer, order.payee) if direction == "out" else (order.payee, order.payer)
+        phone, began, since, last = self.mesh.by_account[own.account], now(), "", None
+        history = f"history?direction={direction}&with={self.mesh.addresses[other.account]}"
+        while True:
+            sent = self.now()
+            status, changes = await phone.call(f"changes?seconds=20{since}")
+            page: Json = {}
+            if status == 200:
+                since = f"&since={changes['cursor']}"
+                if money := changes["wallet"]["money"]:
+                    self.record("money", account=own.account, sent=sent, status=status, told=money)
+                sent = self.now()
+                status, page = await phone.call(history)
+            entries = [it for it in page.get("payments", []) if it["amount"] == order.amount and not it["repays"]]
+            if last != (status, entries):
+                last = status, entries
+                for entry in entries or [{}]:
+                    self.record("entry", account=own.account, order=order.key, sent=sent, status=status, told=entry)
+            if any(not entry["can_flip"] for entry in entries):
+                return
+            if status != 200:
+                since = ""
+                await pause(began, 1)
+
+    async def watch_gateway(self) -> None:
+        while True:
+            await asyncio.sleep(2)
+            await self.ask("status", int(self.mesh.gateway.key), "status")
+
+    async def meter(self) -> None:
+        await asyncio.sleep(self.until(0))
+        while True:
+            meter = Meter(self.mesh)
+            self.record_usage()
+            await asyncio.sleep(60 - (self.now() + 1) % 60 + 1)
+            figures = meter.read()
+            rates = meter.between(meter.samples[0], meter.samples[-1])[0]
+            uplinks = [[round(rates[link.index].out), round(rates[link.index].back)] for link in self.mesh.cut]
+            self.record("costs", **figures, uplinks_B_s=uplinks)
+
+    async def audit(self) -> None:
+        async def ask_all(after: float, account: int, phone: Node) -> None:
+            await asyncio.sleep(after)
+            await self.ask("last-status", account, "status")
+            await self.ask("last-account", account, f"accounts/{phone.address}")
+            await self.ask("last-history", account, "history?limit=500")
+
+        await asyncio.sleep(self.until(self.plan.seconds + self.plan.settle))
+        phones = enumerate(self.mesh.by_account.items())
+        await asyncio.gather(*(ask_all(n / AUDITED_A_SECOND, *phone) for n, phone in phones))

@@ -1,0 +1,135 @@
+"""Reads what the machines of valley.py have recorded, and works out its figures."""
+
+import gzip
+import itertools
+import json
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from functools import cached_property
+from pathlib import Path
+
+import repayments
+import rig
+import rule
+from catchment_mesh import Json, spread
+from valley_plan import CUT_OFF, LOSES_POWER, Order, Plan
+
+# A fault's payments are those that are due while it lasts, or within so long of its end.
+AFTERMATH_S = 60
+
+
+class Record:
+    def __init__(self, forged: Path, folder: Path) -> None:
+        self.plan, self.addresses = Plan.read(forged), rig.addresses(forged)
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        for path in sorted(folder.rglob("*.jsonl*")):
+            text = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+            for event in map(json.loads, text.splitlines()):
+                self.events[event["event"]].append(event | {"machine": path.name.partition(".")[0]})
+        for events in self.events.values():
+            events.sort(key=lambda event: event["t"])
+        with gzip.open(next(folder.rglob("residents.csv.gz")), "rt") as file:
+            lines = file.readlines()
+        self.end: dict[str, rule.Block] = rule.read(lines)
+        self.repayments = repayments.read(lines)
+
+    def answers(self, *kinds: str) -> list[Json]:
+        """The calls of these kinds that succeeded, in order of time."""
+        calls = (call for kind in kinds for call in self.events[kind] if 200 <= call["status"] < 300)
+        return sorted(calls, key=lambda call: call["t"])
+
+    @cached_property
+    def power_cut(self) -> tuple[float, float] | None:
+        """From the last line before the cut until the last phone was started again."""
+        if not self.events["restarted"]:
+            return None
+        restarted = self.events["restarted"][0]
+        own = [it for events in self.events.values() for it in events if it["machine"] == restarted["machine"]]
+        booted = max(event["t"] for event in own if event["event"] == "boot")
+        return max(event["t"] for event in own if event["t"] < booted), max(restarted["started"].values())
+
+    @cached_property
+    def ledger_lost(self) -> tuple[float, float] | None:
+        """From the first ledger's last answer until the end of the longest pause in checkpoints that followed."""
+        lost = max(seen["t"] for seen in self.events["checkpoint"] if seen["ledger"] == 0)
+        if lost > self.plan.seconds:
+            return None
+        signed = [lost, *(t for t in self.checkpoint_times() if lost < t < self.plan.seconds), self.plan.seconds]
+        return lost, max(itertools.pairwise(signed), key=lambda pair: pair[1] - pair[0])[1]
+
+    def checkpoint_times(self) -> list[float]:
+        return sorted({seen["number"]: seen["t"] for seen in reversed(self.events["checkpoint"])}.values())
+
+
+class Figures:
+    """Times are [p50, p99, worst] in seconds from when the order was due, and null is never."""
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.plan, self.orders = record, record.plan, list(record.plan.orders.values())
+        self.saved = self.first("order", lambda told: told["saved"])
+        self.shown = self.first("entry", lambda told: told["shown"] != "waiting")
+        self.final = self.first("entry", lambda told: not told["can_flip"])
+
+    def first(self, kind: str, is_so: Callable[[Json], bool]) -> dict[tuple[str, int], float]:
+        calls = (call for call in reversed(self.record.answers(kind)) if call["told"] and is_so(call["told"]))
+        return defaultdict(lambda: math.inf, {(call["order"], call["account"]): call["t"] for call in calls})
+
+    def final_at(self, order: Order) -> float:
+        return max(self.final[order.key, phone.account] for phone in (order.payer, order.payee))
+
+    def times(self, orders: list[Order]) -> Json:
+        saved = [self.saved[it.key, it.payer.account] - it.due for it in orders]
+        return {
+            "payments": len(orders),
+            "saved_s": waits(saved),
+            "over_1_s": sum(wait > 1 for wait in saved),
+            "shown_s": waits(self.shown[it.key, it.payee.account] - it.due for it in orders),
+            "final_s": waits(self.final_at(it) - it.due for it in orders),
+        }
+
+    def fault(self, began: float, ended: float, catchments: Iterable[int]) -> Json:
+        hit = [it for it in self.orders if {it.payer.catchment, it.payee.catchment}.intersection(catchments)]
+        open_then = [self.final_at(it) - ended for it in hit if it.due < ended < self.final_at(it)]
+        figures = {"from": began, "to": ended, "last_verdict_after_s": waits(open_then)}
+        return figures | self.times([it for it in hit if began - 1 < it.due < ended + AFTERMATH_S])
+
+    def machines(self) -> Json:
+        """Each machine's cores on average and in its busiest span while people pay, and its most memory and disk."""
+        samples = defaultdict(list)
+        for sample in self.record.events["usage"]:
+            if -1 < sample["t"] < self.plan.seconds + 5:
+                samples[sample["machine"]].append(sample)
+        figures: Json = {}
+        for machine, its in sorted(samples.items()):
+            cores = [(b["busy_s"] - a["busy_s"]) / (b["t"] - a["t"]) for a, b in itertools.pairwise(its)]
+            used = [(cpu - its[0]["cpu_s"].get(name, 0), name) for name, cpu in its[-1]["cpu_s"].items()]
+            figures[machine] = {"cores": [round(sum(cores) / len(cores), 2), round(max(cores), 2)]}
+            figures[machine] |= {name: max(it[name] for it in its) for name in ("heap_mb", "used_mb", "disk_mb")}
+            for cpu, name in sorted(used)[-1:]:
+                heap = max(it["heaps_mb"].get(name, 0) for it in its)
+                figures[machine][name] = {"cores": round(cpu / (its[-1]["t"] - its[0]["t"]), 3), "heap_mb": heap}
+        return figures
+
+    def all(self) -> Json:
+        record, plan, figures = self.record, self.plan, {}
+        for event in record.events["joined"] + record.events["restarted"]:
+            figures[f"{event['machine']} {event['event']}"] = {name: event[name] for name in ("can_pay_s", "misses")}
+        power_cut, ledger_lost = record.power_cut, record.ledger_lost
+        off, on = power_cut or (0, 0)
+        for minute in range(math.ceil(plan.seconds / 60)):
+            due = [it for it in self.orders if it.due // 60 == minute]
+            running = [it for it in due if it.payer.catchment != LOSES_POWER or not off - 1 < it.due < on]
+            unhurt = [it for it in due if it.payer.catchment not in (*CUT_OFF, LOSES_POWER)]
+            figures[f"minute {minute + 1}"] = self.times(running) | {"unhurt_saved_s": self.times(unhurt)["saved_s"]}
+        figures["cut"] = self.fault(plan.cut, plan.heal, CUT_OFF)
+        if power_cut:
+            figures["power cut"] = self.fault(*power_cut, [LOSES_POWER])
+        if ledger_lost:
+            figures["ledger lost"] = self.fault(*ledger_lost, range(plan.catchments))
+        figures["complaints"] = sum((Counter(logs["complaints"]) for logs in record.events["logs"]), Counter())
+        return figures | self.machines()
+
+
+def waits(seconds: Iterable[float]) -> list[float | None]:
+    return spread((None if wait == math.inf else wait for wait in seconds), 2)
