@@ -21,11 +21,11 @@ import rig
 import rule
 import settled
 from catchment import Run, pause
-from catchment_mesh import Json, Mesh, Meter, Node, now
+from catchment_mesh import Json, Mesh, Meter, Node, now, spread
 from valley_machine import LEDGER_PORT, Machine, fingerprint, own_ip_towards
 from valley_plan import CUT_OFF, LOSES_POWER, Order, Phone, Plan
 
-AUDITED_A_SECOND = 100
+PHONES_A_SECOND = 100  # that are started again, or audited
 
 
 class Catchment(Mesh):
@@ -146,13 +146,21 @@ class Phones(Machine):
         self.record("joined", **figures, wrong=self.joining.wrong)
 
     async def restart(self) -> None:
+        async def boot(after: float, phone: Node) -> float:
+            await asyncio.sleep(after)
+            await asyncio.to_thread(phone.start)  # A busy disk must not hold up the clients.
+            while not (await phone.call("status"))[1].get("may_sign"):
+                await pause(phone.started_at, 1)
+            return now() - phone.started_at
+
         self.mesh.set_rates(1)
-        self.mesh.gateway.start()
         self.record("restarting")
-        phones = self.mesh.rng.sample(self.mesh.phones[1:], self.plan.phones - 1)
-        figures = await self.joining.boot_all(phones, len(phones) / 100)
+        phones = [self.mesh.gateway, *self.mesh.rng.sample(self.mesh.phones[1:], self.plan.phones - 1)]
+        boots = [self.joining.spawn(boot(n / PHONES_A_SECOND, phone)) for n, phone in enumerate(phones)]
+        await asyncio.sleep(len(phones) / PHONES_A_SECOND)
+        waits = await self.joining.finish(boots)
         started = {phone.key: round(self.now() - (now() - phone.started_at), 1) for phone in self.mesh.phones}
-        self.record("restarted", **figures, started=started)
+        self.record("restarted", can_pay_s=spread(waits), misses=waits.count(None), started=started)
 
     async def cut_off(self) -> None:
         for at, is_up in ((self.plan.cut, False), (self.plan.heal, True)):
@@ -165,8 +173,13 @@ class Phones(Machine):
         self.record(event, account=account, order=key, sent=sent, status=status, told=told)
         return status, told
 
+    async def until_running(self, phone: Phone, due: float) -> None:
+        await asyncio.sleep(self.until(due))
+        while not self.mesh.by_account[phone.account].process:
+            await asyncio.sleep(0.5)
+
     async def pay(self, order: Order) -> None:
-        await asyncio.sleep(self.until(order.due))
+        await self.until_running(order.payer, order.due)
         began, body = now(), {"to": self.mesh.addresses[order.payee.account], "amount": order.amount}
         while True:
             status, told = await self.ask("order", order.payer.account, "payments", body, order.key)
@@ -178,8 +191,8 @@ class Phones(Machine):
 
     async def follow(self, order: Order, direction: str) -> None:
         """Reads the history whenever it changes, as the page does, until the payment is final. This uses no radio."""
-        await asyncio.sleep(self.until(order.due))
         own, other = (order.payer, order.payee) if direction == "out" else (order.payee, order.payer)
+        await self.until_running(own, order.due)
         phone, began, since, last = self.mesh.by_account[own.account], now(), "", None
         history = f"history?direction={direction}&with={self.mesh.addresses[other.account]}"
         while True:
@@ -228,4 +241,4 @@ class Phones(Machine):
 
         await asyncio.sleep(self.until(self.plan.seconds + self.plan.settle))
         phones = enumerate(self.mesh.by_account.items())
-        await asyncio.gather(*(ask_all(n / AUDITED_A_SECOND, *phone) for n, phone in phones))
+        await asyncio.gather(*(ask_all(n / PHONES_A_SECOND, *phone) for n, phone in phones))
