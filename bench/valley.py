@@ -13,6 +13,8 @@ The machines share only the seed and the clock. Payments begin at --start, which
 Catchments 0 and 1 cut their own uplinks. The other two faults are yours, while people pay: cut the power of catchment 2
 and run its command again, and destroy server 0. Put --data where the power cut acts, and --record where it does not.
 
+To give a catchment more processors, run its command on several machines, and list them all with --hosts.
+
 The servers need PostgreSQL, `etcd`, and a Python with Patroni (../deploy/postgres). Use a private network.
 """
 
@@ -93,6 +95,8 @@ def arguments() -> argparse.Namespace:
             machine.add_argument(hosts, type=lambda text: text.split(","), required=True)
         for folder in ("--data", "--record"):
             machine.add_argument(folder, type=lambda text: Path(text).absolute(), required=True)
+        if verb == "catchment":
+            machine.add_argument("--hosts", type=lambda text: text.split(","))
         if verb == "gateways":
             machine.add_argument("--shares", type=int, default=1)
         if verb == "server":

@@ -53,7 +53,8 @@ class Judge:
 
     def completeness(self) -> Iterator[Breach]:
         plan, phones = self.plan, len(self.plan.residents) + len(self.plan.double_spends)
-        wanted = {"joined": plan.catchments, "restarted": 1, "disk-after-cut": plan.phones, "rule": 1, "ledger-disk": 1}
+        wanted = {"disk-after-cut": plan.phones, "rule": 1, "ledger-disk": 1}
+        wanted |= Counter("restarted" if boot["t"] > 0 else "joined" for boot in self.events["boot"])
         wanted |= dict.fromkeys(("last-status", "last-account", "last-history"), phones)
         for kind, count in (wanted | {"last-disk": phones + len(plan.replayed)}).items():
             if len(self.events[kind]) != count:

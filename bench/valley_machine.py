@@ -49,10 +49,11 @@ class Machine:
         self.forged: Path = args.forged
         self.data: Path = args.data
         self.ledgers: list[str] = args.servers[:2]
+        self.ip = own_ip_towards(self.ledgers[0])
         self.processes: dict[str, subprocess.Popen] = {}
         for folder in (args.data, args.record):
             folder.mkdir(parents=True, exist_ok=True)
-        self.path: Path = args.record / f"{args.verb}-{args.number}.jsonl"
+        self.path: Path = args.record / f"{args.verb}-{args.number}-{self.ip.replace('.', '_')}.jsonl"
         self.file = open(self.path, "a", buffering=1)
 
     def now(self) -> float:

@@ -6,7 +6,6 @@ The clients keep no state. After a power cut they place every order again with i
 import argparse
 import asyncio
 import csv
-import ipaddress
 import multiprocessing
 import os
 import shutil
@@ -14,6 +13,7 @@ import socket
 import subprocess
 from collections.abc import Callable
 from functools import partial
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any
 
@@ -21,21 +21,24 @@ import rig
 import rule
 import settled
 from catchment import Run, pause
-from catchment_mesh import Json, Mesh, Meter, Node, now, spread
-from valley_machine import LEDGER_PORT, Machine, fingerprint, own_ip_towards
+from catchment_mesh import Json, Link, Mesh, Meter, Node, now, spread
+from valley_machine import LEDGER_PORT, Machine, fingerprint
 from valley_plan import CUT_OFF, LOSES_POWER, Order, Phone, Plan
 
 PHONES_A_SECOND = 100  # that are started again, or audited
+FIRST_ROAD_PORT = 8100
 
 
 class Catchment(Mesh):
-    def __init__(self, plan: Plan, number: int, kestrel: str, data: Path) -> None:
+    def __init__(self, plan: Plan, number: int, kestrel: str, data: Path, ip: str | None = None) -> None:
+        """`ip` is this machine's, if there are others. A loopback address cannot send to those."""
+        self.ip = ip
         # Only the certified half of the full nodes fit the disk that loses its power, which has 8 GiB.
         full, certified = (0.005, 1) if number == LOSES_POWER else (0.01, 0.5)
         args = argparse.Namespace(kestrel=kestrel, phones=plan.phones, seed=plan.seed + number, limit=plan.join)
         vars(args).update(full=full, certified=certified, warm=True, join_rate=50)
         vars(args).update(phases=[], cut="uplink", cheats=0, elsewhere=0, tally=False, verbose=False)
-        self.outward_ip: ipaddress.IPv4Address | None = None
+        self.next_ip: str | None = None
         super().__init__(args, data)
         for phone in self.phones:
             phone.key = int(phone.key) + number * plan.phones
@@ -43,24 +46,38 @@ class Catchment(Mesh):
         self.visitors: list[Node] = []
         for _, order in plan.double_spends:
             if order.payer.catchment == number:
-                self.visitors.append(Node(self, order.payer.account, "light"))
+                stall = self.by_account[order.payee.account]
+                self.visitors.append(Node(self, order.payer.account, "light", stall.village))
                 self.by_account[order.payer.account] = self.visitors[-1]
-                self.link(self.visitors[-1], self.by_account[order.payee.account], "village")
+                self.link(self.visitors[-1], stall, "village")
 
-    def new_place(self) -> tuple[ipaddress.IPv4Address, int]:
+    def new_place(self) -> tuple[IPv4Address, int]:
         ip, port = super().new_place()
-        return self.outward_ip or ip, port
+        return IPv4Address(self.next_ip or ip), port
+
+    def link(self, dialler: Node, target: Node, kind: str) -> Link:
+        self.next_ip = self.ip if kind in ("road", "uplink") else None
+        link = super().link(dialler, target, kind)
+        self.next_ip = None
+        return link
+
+    def keep_share(self, hosts: list[str]) -> None:
+        """Deals the villages out to these machines, and keeps this one's. Only roads cross between them."""
+        ips = [socket.gethostbyname(host) for host in hosts]
+        for port, road in enumerate((link for link in self.links if link.kind == "road"), FIRST_ROAD_PORT):
+            road.target.ip, road.target.port = IPv4Address(ips[road.target.village % len(ips)]), port
+        self.phones = [phone for phone in self.phones if ips[phone.village % len(ips)] == self.ip]
+        self.visitors = [phone for phone in self.visitors if ips[phone.village % len(ips)] == self.ip]
+        self.by_account = {int(phone.key): phone for phone in self.phones + self.visitors}
 
     def dial(self, hosts: list[str]) -> None:
-        """Replaces the gateway's uplink by one to each host. A loopback address cannot send to another machine."""
+        """Replaces the gateway's uplink by one to each host."""
         self.gateway.flags.remove("--ledger")
         self.gateway.flags.remove(f"{self.uplink.ip}:{self.uplink.port}")
         self.cut = []
         for host in hosts:
             self.ledger = Node(self, "ledger", "ledger")
-            self.ledger.ip, self.ledger.port = ipaddress.IPv4Address(socket.gethostbyname(host)), LEDGER_PORT
-            if not self.ledger.ip.is_loopback:
-                self.outward_ip = ipaddress.IPv4Address(own_ip_towards(host))
+            self.ledger.ip, self.ledger.port = IPv4Address(socket.gethostbyname(host)), LEDGER_PORT
             self.cut.append(self.link(self.gateway, self.ledger, "uplink"))
 
     def install(self, forged: Path) -> None:
@@ -90,20 +107,25 @@ class Phones(Machine):
     def __init__(self, args: argparse.Namespace) -> None:
         super().__init__(args)
         self.record("boot")
-        self.mesh = Catchment(self.plan, self.number, self.kestrel, self.data)
+        ip = None if IPv4Address(self.ip).is_loopback else self.ip
+        self.mesh = Catchment(self.plan, self.number, self.kestrel, self.data, ip)
         self.mesh.dial(self.ledgers)
+        self.everyone = self.mesh.phones
+        if args.hosts:
+            self.mesh.keep_share(args.hosts)
+            self.mesh.args.join_rate /= len(args.hosts)
         addresses = rig.addresses(self.forged)
         self.mesh.addresses = {account: addresses[account] for account in self.plan.residents}
         self.data, self.joining = self.mesh.folder, Run(self.mesh)
         self.orders = [it for it in self.plan.orders.values() if self.is_here(it.payer) or self.is_here(it.payee)]
 
     def is_here(self, phone: Phone) -> bool:
-        return phone.catchment == self.number
+        return phone.catchment == self.number and phone.account in self.mesh.by_account
 
     def run(self) -> None:
         is_restart = self.mesh.folder.exists()
         if is_restart:
-            ours = {phone.address for phone in self.mesh.phones}
+            ours = {phone.address for phone in self.everyone}
             self.record_disks("disk-after-cut", partial(new_blocks, self.kestrel, ours))
             for phone in self.mesh.phones:
                 (phone.data / "api-token").unlink(missing_ok=True)
@@ -125,7 +147,8 @@ class Phones(Machine):
                     self.record(event, account=phone.key, light=is_light, **disk)
 
     async def live(self, is_restart: bool) -> None:
-        work = [self.restart() if is_restart else self.join(), self.watch_gateway(), self.meter(), self.audit()]
+        work = [self.restart() if is_restart else self.join(), self.meter(), self.audit()]
+        work += [self.watch_gateway()] if self.mesh.gateway in self.mesh.phones else []
         work += [self.cut_off()] if self.number in CUT_OFF else []
         work += [self.pay(order) for order in self.orders if self.is_here(order.payer)]
         work += [self.follow(order, "in") for order in self.orders if self.is_here(order.payee)]
@@ -155,8 +178,9 @@ class Phones(Machine):
 
         self.mesh.set_rates(1)
         self.record("restarting")
-        phones = [self.mesh.gateway, *self.mesh.rng.sample(self.mesh.phones[1:], self.plan.phones - 1)]
-        boots = [self.joining.spawn(boot(n / PHONES_A_SECOND, phone)) for n, phone in enumerate(phones)]
+        phones = [self.mesh.gateway, *self.mesh.rng.sample(self.everyone[1:], self.plan.phones - 1)]
+        after = {phone: n / PHONES_A_SECOND for n, phone in enumerate(phones)}
+        boots = [self.joining.spawn(boot(after[phone], phone)) for phone in self.mesh.phones]
         await asyncio.sleep(len(phones) / PHONES_A_SECOND)
         waits = await self.joining.finish(boots)
         started = {phone.key: round(self.now() - (now() - phone.started_at), 1) for phone in self.mesh.phones}

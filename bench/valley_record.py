@@ -44,10 +44,10 @@ class Record:
         """From the last line before the cut until the last phone was started again."""
         if not self.events["restarted"]:
             return None
-        restarted = self.events["restarted"][0]
-        own = [it for events in self.events.values() for it in events if it["machine"] == restarted["machine"]]
-        booted = max(event["t"] for event in own if event["event"] == "boot")
-        return max(event["t"] for event in own if event["t"] < booted), max(restarted["started"].values())
+        started = {it["machine"]: max(it["started"].values()) for it in self.events["restarted"]}
+        own = [it for events in self.events.values() for it in events if it["machine"] in started]
+        booted = min(event["t"] for event in own if event["event"] == "boot" and event["t"] > 0)
+        return max(event["t"] for event in own if event["t"] < booted), max(started.values())
 
     @cached_property
     def ledger_lost(self) -> tuple[float, float] | None:

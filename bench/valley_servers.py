@@ -25,7 +25,7 @@ from typing import Any
 import rig
 import rule
 from catchment_mesh import RADIO
-from valley_machine import API_PORT, LEDGER_PORT, NOTARY_PORT, Machine, fingerprint, own_ip_towards
+from valley_machine import API_PORT, LEDGER_PORT, NOTARY_PORT, Machine, fingerprint
 
 RECIPE = Path(__file__).parent.parent / "deploy" / "postgres"
 SURVIVOR, OBSERVER = 1, 2
@@ -54,7 +54,6 @@ class Gateways(Watched):
     """This machine's share of the gateways that replay their catchments' trade, each on shaped uplinks."""
 
     def run(self) -> None:
-        rig.HOST = own_ip_towards(self.ledgers[0])
         gateways = {f"gateway-{n}": n for n in self.plan.replayed[self.number :: self.args.shares]}
         clients = {name: self.start_gateway(name, gateway) for name, gateway in gateways.items()}
         self.watch(clients, 0)
@@ -83,8 +82,9 @@ class Gateways(Watched):
 
     def uplink(self, host: str, seed: int) -> str:
         rate, round_trip, loss = RADIO["uplink"]
-        link = rig.Link(SimpleNamespace(port=LEDGER_PORT), rate, round_trip / 2, loss, seed)
-        link.target[link.far], link.up = (socket.gethostbyname(host), LEDGER_PORT), True
+        ledger = SimpleNamespace(port=LEDGER_PORT)
+        link = rig.Link(ledger, rate, round_trip / 2, loss, seed, self.ip, socket.gethostbyname(host))
+        link.up = True
         return link.address
 
 
