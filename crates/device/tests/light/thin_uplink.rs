@@ -1,11 +1,12 @@
 //! An ordinary day on an uplink, where every datagram is paid for.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::Message;
+use kestrel_light::Message as Light;
 use kestrel_sync::gossip;
 
 use crate::rig::{LEDGER, Mesh};
@@ -91,4 +92,35 @@ fn two_gateways_in_one_mesh_do_not_both_upload_every_block() {
     }
     let runs = counts.borrow()["runs"];
     assert!((200..=260).contains(&runs), "{runs} runs for 200 payments");
+}
+
+/// No checkpoint gets through here. If the gateway passed every query on at once, they would wait behind the reports.
+#[test]
+fn a_gateway_that_is_catching_up_leaves_most_of_its_uplink_to_that() {
+    let wallets = Vec::from_iter(2..42);
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(wallets.len())));
+    mesh.chain(&[LEDGER, GATEWAY, wallets[0]]);
+    wallets[1..].iter().for_each(|wallet| mesh.join(wallets[0], *wallet));
+    mesh.wait(60);
+    mesh.cut(LEDGER, GATEWAY);
+    mesh.wait(30);
+    let sends = Vec::from_iter(wallets.iter().map(|payer| mesh.pay(*payer, payer ^ 1, 5)));
+    mesh.wait(30);
+    let passed = Rc::new(Cell::new(0));
+    let counter = passed.clone();
+    mesh.meddle(move |from, to, message| {
+        if to == LEDGER && matches!(message, Message::Light(Light::Query { .. })) {
+            counter.set(counter.get() + 1);
+        }
+        let brings_checkpoints = from == LEDGER && matches!(message.purpose(), "feed" | "session" | "runs" | "news");
+        if brings_checkpoints { Vec::new() } else { vec![message] }
+    });
+    mesh.join(LEDGER, GATEWAY);
+    for _ in 0..90 {
+        mesh.wait(1);
+        let queries = passed.take();
+        assert!(queries < wallets.len() / 2, "{queries} queries crossed the uplink in a second");
+    }
+    assert!(wallets.into_iter().zip(&sends).all(|(payer, send)| mesh.is_final(payer, send)));
+    assert!(!mesh.is_final(GATEWAY, &sends[0]));
 }

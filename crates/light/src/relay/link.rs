@@ -69,9 +69,13 @@ impl Link {
         victims
     }
 
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// Whether a queued query may have its turn.
     pub fn is_due(&self, clock: &Clock) -> bool {
-        !self.queue.is_empty() && clock.reached(self.look_at)
+        self.has_queue() && clock.reached(self.look_at)
     }
 
     /// Admits the first queued query for which the window has room, or else the first that `is_urgent`.
@@ -93,7 +97,7 @@ impl Link {
     /// No queued query can have its turn now.
     pub fn wait(&mut self, clock: &Clock) {
         self.look_at = clock.now() + Timer::FollowUp.period();
-        if !self.queue.is_empty() {
+        if self.has_queue() {
             clock.wake_by(self.look_at);
         }
     }
