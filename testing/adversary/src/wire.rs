@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use kestrel_lattice::{BlockId, Network, PublicKey};
-use kestrel_light::{Destination, Item, Message as Light, Query, Route, Signers, Want};
+use kestrel_light::{Destination, Item, Message as Light, Query, Repeats, Route, Want};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_proof::{Base, Evidence};
@@ -20,7 +20,7 @@ pub struct Wire {
     events: Events<PublicKey>,
     unread: VecDeque<Message>,
     network: Network,
-    signers: Signers,
+    repeats: Repeats,
     is_up: bool,
     runtime: Runtime,
 }
@@ -36,8 +36,8 @@ impl Wire {
             let Ok(Some(Event::Up { link, .. })) = first else { panic!("the link never came up") };
             (links, link, events)
         });
-        let (network, signers) = (member.network.clone(), Signers::default());
-        Self { links, link, events, unread: VecDeque::new(), network, signers, is_up: true, runtime }
+        let (network, repeats) = (member.network.clone(), Repeats::default());
+        Self { links, link, events, unread: VecDeque::new(), network, repeats, is_up: true, runtime }
     }
 
     /// Dials a node as a light wallet that holds nothing of the node's account.
@@ -75,7 +75,7 @@ impl Wire {
 
     fn hear(&mut self, bytes: &[u8]) {
         match Message::decode(bytes) {
-            Some(Message::Light(light)) => self.unread.push_back(self.signers.lengthen(&self.network, light).into()),
+            Some(Message::Light(light)) => self.unread.push_back(self.repeats.lengthen(&self.network, light).into()),
             other => self.unread.extend(other),
         }
     }

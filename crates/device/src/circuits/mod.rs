@@ -26,7 +26,7 @@ use crate::{Action, Device, Lane, Message};
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
 const MOST_QUEUED: usize = 8 << 20;
 /// The messages of one flush share a signature, up to this many bytes. None can be read before all have come.
-const SEALED_TOGETHER: usize = 1 << 10;
+const SEALED_TOGETHER: usize = 4 << 10;
 
 /// One device's circuits: those that it relays, and those that end at it.
 pub(crate) struct Circuits {
@@ -146,7 +146,7 @@ impl<D: Disk> Device<D> {
         let (identity, now, mut nonce) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
         self.circuits.nonces.fill(&mut nonce);
         let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
-        self.circuits.switch.send(&leg, Stream::Control, &greeting);
+        self.circuits.switch.send(&leg, Stream::Control, &[&greeting]);
         let end = End {
             tunnel,
             peer: None,
@@ -246,10 +246,17 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    fn seal_bytes(&mut self, leg: Leg, stream: Stream, message: &[u8]) {
+    fn seal_bytes(&mut self, leg: Leg, stream: Stream, messages: &[u8]) {
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
-        let sealed = end.tunnel.seal(self.role.network(), &self.cx.identity.key, stream, message);
-        if self.circuits.switch.send(&leg, stream, &sealed) > MOST_QUEUED {
+        let sealed = end.tunnel.seal(self.role.network(), &self.cx.identity.key, stream, messages);
+        // Other circuits carry some of these messages too, and a link sends equal cells only once.
+        let (signature, mut rest) = sealed.split_at(sealed.len() - messages.len());
+        let mut parts = vec![signature];
+        while let Ok((_, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
+            parts.push(&rest[..rest.len() - after.len()]);
+            rest = after;
+        }
+        if self.circuits.switch.send(&leg, stream, &parts) > MOST_QUEUED {
             self.close_circuit(leg);
         }
     }

@@ -57,6 +57,8 @@ pub enum Cell {
     Serving,
     /// A full node that is nearer the ledger could serve you, so join again.
     Rejoin,
+    /// The same data as the cell at this place among the link's latest. See [`crate::Repeats`].
+    Repeat(u8),
 }
 
 /// Part of a message between a circuit's two ends.

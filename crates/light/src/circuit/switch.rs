@@ -156,12 +156,14 @@ impl Switch {
         self.legs.contains_key(leg)
     }
 
-    /// Sends a message on a circuit that ends here. Returns how many bytes of that stream wait to be sent.
-    pub fn send(&mut self, leg: &Leg, stream: Stream, message: &[u8]) -> usize {
+    /// Sends a message on a circuit that ends here, with each of its parts in cells of its own. Returns how many bytes of that
+    /// stream wait to be sent.
+    pub fn send(&mut self, leg: &Leg, stream: Stream, parts: &[&[u8]]) -> usize {
         let Some(state) = self.legs.get_mut(leg) else { return 0 };
-        let (flow, cells) = (&mut state.streams[stream as usize], message.len().div_ceil(CELL_BYTES));
-        for (index, bytes) in message.chunks(CELL_BYTES).enumerate() {
-            flow.push(Data { stream, is_last: index + 1 == cells, bytes: bytes.to_vec() });
+        let flow = &mut state.streams[stream as usize];
+        let mut cells = parts.iter().flat_map(|part| part.chunks(CELL_BYTES)).peekable();
+        while let Some(bytes) = cells.next() {
+            flow.push(Data { stream, is_last: cells.peek().is_none(), bytes: bytes.to_vec() });
         }
         flow.queued
     }
@@ -194,6 +196,8 @@ impl Switch {
                 }
             }
             Cell::Close => self.lose(leg),
+            // The link has turned every true one back into data.
+            Cell::Repeat(_) => self.break_off(leg),
         }
     }
 
