@@ -1,5 +1,8 @@
 //! What keeps the roads clear when thousands of phones share them.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use kestrel_light::Destination;
 
 use crate::rig::Mesh;
@@ -32,4 +35,42 @@ fn the_route_through_a_relay_that_stays_away_is_withdrawn() {
     let mut mesh = road_to_a_kiosk();
     mesh.cut_power(RELAY);
     mesh.within(4, |mesh| destination(mesh) == Some(Destination::Certified));
+}
+
+/// The road from the gateway forks at wallet 2 into two long ones, each with a kiosk at its end.
+fn forked_road(kiosks: usize) -> Mesh {
+    let mut mesh = Mesh::new("LGllllllllGlllllllG");
+    mesh.chain(&[0, 1, 2]);
+    for first in [3, 11].into_iter().take(kiosks) {
+        mesh.chain(&Vec::from_iter([2].into_iter().chain(first..first + 8)));
+        mesh.wait(10);
+    }
+    mesh
+}
+
+#[test]
+fn a_kiosk_takes_no_parent_that_is_far_from_its_route() {
+    assert_eq!(forked_road(2)[1].circuits(), 2);
+}
+
+#[test]
+fn the_feed_of_two_circuits_crosses_their_road_about_once() {
+    let [one, two] = [1, 2].map(|kiosks| {
+        let (mut mesh, bytes) = (forked_road(kiosks), Rc::new(Cell::new(0)));
+        let counter = bytes.clone();
+        mesh.on_send = Box::new(move |from, to, message, bytes| {
+            if (from, to, message.purpose()) == (1, 2, "circuits") {
+                counter.set(counter.get() + bytes);
+            }
+        });
+        for _ in 0..10 {
+            (0..200).for_each(|payee| _ = mesh.town.send(19, 20 - payee % 2 * 20, 1 + payee as u64 % 7));
+            mesh.town.anchor();
+            mesh.publish_to(0);
+            mesh.wait(6);
+        }
+        assert_eq!(mesh[10].lattice().last_checkpoint(), mesh[0].lattice().last_checkpoint());
+        bytes.get()
+    });
+    assert!(two < one * 3 / 2, "{one} bytes for one, and {two} for two");
 }

@@ -283,7 +283,7 @@ impl Switch {
         branch.is_serving = true;
         self.out.push(onward.message(Cell::Serving));
         let server = *branch;
-        for further in Vec::from_iter(self.branches().filter(|other| server.can_serve(other))) {
+        for further in Vec::from_iter(self.branches().filter(|other| server.is_near() && server.can_serve(other))) {
             self.send_rejoin(further.leg);
         }
     }

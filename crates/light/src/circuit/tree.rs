@@ -1,4 +1,4 @@
-//! How the circuits towards the ledger come to form a tree, so that the feed crosses a road about once.
+//! How the circuits towards the ledger come to form a tree, so that few of them cross any one road.
 //!
 //! A full node seldom stands on another's route, so nearly every circuit would run all the way to the gateway. Instead, where
 //! two meet at a relay, only that of the nearer full node goes on. The other follows it backwards, and ends at that node.
@@ -10,6 +10,11 @@ use kestrel_lattice::Address;
 use serde::{Deserialize, Serialize};
 
 use super::Leg;
+
+/// The feed takes each level's detour twice, so a parent stands at most so many links from where the circuits meet,
+const LONGEST_DETOUR: u8 = 6;
+/// unless so many circuits go on from there already. Each costs the road two signatures for every push.
+const MOST_PARALLEL: usize = 6;
 
 /// A request for a circuit towards the ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +56,19 @@ impl Branch {
         self.is_serving && meet_here && self.join.rank() < other.join.rank()
     }
 
+    /// Whether its opener is only a short detour from this relay.
+    pub fn is_near(&self) -> bool {
+        u8::MAX - self.join.hops_left < LONGEST_DETOUR
+    }
+
     /// The branch that this new one should follow backwards, if any.
     pub fn parent(&self, branches: impl Iterator<Item = Self>) -> Option<Self> {
         if self.join.is_direct {
             return None;
         }
-        branches.filter(|branch| branch.can_serve(self)).min_by_key(|branch| branch.join.rank())
+        let branches = Vec::from_iter(branches);
+        let nearest =
+            branches.iter().filter(|branch| branch.can_serve(self)).min_by_key(|branch| branch.join.rank())?;
+        if nearest.is_near() || branches.len() >= MOST_PARALLEL { Some(*nearest) } else { None }
     }
 }
