@@ -1,4 +1,4 @@
-//! Messages on three one-way QUIC streams, one a lane. A message is its length in LEB128, then its bytes.
+//! Messages on four one-way QUIC streams, one a lane. A message is its length in LEB128, then its bytes.
 
 use std::collections::VecDeque;
 
@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
 use crate::shares::Shares;
-use crate::{DATAGRAM, Lane, MAX_MESSAGE, MAX_QUEUED};
+use crate::{DATAGRAM, LANES, Lane, MAX_MESSAGE, MAX_QUEUED};
 
 /// What a waiting message costs beyond its bytes, so that a heap of tiny ones is bounded too.
 const BOOKKEEPING: usize = 64;
@@ -23,7 +23,7 @@ pub(crate) struct Broken;
 /// QUIC sends what it holds by strict priority, and does not say how much that is. So it is handed only about two datagrams'
 /// worth at a time, and the lanes' shares decide whose bytes those are.
 pub(crate) struct Outbox {
-    lanes: [Waiting; 3],
+    lanes: [Waiting; LANES],
     shares: Shares,
     /// An estimate of the bytes that QUIC has yet to send. It errs high, so that QUIC runs dry now and then, which corrects it.
     unsent: usize,
@@ -44,10 +44,10 @@ impl Outbox {
             connection.send_stream(stream).set_priority(priority).ok()?;
             Some(Waiting { stream, messages: VecDeque::new(), bytes: 0 })
         };
-        Some(Self { lanes: [open(2)?, open(1)?, open(0)?], shares: Shares::default(), unsent: 0, lost: 0 })
+        Some(Self { lanes: [open(2)?, open(1)?, open(1)?, open(0)?], shares: Shares::default(), unsent: 0, lost: 0 })
     }
 
-    pub(crate) fn queued(&self) -> [usize; 3] {
+    pub(crate) fn queued(&self) -> [usize; LANES] {
         self.lanes.each_ref().map(|lane| lane.bytes)
     }
 
@@ -82,7 +82,7 @@ impl Outbox {
             return;
         }
         self.unsent = 0;
-        if self.queued() == [0; 3] {
+        if self.queued() == [0; LANES] {
             self.shares = Shares::default();
         }
     }
@@ -125,7 +125,7 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// The next whole message, from the first lane in turn that has one.
     pub(crate) fn next(&mut self, connection: &mut Connection) -> Result<Option<Vec<u8>>, Broken> {
-        // QUIC admits three streams, and yields them in the order in which they were opened.
+        // QUIC admits four streams, and yields them in the order in which they were opened.
         while let Some(stream) = connection.streams().accept(Dir::Uni) {
             self.lanes.push((stream, Partial::default()));
         }

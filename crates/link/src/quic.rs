@@ -57,7 +57,7 @@ fn transport(ack_delay: Duration) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u32.into())
-        .max_concurrent_uni_streams(3u32.into())
+        .max_concurrent_uni_streams((crate::LANES as u32).into())
         .stream_receive_window(LANE_WINDOW.into())
         .datagram_receive_buffer_size(Some(DATAGRAM))
         .max_idle_timeout(None)

@@ -41,7 +41,7 @@ async fn messages_cross_both_ways_from_any_thread() {
         }
     }
     let stats = a.stats(to_b).unwrap();
-    assert!(stats.sent > 4_000_000 && stats.received > 4_000_000 && stats.queued == [0; 3]);
+    assert!(stats.sent > 4_000_000 && stats.received > 4_000_000 && stats.queued == [0; kestrel_link::LANES]);
 }
 
 #[tokio::test]

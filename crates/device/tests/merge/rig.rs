@@ -101,7 +101,7 @@ fn meet_passer_by(device: &mut Device<MemoryDisk>, fixture: &Fixture) {
 
 #[derive(Default)]
 struct Way {
-    lanes: [VecDeque<(usize, Vec<u8>)>; 3],
+    lanes: [VecDeque<(usize, Vec<u8>)>; 4],
     flying: VecDeque<(Duration, Vec<u8>)>,
     bytes: usize,
 }

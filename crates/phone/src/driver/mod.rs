@@ -330,6 +330,7 @@ pub fn lane(message: &Message) -> kestrel_link::Lane {
     match message.lane() {
         Lane::Urgent => kestrel_link::Lane::Urgent,
         Lane::News => kestrel_link::Lane::News,
+        Lane::Circuits => kestrel_link::Lane::Circuits,
         Lane::Bulk => kestrel_link::Lane::Bulk,
     }
 }
