@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use kestrel_light::Destination;
+use kestrel_device::Message;
+use kestrel_light::{Destination, Message as Light, Request, Way};
 
 use crate::rig::Mesh;
 
@@ -11,7 +12,8 @@ const RELAY: usize = 2;
 const FAR_END: usize = 5;
 
 fn road_to_a_kiosk() -> Mesh {
-    let mut mesh = Mesh::new("LGllllG");
+    let mut mesh = Mesh::new("LGllllGl");
+    mesh.join(FAR_END, WALLET);
     mesh.chain(&[0, 1, 2, 3, 4, 5, 6]);
     mesh.wait(30);
     mesh
@@ -73,4 +75,41 @@ fn the_feed_of_two_circuits_crosses_their_road_about_once() {
         bytes.get()
     });
     assert!(two < one * 3 / 2, "{one} bytes for one, and {two} for two");
+}
+
+const WALLET: usize = 7;
+
+/// The wallet's nearest node is the kiosk, whose circuit stalls. Returns the count of the watches that stand at the gateway for her.
+fn stall_the_kiosk_s_circuit(mesh: &mut Mesh) -> Rc<Cell<usize>> {
+    let (watches, asker, mut last) = (Rc::new(Cell::new(0)), mesh.address(WALLET), None);
+    let counter = watches.clone();
+    mesh.meddle(move |from, to, message| {
+        match &message {
+            Message::Light(Light::Circuit(..)) => return Vec::new(),
+            _ if (from, to) != (RELAY, RELAY - 1) => {}
+            Message::Light(Light::Query { label, query, .. }) if query.question.asker == asker => {
+                if let Request::Watch(_) = query.question.request {
+                    last = Some(*label);
+                }
+            }
+            Message::Light(Light::Cancel(label)) if last == Some(*label) => last = None,
+            _ => {}
+        }
+        counter.set(last.iter().count());
+        vec![message]
+    });
+    watches
+}
+
+#[test]
+fn a_wallet_that_restarts_behind_a_lagging_kiosk_asks_the_gateway_and_comes_back() {
+    let mut mesh = road_to_a_kiosk();
+    let watches = stall_the_kiosk_s_circuit(&mut mesh);
+    mesh.pay(1, 8, 1);
+    mesh.wait(2);
+    mesh.cut_power(WALLET);
+    mesh.join(FAR_END, WALLET);
+    mesh.within(8, |mesh| mesh[WALLET].has_compared());
+    mesh.wait(2);
+    assert_eq!(watches.get(), 0);
 }

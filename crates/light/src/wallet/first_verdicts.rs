@@ -40,8 +40,13 @@ impl LightWallet {
         if self.own_head.certified_root >= self.own_head.awaited_root {
             return false;
         }
-        let pause = Timer::ProofRetry.backoff(Timer::IdleQuery, self.own_head.root_queries);
+        let pause = Timer::ProofRetry.backoff(Timer::IdleQuery, self.own_head.root_queries.saturating_sub(1));
         self.queries.sent_at().is_none_or(|at| clock.reached(at + pause + self.queries.congestion()))
+    }
+
+    /// Whether the nearest node has been asked for that root, and lacked it. Its circuit may be broken, and the gateway has the root.
+    pub(super) fn has_asked_in_vain_for_root(&self) -> bool {
+        self.own_head.certified_root < self.own_head.awaited_root && self.own_head.root_queries > 1
     }
 
     /// [`Self::has_first_verdicts`], if that node had a state root from this number on, and each of those payments is final here or was not there.
