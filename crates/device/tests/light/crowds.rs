@@ -113,3 +113,22 @@ fn a_wallet_that_restarts_behind_a_lagging_kiosk_asks_the_gateway_and_comes_back
     mesh.wait(2);
     assert_eq!(watches.get(), 0);
 }
+
+#[test]
+fn a_claim_that_a_kiosk_is_slow_to_settle_does_not_go_to_the_gateway() {
+    let mut mesh = road_to_a_kiosk();
+    mesh.town.send(8, WALLET, 5);
+    mesh.town.anchor();
+    mesh.is_settling = false;
+    let grant = mesh.town.heads[8];
+    mesh.publish_to(0);
+    mesh.within(5, |mesh| mesh.is_claimed(WALLET, &grant));
+    let asker = mesh.address(WALLET);
+    mesh.on_send = Box::new(move |_, _, message, _| {
+        if let Message::Light(Light::Query { query, .. }) = message {
+            let is_watch = matches!(query.question.request, Request::Watch(_));
+            assert!(!is_watch || query.question.asker != asker || query.way == Way::Shortcut);
+        }
+    });
+    mesh.wait(90);
+}

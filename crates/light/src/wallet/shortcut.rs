@@ -135,7 +135,11 @@ impl LightWallet {
         let Some((reported_at, served_since)) = watch.reported_at.zip(self.queries.shortcut.served_since) else {
             return false;
         };
-        let patience = Timer::SettlementStall.period() + self.queries.congestion() + clock.overload_delay();
+        // Nobody waits for a claim to be final, and on aid day the whole catchment's are late together.
+        let is_claim = id.account == self.me && self.payments.get(id).is_none();
+        let can_wait = is_claim && self.queries.shortcut.is_serving(clock);
+        let timer = if can_wait { Timer::QueryLifetime } else { Timer::SettlementStall };
+        let patience = timer.period() + self.queries.congestion() + clock.overload_delay();
         clock.now() >= reported_at.max(served_since) + patience
     }
 }
