@@ -139,7 +139,8 @@ class Run:
                 payment.at["saved"] = now()
                 return
             if status in (409, 422):
-                self.wrong.append(f"a sound order was refused: {answer}")
+                whose = "cheat" if payment.payer in self.mesh.twins else "account"
+                self.wrong.append(f"a sound order of {whose} {payment.payer.key} was refused: {answer}")
                 return
             self.refusals.update({answer.get("code", str(status))} - codes)
             codes.add(answer.get("code", str(status)))
