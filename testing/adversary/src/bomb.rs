@@ -34,11 +34,13 @@ pub enum Shape {
     Opens,
     /// Checkpoints that name one head each.
     Checkpoints,
+    /// Rivals of one block, each proved only by its own checkpoint in a chain that has few signatures.
+    Anchors,
 }
 
 impl Shape {
     /// All of them.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Chain,
         Self::Amounts,
         Self::Strangers,
@@ -47,6 +49,7 @@ impl Shape {
         Self::Rivals,
         Self::Opens,
         Self::Checkpoints,
+        Self::Anchors,
     ];
 }
 
@@ -58,6 +61,7 @@ impl Bomb {
     pub fn new(mut lattice: Lattice<MemoryStore>, shape: Shape, count: u32) -> Self {
         let (open, network) = (lattice.id(Ref(0)), lattice.network().clone());
         let (mut head, mut stranger) = (open, Fixture::new(0).enrolment(1));
+        let mut last_checkpoint = Hash::MAX;
         for serial in 1..=count {
             let mut add = |block: Block| {
                 let is_head = matches!(shape, Shape::Rivals | Shape::Opens) || serial % 1000 == 0;
@@ -79,6 +83,13 @@ impl Bomb {
                     stranger.key.0[..4].copy_from_slice(&serial.to_le_bytes());
                     let opened = add(Block::open(stranger.clone()));
                     add(Block::after(&opened, send(open.account, 1)));
+                }
+                Shape::Anchors => {
+                    let heads = vec![add(Block::after(&open, send(open.account, serial.into())))];
+                    let (number, prev, signature) = (u64::from(serial) + 1, last_checkpoint, Signature([1; 64]));
+                    let checkpoint = Checkpoint { number, prev, heads, signature, handover: None };
+                    last_checkpoint = checkpoint.hash(&network);
+                    lattice.insert_checkpoint(&checkpoint);
                 }
                 Shape::Checkpoints => {
                     let (number, prev, signature) = (u64::from(serial) << 1, unknown.hash, Signature([1; 64]));

@@ -44,14 +44,15 @@ pub(super) struct AggregateStub<P = Pointer> {
     pub sum: BlsSignature,
 }
 
-/// A checkpoint without the heads that [`Contents::anchors`] gives it.
+/// A checkpoint without the heads that [`Contents::anchors`] gives it. A day has 86,400, so what few of them have is boxed.
 #[derive(Debug, Default)]
 pub(super) struct CheckpointStub<P = Pointer> {
     /// Its number and the hash before it, unless it follows the one before it in the bundle.
-    pub start: Option<(u64, Hash)>,
+    pub start: Option<Box<(u64, Hash)>>,
     /// In order of account.
     pub other_heads: Vec<P>,
-    pub signature: Signature,
+    /// None if a later one covers it.
+    pub signature: Option<Box<Signature>>,
 }
 
 /// Names a block.

@@ -16,7 +16,6 @@ const READS_AN_ARCHIVED_BLOCK: usize = 16;
 pub struct Draft {
     contents: Contents,
     mark: u32,
-    milestones: Vec<u64>,
 }
 
 /// A draft that is being copied out a slice at a time, so that the device can do other things in between.
@@ -103,15 +102,16 @@ impl Extraction {
                 continue;
             }
             let mark = if self.is_subset || self.missing.most_checkpoints.is_some() { 0 } else { self.missing.mark };
-            let milestones = lattice.network().milestones().map(|(number, _)| number).collect();
-            let draft = Draft { contents: packer.finish(), mark, milestones };
+            let milestones = Vec::from_iter(lattice.network().milestones().map(|(number, _)| number));
+            let mut draft = Draft { contents: packer.finish(), mark };
+            thinning::thin(&mut draft.contents, &milestones);
             let (heap, blocks) = (draft.heap(), self.missing.blocks.len());
             let is_uncut = blocks > self.most_blocks;
             if heap <= self.aim || is_uncut && heap <= heap::with_margin(self.aim) {
                 return Some(draft);
             } else if self.most_blocks == 0 {
                 // Only blocks that were never admitted from a peer can have so few proofs.
-                return Some(Draft { contents: Contents::default(), mark: 0, ..draft });
+                return Some(Draft { contents: Contents::default(), mark: 0 });
             }
             let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
             let fewer = self.most_blocks.min(blocks.max(heads)) as u64 * self.aim as u64 / heap as u64;
@@ -165,7 +165,6 @@ impl Draft {
     /// The bytes, with aggregates of another size.
     pub fn encode_at(mut self, config: crate::Config) -> Vec<u8> {
         aggregation::aggregate(&mut self.contents, config.aggregate_heads);
-        thinning::thin(&mut self.contents, &self.milestones);
         format::encode(self.contents)
     }
 }

@@ -130,10 +130,11 @@ impl<'a, S: BlockStore> Packer<'a, S> {
             if size > most && closed.0 > 0 {
                 break;
             }
-            let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
+            let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last).map(Box::new);
             last = Some((checkpoint.number.wrapping_add(1), resolved.hash));
             chain.add_resolved(&resolved);
-            let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature: checkpoint.signature };
+            let signature = checkpoint.is_signed().then(|| Box::new(checkpoint.signature));
+            let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature };
             stub.other_heads.extend(checkpoint.heads.iter().map(|head| self.names.whole(head)));
             for &at in &resolved.held {
                 match at.0 < mark {

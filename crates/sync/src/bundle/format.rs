@@ -1,7 +1,7 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Entry, Number, Reader, Writer};
-use kestrel_lattice::{Signature, Signed, StoredProof};
+use kestrel_lattice::{Signed, StoredProof};
 
 use super::contents::{
     AggregateStub, CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, spans, unanchored_heads,
@@ -80,12 +80,14 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, has_extras: bool, mut b
         heap::CHECKPOINT,
         |coder, budget, CheckpointStub { start, other_heads, signature }| {
             if starts.code(coder, start.is_some()) {
-                let (number, prev) = start.get_or_insert_default();
+                budget.spend(0, heap::CHAIN_START)?;
+                let (number, prev) = &mut **start.get_or_insert_default();
                 *number = Number::default().code(coder, *number);
                 bytes(coder, &mut prev.0);
             }
-            if signed.code(coder, *signature != Signature::default()) {
-                bytes(coder, &mut signature.0);
+            if signed.code(coder, signature.is_some()) {
+                budget.spend(0, heap::LEDGER_SIGNATURE)?;
+                bytes(coder, &mut signature.get_or_insert_default().0);
             }
             pointers.heads(coder, budget, other_heads, heap::POINTER)
         },
@@ -95,10 +97,9 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, has_extras: bool, mut b
         anchors::code(coder, bodies, checkpoints.len() as u32, anchors)?;
     }
 
-    let mut model = Proofs::default();
-    each(coder, proofs, unanchored_heads(bodies, anchors).count(), |coder, proof| {
-        model.code(coder, &mut budget, proof)
-    })?;
+    let (mut model, heads) = (Proofs::default(), unanchored_heads(bodies, anchors).count());
+    budget.spend(0, heads * heap::PROOF)?;
+    each(coder, proofs, heads, |coder, proof| model.code(coder, &mut budget, proof))?;
     each(coder, aggregates, model.aggregates as usize, |coder, AggregateStub { other_heads, sum }| {
         bytes(coder, &mut sum.0);
         pointers.heads(coder, &mut budget, other_heads, heap::AGGREGATED_POINTER)?;

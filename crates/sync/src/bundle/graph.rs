@@ -58,11 +58,11 @@ pub(super) struct Hashed {
     pub segments: Vec<Cursor>,
     /// The segments in turn: each time that one is listed, its next entry has all that it needs.
     pub order: Vec<u32>,
-    /// Each entry's segment. It only spares a search, and is empty once the hashing and checking are done.
+    /// Each entry's segment. It only spares a search, and is emptied when its memory is needed.
     segment_of: Vec<u32>,
     pub hashes: Vec<Hash>,
     /// The entries that checkpoints name through their anchors, by checkpoint.
-    named: Vec<(u32, u32)>,
+    named: Vec<u32>,
 }
 
 /// A segment, and how far a walk has come along it.
@@ -138,9 +138,13 @@ impl Hashed {
         let entries = graph.bodies.entries.len();
         let (order, segment_of) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
         let hashes = vec![Hash::default(); entries];
-        let mut this = Self { graph, segments: Vec::new(), order, segment_of, hashes, named: Vec::new() };
+        let segments = Vec::with_capacity(graph.bodies.segments.len());
+        let mut this = Self { graph, segments, order, segment_of, hashes, named: Vec::new() };
         this.lay_segments()?;
         this.walk()?;
+        if !this.graph.anchors.is_empty() {
+            this.list_named();
+        }
         this.segments
             .iter_mut()
             .for_each(|segment| (segment.next, segment.next_source) = (segment.start, segment.first_source));
@@ -161,7 +165,7 @@ impl Hashed {
     /// What the bundle's checkpoints name.
     pub fn checkpoint_heads(&self) -> impl Iterator<Item = Target> {
         let others = self.graph.checkpoints.iter().flat_map(|stub| stub.other_heads.iter().copied());
-        self.named.iter().map(|(_, entry)| Target::Entry(*entry)).chain(others)
+        self.named.iter().map(|entry| Target::Entry(*entry)).chain(others)
     }
 
     pub fn place(&self, target: Target) -> Place {
@@ -225,16 +229,18 @@ impl Hashed {
     /// One of the bundle's checkpoints, given its number and the hash before it.
     pub fn checkpoint(&self, index: usize, (number, prev): (u64, Hash)) -> Checkpoint {
         let stub = &self.graph.checkpoints[index];
-        let first = self.named.partition_point(|(by, _)| (*by as usize) < index);
-        let named = self.named[first..].iter().take_while(|(by, _)| *by as usize == index);
-        let targets = named.map(|(_, entry)| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
+        let anchor = |entry: &u32| self.graph.anchors[*entry as usize] as usize;
+        let first = self.named.partition_point(|entry| anchor(entry) < index);
+        let named = self.named[first..].iter().take_while(|entry| anchor(entry) == index);
+        let targets = named.map(|entry| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
         let mut heads: Vec<BlockId> = targets.map(|target| self.id(target)).collect();
         heads.sort_unstable();
-        Checkpoint { number, prev, heads, signature: stub.signature, handover: None }
+        let signature = stub.signature.as_deref().copied().unwrap_or_default();
+        Checkpoint { number, prev, heads, signature, handover: None }
     }
 
     fn lay_segments(&mut self) -> Result<(), Error> {
-        let Graph { bodies, bases, anchors, .. } = &self.graph;
+        let Graph { bodies, bases, .. } = &self.graph;
         let mut sources = 0;
         for ((segment, span), base) in bodies.segments.iter().zip(spans(bodies)).zip(bases) {
             let base_seq = self.place(*base).seq;
@@ -250,16 +256,26 @@ impl Hashed {
                 first_source: sources,
                 next_source: sources,
             });
-            sources +=
-                bodies.entries[span.clone()].iter().filter(|entry| **entry == Entry::ReceiveOutside).count() as u32;
-            let mut past = start;
-            for stretch in anchors.get(span).unwrap_or_default().chunk_by(|a, b| a == b) {
+            sources += bodies.entries[span].iter().filter(|entry| **entry == Entry::ReceiveOutside).count() as u32;
+        }
+        Ok(())
+    }
+
+    /// The list takes the memory of `segment_of`.
+    fn list_named(&mut self) {
+        let Graph { bodies, anchors, .. } = &self.graph;
+        self.named = std::mem::take(&mut self.segment_of);
+        self.named.clear();
+        for span in spans(bodies) {
+            let mut past = span.start as u32;
+            for stretch in anchors[span].chunk_by(|a, b| a == b) {
                 past += stretch.len() as u32;
-                self.named.extend((stretch[0] != NONE).then_some((stretch[0], past - 1)));
+                if stretch[0] != NONE {
+                    self.named.push(past - 1);
+                }
             }
         }
-        self.named.sort_unstable();
-        Ok(())
+        self.named.sort_unstable_by_key(|entry| anchors[*entry as usize]);
     }
 
     /// Follows a segment until it needs an entry of another, then follows that one as far as is needed, and so on.

@@ -24,15 +24,20 @@ pub(super) const ENTRY: usize = 24;
 pub(super) const HASHING: usize = 40;
 /// More for an entry, in a bundle with checkpoints.
 pub(super) const ANCHOR: usize = 4;
-/// With its base, its proof, and its owner's key.
-pub(super) const SEGMENT: usize = 392;
+/// With its base.
+pub(super) const SEGMENT: usize = POINTER + 72;
+/// More for a segment that no checkpoint proves: its proof, and its owner's key.
+pub(super) const PROOF: usize = 192;
 pub(super) const ACCOUNT: usize = 72;
 pub(super) const FULL_ADDRESS: usize = 96;
 pub(super) const OPEN: usize = 608;
 pub(super) const POINTER: usize = 128;
 /// With its owner's key.
 pub(super) const AGGREGATED_POINTER: usize = POINTER + 144;
-pub(super) const CHECKPOINT: usize = 288;
+pub(super) const CHECKPOINT: usize = 128;
+/// More for a checkpoint that does not follow the one before, and for one that is signed.
+pub(super) const CHAIN_START: usize = 48;
+pub(super) const LEDGER_SIGNATURE: usize = 112;
 pub(super) const AGGREGATE: usize = 160;
 /// With the room to spare in a list that grows.
 pub(super) const EXTRA: usize = 256;
@@ -47,12 +52,15 @@ impl Contents {
             proofs.iter().filter(|proof| matches!(proof, StoredProof::Signed(signed) if signed.bls.is_some()));
         let (entries, segments, opens) = (bodies.entries.len(), bodies.segments.len(), table.opens.len());
         let (known, full) = (table.known.len(), table.full.len());
+        let starts = checkpoints.iter().filter(|stub| stub.start.is_some()).count();
+        let signed = checkpoints.iter().filter(|stub| stub.signature.is_some()).count();
         let aggregates = aggregates.len() + signatures.count().div_ceil(16);
         let sends =
             bodies.entries.iter().filter(|entry| matches!(entry, Entry::Send { .. } | Entry::Mint { .. })).count();
 
         // What these come to when nothing compresses.
-        let bytes = entries * 4 + sends * 12 + (segments + checkpoints.len()) * 136 + opens * 200 + aggregates * 50;
+        let bytes = entries * 4 + sends * 12 + segments * 136 + opens * 200 + aggregates * 50;
+        let bytes = bytes + checkpoints.len() * 24 + starts * 48 + signed * 64;
         let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40 + extras.len() * 128;
 
         let names = segments * SEGMENT
@@ -63,7 +71,10 @@ impl Contents {
             + aggregated * AGGREGATED_POINTER;
         let rest = names
             + anchors.len() * ANCHOR
+            + proofs.len() * PROOF
             + checkpoints.len() * CHECKPOINT
+            + starts * CHAIN_START
+            + signed * LEDGER_SIGNATURE
             + aggregates * AGGREGATE
             + extras.len() * EXTRA;
         FIXED + (entries * ENTRY + (entries * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))

@@ -1,6 +1,6 @@
 //! Leaving out the ledger's signatures that later ones cover.
 
-use kestrel_lattice::{Chain, ChainLink, Signature};
+use kestrel_lattice::{Chain, ChainLink};
 
 use super::contents::{Contents, NONE, spans};
 
@@ -13,8 +13,8 @@ pub(super) fn thin(contents: &mut Contents, milestones: &[u64]) {
     }
     let (mut links, mut chain_start, mut number) = (Vec::new(), 0, 0_u64);
     for (index, stub) in contents.checkpoints.iter().enumerate() {
-        number = stub.start.map_or(number.wrapping_add(1), |(number, _)| number);
-        links.push(ChainLink { number, heads: heads[index], is_signed: stub.signature != Signature::default() });
+        number = stub.start.as_ref().map_or(number.wrapping_add(1), |start| start.0);
+        links.push(ChainLink { number, heads: heads[index], is_signed: stub.signature.is_some() });
         let is_followed = contents.checkpoints.get(index + 1).is_some_and(|next| next.start.is_none());
         if !is_followed || milestones.contains(&number) {
             Chain::thin(&mut links[chain_start..]);
@@ -23,7 +23,7 @@ pub(super) fn thin(contents: &mut Contents, milestones: &[u64]) {
     }
     for (stub, link) in contents.checkpoints.iter_mut().zip(links) {
         if !link.is_signed {
-            stub.signature = Signature::default();
+            stub.signature = None;
         }
     }
 }
@@ -53,7 +53,7 @@ mod tests {
         let bytes = Draft::extract(&ledger, &all).encode();
         for stripped in [64, 68] {
             let mut contents = format::decode(&bytes, MOST_BLOCKS, usize::MAX).unwrap();
-            contents.checkpoints[stripped - 1].signature = Signature::default();
+            contents.checkpoints[stripped - 1].signature = None;
             assert_eq!(admit_small(&mut empty(), &format::encode(contents), 0), Err(Error::Unproved));
         }
 

@@ -136,10 +136,10 @@ fn lists_a_block_twice(hashed: &Hashed) -> bool {
 
 pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)>, Error> {
     let network = &hashed.graph.network;
-    let (mut starts, mut claims, mut next) = (Vec::new(), Vec::new(), None);
+    let (mut starts, mut claims, mut next) = (Vec::with_capacity(hashed.graph.checkpoints.len()), Vec::new(), None);
     let mut chain = Chain::default();
     for (index, stub) in hashed.graph.checkpoints.iter().enumerate() {
-        let start = stub.start.or(next).ok_or(Error::Corrupt)?;
+        let start = stub.start.as_deref().copied().or(next).ok_or(Error::Corrupt)?;
         let checkpoint = hashed.checkpoint(index, start);
         if !checkpoint.is_well_formed() {
             return Err(Error::Corrupt);
@@ -148,14 +148,17 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)
         next = Some((checkpoint.number.wrapping_add(1), hash));
         starts.push((checkpoint.number, checkpoint.prev, hash));
         chain.add(&checkpoint, hash);
-        claims.extend(checkpoint.is_signed().then_some((network.ledger_for(checkpoint.number), hash, &stub.signature)));
+        claims.extend(stub.signature.as_deref().map(|signature| (index, signature)));
     }
     if !chain.is_closed() {
         return Err(Error::Unproved);
     }
     all_hold(&claims, |claims| {
         let mut batch = Batch::default();
-        claims.iter().for_each(|(key, hash, signature)| batch.add(key, Domain::Checkpoint, hash, signature));
+        for &(index, signature) in claims {
+            let (number, _, hash) = &starts[index];
+            batch.add(&network.ledger_for(*number), Domain::Checkpoint, hash, signature);
+        }
         batch.holds()
     })?;
     Ok(starts)
