@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref, StoredProof};
 
 use super::contents::NONE;
-use super::slices::{MOST_SLICES, experiment};
+use super::slices::MOST_SLICES;
 use crate::Config;
 
 /// A receive names a send of a later slice by its hash, and one of an earlier slice by its account and sequence number.
@@ -81,14 +81,7 @@ impl Trade {
         let villages = kestrel_coder::communities(blocks.len(), &self.payments, MOST_VILLAGES);
         let groups = self.join_villages(&villages, &blocks);
         let mut slices = cut(&groups, &blocks, config.bundle_slice_blocks as u64);
-        if experiment("KESTREL_TWO_SLICES").is_some() {
-            let last = *slices.iter().max()?;
-            slices.iter_mut().for_each(|slice| *slice = u8::from(*slice == last));
-        }
         (0..SWEEPS).for_each(|_| self.move_strays(&mut slices));
-        if let Some(most) = experiment("KESTREL_PAYERS_FIRST") {
-            self.put_payers_first(&mut slices, &blocks, most as u64);
-        }
         // An aggregate goes whole with any of its heads, and would name those of other slices.
         for accounts in self.aggregates.values() {
             let mut votes = [0; MOST_SLICES];
@@ -151,19 +144,6 @@ impl Trade {
             group_of.iter_mut().filter(|group| **group == gone).for_each(|group| *group = kept);
         }
         villages.iter().map(|village| group_of[*village as usize] as u32).collect()
-    }
-
-    /// Makes a small first slice of accounts that nobody has paid, which need no hash of a later slice.
-    fn put_payers_first(&self, slices: &mut [u8], blocks: &[u64], mut room: u64) {
-        let mut is_paid = vec![false; slices.len()];
-        self.payments.iter().for_each(|&(_, payee)| is_paid[payee as usize] = true);
-        for (account, slice) in slices.iter_mut().enumerate() {
-            if *slice < 2 && !is_paid[account] && blocks[account] <= room {
-                (*slice, room) = (0, room - blocks[account]);
-            } else {
-                *slice = (*slice + 1).min(MOST_SLICES as u8 - 1);
-            }
-        }
     }
 
     /// Moves each account to the slice where its payments cost least.

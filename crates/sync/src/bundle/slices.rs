@@ -17,11 +17,6 @@ pub(super) const MOST_SLICES: usize = 8;
 /// A bundle is sliced only if it has one part in so many of the blocks that a slice may have.
 const LEAST_PART: usize = 11;
 
-/// The setting of one of the experiments.
-pub(super) fn experiment(name: &str) -> Option<usize> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
 /// Where each slice is in a bundle of this size that starts with these bytes. None unless it is sliced.
 pub fn places(start: &[u8], size: usize) -> Option<Vec<Range<usize>>> {
     let [SLICED, count, rest @ ..] = start else { return None };
@@ -42,8 +37,6 @@ pub struct Slicer {
     /// The slice of each missing block.
     slice_of: Vec<u8>,
     coded: Vec<Vec<u8>>,
-    /// If it is sliced by age: how many blocks and checkpoints the slices so far have.
-    by_age: Option<(usize, u64)>,
     stage: Stage,
 }
 
@@ -73,15 +66,13 @@ impl Slicer {
     /// False if the blocks are too few, or need checkpoints, each of which would name blocks of every slice.
     pub fn may_gain(lattice: &Lattice<impl BlockStore>, missing: &MissingSet, config: &Config) -> bool {
         let has_checkpoints = lattice.provable_checkpoints_after(missing.checkpoint).next().is_some();
-        (!has_checkpoints || experiment("KESTREL_OLDEST_FIRST").is_some())
-            && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
+        !has_checkpoints && missing.blocks.len() > config.bundle_slice_blocks / LEAST_PART
     }
 
     /// Starts on blocks that may gain.
     pub fn new(lattice: &Lattice<impl BlockStore>, missing: MissingSet, config: Config) -> Self {
-        let by_age = lattice.provable_checkpoints_after(missing.checkpoint).next().map(|_| (0, 0));
-        let stage = if by_age.is_some() { Stage::Between } else { Stage::Reading(Trade::new(lattice)) };
-        Self { missing, config, slice_of: Vec::new(), coded: Vec::new(), by_age, stage }
+        let stage = Stage::Reading(Trade::new(lattice));
+        Self { missing, config, slice_of: Vec::new(), coded: Vec::new(), stage }
     }
 
     /// The blocks that it packs, and the mark below which those are all that the peer is missing.
@@ -98,7 +89,7 @@ impl Slicer {
                     false => Stage::Reading(trade),
                 }
             }
-            Stage::Between => match self.next_slice(lattice) {
+            Stage::Between => match self.next_slice() {
                 Some(slice) => {
                     let count = slice.blocks.len();
                     Stage::Copying(Box::new(Extraction::new(lattice, slice)), count)
@@ -137,10 +128,6 @@ impl Slicer {
                 None => Stage::Unprofitable,
             },
             Stage::Coding(draft) => {
-                if let Some((blocks, checkpoints)) = &mut self.by_age {
-                    *blocks += draft.blocks();
-                    *checkpoints += draft.checkpoints() as u64;
-                }
                 self.coded.push(draft.encode_at(self.config));
                 Stage::Between
             }
@@ -148,13 +135,7 @@ impl Slicer {
         };
     }
 
-    fn next_slice(&self, lattice: &Lattice<impl BlockStore>) -> Option<MissingSet> {
-        if let Some((blocks, checkpoints)) = self.by_age {
-            let mut rest = self.missing.with(self.missing.blocks[blocks..].to_vec());
-            rest.checkpoint += checkpoints;
-            let most = if blocks == 0 { experiment("KESTREL_OLDEST_FIRST")? } else { self.config.bundle_slice_blocks };
-            return if rest.blocks.is_empty() { None } else { Some(rest.cut(lattice, most)) };
-        }
+    fn next_slice(&self) -> Option<MissingSet> {
         let number = self.coded.len() as u8;
         let those = |is_chosen: &dyn Fn(u8) -> bool| -> Vec<Ref> {
             let blocks = self.missing.blocks.iter().zip(&self.slice_of);
