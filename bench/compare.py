@@ -8,7 +8,7 @@ Prints CSV, one row a run. Each repeat has a fresh trace, the same for every pro
 To build the programs of the README's table:
 
     cargo build --release --bins --example negentropy
-    git worktree add out/baseline baseline && (cd out/baseline && cargo build --release)
+    git worktree add out/baseline a7adb19c && (cd out/baseline && cargo build --release)
 """
 import argparse
 import csv

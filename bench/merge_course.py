@@ -24,7 +24,7 @@ class Course:
         for index, end in enumerate(self.ends):
             held = (end.status() or {}).get("blocks", self.held[index])
             if 0 < self.held[index] < held - LARGE_GAIN:
-                self.admitted_s[index].append(round(now_s))
+                self.admitted_s[index] = [at for at in self.admitted_s[index] if at < now_s - 4] + [round(now_s)]
             self.held[index] = held
         sent = [self.link.bytes[self.link.near], self.link.bytes[self.link.far]]
         for spans, before, after in zip(self.idle_s, self.sent, sent, strict=True):

@@ -32,9 +32,9 @@ CASES = {
     "two-links": Case("12-15", "plain", ["--links", "2"]),
     "stall": Case("16-19", "stall", ["--stall"]),
     "contact": Case("20-21", "plain", ["--contact", "40"]),
-    "everyone": Case("22-31", "", []),
+    "everyone": Case("22-31", "plain", []),
 }
-FORGES = {"plain": ["--relayed", "--links", "2"], "anchored": ["--settled-side", "a"], "stall": ["--stall"]}
+FORGES = {"plain": ["--relayed", "--links", "5"], "anchored": ["--settled-side", "a"], "stall": ["--stall"]}
 
 
 def commands(args: argparse.Namespace) -> dict[str, list[str | Path]]:
@@ -42,13 +42,13 @@ def commands(args: argparse.Namespace) -> dict[str, list[str | Path]]:
         return [BENCH / "merge.py", args.kestrel, args.trace, "--keep", args.folder / forged, *flags]
 
     def run(name: str, case: Case) -> list[str | Path]:
-        if not case.forged:
-            return [BENCH / "everyone.py", args.kestrel, args.trace]
+        if name == "everyone":
+            return [BENCH / "everyone.py", args.kestrel, args.trace, "--forged", args.folder / case.forged]
         return merge(case.forged, *case.flags, "--seed", str(args.seed), "--dump", args.folder / f"{name}.dump")
 
     cases = {name: CASES[name] for name in args.cases or CASES}
     if args.step == "prepare":
-        return {case.forged: merge(case.forged, *FORGES[case.forged], "--prepare") for case in cases.values() if case.forged}
+        return {case.forged: merge(case.forged, *FORGES[case.forged], "--prepare") for case in cases.values()}
     if args.step == "run":
         return {name: ["taskset", "-c", case.cores, *run(name, case)] for name, case in cases.items()}
     dumped = [name for name in cases if (args.folder / f"{name}.dump").exists()]
