@@ -220,6 +220,8 @@ impl Admission {
                 (*entries, slice) = (*entries + 1, slice - 1);
                 self.insert_entry(lattice, segment as usize);
             } else if let Some(&(number, prev, _)) = self.starts.get(*checkpoints) {
+                // Checkpoints need only the ids, and the lattice is still growing.
+                (self.hashed.graph.bodies, self.hashed.order, self.refs) = Default::default();
                 let checkpoint = self.hashed.checkpoint(*checkpoints, (number, prev));
                 self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
                 (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));

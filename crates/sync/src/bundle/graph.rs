@@ -10,6 +10,9 @@ use super::contents::{AggregateStub, CheckpointStub, NONE, Place, spans};
 use super::extras::{self, Extra, Says};
 use crate::budget::Load;
 
+/// The search for an entry's segment starts at most so many entries before it.
+const INDEX_STEP: usize = 16;
+
 /// [`super::contents::Contents`], with every name resolved.
 #[derive(Debug)]
 pub(super) struct Graph {
@@ -58,8 +61,8 @@ pub(super) struct Hashed {
     pub segments: Vec<Cursor>,
     /// The segments in turn: each time that one is listed, its next entry has all that it needs.
     pub order: Vec<u32>,
-    /// Each entry's segment. It only spares a search, and is emptied when its memory is needed.
-    segment_of: Vec<u32>,
+    /// The segment of one entry in each [`INDEX_STEP`].
+    index: Vec<u32>,
     pub hashes: Vec<Hash>,
     /// The entries that checkpoints name through their anchors, by checkpoint.
     named: Vec<u32>,
@@ -136,10 +139,10 @@ impl Hashed {
     /// Hashes every entry after those that it names, and leaves each cursor at the start of its segment.
     pub fn new(graph: Graph) -> Result<Self, Error> {
         let entries = graph.bodies.entries.len();
-        let (order, segment_of) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
+        let (order, index) = (Vec::with_capacity(entries), Vec::with_capacity(entries.div_ceil(INDEX_STEP)));
         let hashes = vec![Hash::default(); entries];
         let segments = Vec::with_capacity(graph.bodies.segments.len());
-        let mut this = Self { graph, segments, order, segment_of, hashes, named: Vec::new() };
+        let mut this = Self { graph, segments, order, index, hashes, named: Vec::new() };
         this.lay_segments()?;
         this.walk()?;
         if !this.graph.anchors.is_empty() {
@@ -153,13 +156,12 @@ impl Hashed {
 
     /// Frees what only checking needs, since the lattice is about to grow.
     pub fn shed(&mut self) {
-        self.segment_of = Vec::new();
         self.graph.accounts.iter_mut().for_each(|account| account.key = None);
     }
 
     pub fn segment_with(&self, entry: u32) -> usize {
-        let search = || self.segments.partition_point(|segment| segment.end <= entry);
-        self.segment_of.get(entry as usize).map_or_else(search, |segment| *segment as usize)
+        let first = self.index[entry as usize / INDEX_STEP] as usize;
+        first + self.segments[first..].iter().take_while(|segment| segment.end <= entry).count()
     }
 
     /// What the bundle's checkpoints name.
@@ -246,7 +248,7 @@ impl Hashed {
             let base_seq = self.place(*base).seq;
             base_seq.checked_add(segment.len).ok_or(Error::Corrupt)?;
             let (start, end) = (span.start as u32, span.end as u32);
-            self.segment_of.resize(span.end, self.segments.len() as u32);
+            self.index.resize(span.end.div_ceil(INDEX_STEP), self.segments.len() as u32);
             self.segments.push(Cursor {
                 account: segment.account,
                 first_seq: base_seq + 1,
@@ -261,11 +263,9 @@ impl Hashed {
         Ok(())
     }
 
-    /// The list takes the memory of `segment_of`.
     fn list_named(&mut self) {
         let Graph { bodies, anchors, .. } = &self.graph;
-        self.named = std::mem::take(&mut self.segment_of);
-        self.named.clear();
+        self.named = Vec::with_capacity(anchors.len());
         for span in spans(bodies) {
             let mut past = span.start as u32;
             for stretch in anchors[span].chunk_by(|a, b| a == b) {
@@ -294,7 +294,7 @@ impl Hashed {
                 let base = (cursor.next == cursor.start).then(|| self.graph.bases[segment]);
                 let unhashed = |target| {
                     let Target::Entry(entry) = target else { return None };
-                    let segment = self.segment_of[entry as usize] as usize;
+                    let segment = self.segment_with(entry);
                     (self.segments[segment].next <= entry).then_some((segment, entry + 1))
                 };
                 match base.and_then(unhashed).or_else(|| unhashed(cursor.source(&self.graph)?)) {

@@ -20,7 +20,8 @@ pub(super) const fn with_margin(aim: usize) -> usize {
 /// The coder's models, and threads.
 pub(super) const FIXED: usize = 1 << 16;
 pub(super) const ENTRY: usize = 24;
-/// An entry's hash and its place in the order. The bundle's bytes are gone by then, so only the larger counts.
+/// An entry's hash, and its places in the order and in its checkpoint.
+/// The bundle's bytes are gone by then, so only the larger counts.
 pub(super) const HASHING: usize = 40;
 /// More for an entry, in a bundle with checkpoints.
 pub(super) const ANCHOR: usize = 4;

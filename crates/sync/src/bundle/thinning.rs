@@ -33,7 +33,6 @@ mod tests {
     use kestrel_lattice::fixture::{Fixture, mint};
     use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, Ref};
 
-    use super::*;
     use crate::MissingSet;
     use crate::bundle::{Draft, Error, MOST_BLOCKS, admit_small, format};
 
