@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Time to agree for several programs, in turn. One program's cases are bound by their links, so they go side by side.
 
-    compare.py NAME=BINARY... --on CASE:SCALE... [--seed N] [--repeats N] > RUNS.csv
+    compare.py NAME=BINARY[=MERGE.py]... --on CASE:SCALE... [--seed N] [--repeats N] > RUNS.csv
     compare.py --plot RUNS.csv > PLOT.svg
 
 Prints CSV, one row a run. Each repeat has a fresh trace, the same for every program.
-To build the programs of the README's table:
+The baseline has an older rule, so only its own merge.py can check it. To build the programs:
 
     cargo build --release --bins --example negentropy
     git worktree add out/baseline a7adb19c && (cd out/baseline && cargo build --release)
@@ -34,10 +34,11 @@ def tool(name, *words):
 
 
 def measure(program, case, seed, folder):
-    (name, binary), (kind, scale) = program.split("="), case.split(":")
+    (name, binary, *own_script), (kind, scale) = program.split("="), case.split(":")
     trace = folder / f"{name}-{kind}-{scale}.csv"
     tool("economy.py", kind, trace, "--scale", scale, "--seed", seed)
-    run = json.loads(tool("merge.py", Path(binary).resolve(), trace, "--agree-only"))
+    script, *flags = [Path(own_script[0]).resolve()] if own_script else ["merge.py", "--agree-only"]
+    run = json.loads(tool(script, Path(binary).resolve(), trace, *flags))
     new = sum(run["verdicts"].values()) - min(run["held_before"])
     print(name, kind, scale, seed, new, run["link_bytes"], run["agree_s"], sep=",", flush=True)
 
