@@ -2,7 +2,7 @@
 
 ## The problem
 If one of two valleys had a working gateway, they took 657 s to agree at 4dd88e3a, against an aim of 480. The link carried 11.9 MB, where an unanchored valley needs 7.5.
-About half of the other valley's doomed payments are proved only when that has arrived, against an aim of 60 s. **Neither aim is shown to be met.**
+About half of the other valley's doomed payments are proved only when that has arrived, against an aim of 60 s. **Neither aim is met.**
 
 ## The floor
 The reader needs every checkpoint, so it must learn each payment's second as well as its minute. A valley in reach of the ledger does not use the day clock.
@@ -34,6 +34,27 @@ so the valley does not fit one bundle, and the second names most accounts again.
 The packer sent the oldest 150,000 blocks first, so that their checkpoints would decide the earliest forks within a minute. That cannot prove all, since a fork may be anywhere in the history. It is reverted.
 
 Both designs ran at full size, but the script that started them printed the wrong lines of their logs. So there is no full-size figure for either, and none at all for this one.
+
+## Full size: two bundles, slices by age, or one bundle
+A release build on a quiet machine agreed in **542 s** (seed 918274). Its second bundle cost more than we had guessed: the coder learns every payer's habits again.
+The link also idled for 25 s between the two. So we built two more designs, and ran them with a development build on a machine with a load of about 200 (seed 40417).
+Their bytes and heap are sound. Their times are too long, most of all after the last byte.
+
+| Design | MB on the link | Seconds of it | Agreed | A sample of 200 flips proved | Heap |
+|---|---|---|---|---|---|
+| Two bundles (the quiet run) | 9.97 | 498 | 542 s | 388 s | 500 MB |
+| Five slices by age, the first of 100,000 blocks | 11.05 | 552 | 594 s | 360 s | 353 MB |
+| **One bundle** (chosen) | 9.38 | 469 | 601 s, the last 106 with the link idle | with the bundle | 559 MB |
+
+Slices by age brought their first checkpoints after 52 s, but the sample needed three slices, since a fork may be anywhere in three days. Each further slice costs about 0.4 MB. They are reverted.
+
+One bundle fits the reader's limit because a checkpoint is now reckoned at 128 bytes and not 288, and an anchored segment is not charged for a proof. The old estimate had also left out
+8 bytes for each anchored block, which are now 4 and counted. By calculation it fits with 3% to spare, so a fourth day still takes two bundles. The price is that most flips are proved about 100 s later.
+After those runs the reader was also made to free the bodies before the checkpoints go in. [The final figures](final-figures.md) have the result on a quiet machine.
+
+What is left above the floor:
+- Counting 259,000 checkpoints comes after the last byte, on one thread. Its profile is flat, and mostly look-ups in the store. A search for segments was a tenth of it, and is gone.
+- Two minutes after the other direction has ended, its reader reconciles again, to get new payments. That took about 0.2 MB.
 
 ## Why a flip needs the backlog
 A checkpoint counts only after those before it. A signed one that names the rival, or a leaf under the state root, would show the winner sooner, but the rule reads neither.

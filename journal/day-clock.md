@@ -53,3 +53,5 @@ Only the seeds from 1,000,000,000 to 2,000,000,000 offer the day, and they short
 - **A stall that restarts between showing a request and its payment calls that honest payment Risky,** and the till does not count it, though she gets the money
   (`a_request_that_offered_the_day_is_answered_after_a_restart`). Her disk is then, bit for bit, a backup from before a sale that a lost disk accepted. A batch leaves no receive with any peer,
   so nothing can tell the two apart, and a note on her disk would be in the backup too. A payer could ask the stall just before she signs, which would narrow the window. That was not built.
+  A second look found no safe cure either. Trusting a request that is still open on her disk fails, since a backup can hold one, and a cheat can write a new note for an old send.
+  Signing a block when a batch opens shows only that a batch was open, and not what was in it.

@@ -23,6 +23,9 @@ A device with no route to the ledger now uses the neighbour with the least dista
 
 ## What remains
 - If the witness is lost after it has sent the head, the chain never comes, and the owner must overrule the wait. That is so even if the branch has already lost.
+- A full node also sends the head of its owner's own receive. If its disk is rolled back before any peer has the blocks before that one, the same wait follows, though nothing was saved
+  (`a_full_node_signs_again_after_a_lost_burst`). That fits what `far-bulk` showed with seed 865535677, whose processes we could not replay. Signing on would fork against a head that the ledger holds,
+  and without the head an old disk could claim the payment a second time.
 - A wallet whose disk never signed the dead branch waits until that chain arrives. No rule can do better: a head says nothing of the blocks before it, so it may as well follow her winner, on a disk that is newer than hers.
   A disk that did sign the branch does not wait (`the_head_of_a_dead_branch_that_her_wallet_log_has…`).
 - A block that came in a large bundle has no signature of its own, so only its witness can send its head.

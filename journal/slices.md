@@ -41,6 +41,31 @@ Warnings and proofs came later than in the old build. We did not trace that. An 
 
 Measured from `merge.py`'s time on four cores, the last phone is 180 s and 88 s late. The far phones knew of the forks after 42 and 39 s.
 
+## A release build on a quiet machine
+`bench/merges.py` at 462b145b, seed 918274, one run each, side by side on separate cores. The first three rows' dumps had one hash, and that dump passed the rule and the trace.
+The stall's two dumps were equal, but their check ran out of time, as did that of `everyone.py`.
+
+| Full size | Warned | Proved | Agreed | MB | Heap | The link is idle at, in seconds |
+|---|---|---|---|---|---|---|
+| As forged (the start of its output was cut off) | | | 320 s | | | 0-3, 4-6, 10-16, 312-319 |
+| The ends got their blocks in bundles | 7.3 s | 313 s | 313 s | 5.90 | 219 MB | 0-3, 4-13, 306-312 |
+| Two links, with four nodes on four cores | 7.9 s | 19 s | 185 s | 3.11 | 227 MB | 0-6, 11-20, 170-184 |
+| As forged, with a stall, which accepted in 0.02 s | 7.0 s | 16 s | 322 s | 6.05 | 227 MB | 0-3, 10-17, 313-321 |
+| One contact of 40 s, on two cores | 6.9 s | | | | | 0-3, 11-22. It brought 970 fork points. |
+| `everyone.py`: the bridge, and the last phone | 37 s | 37 s | 327 and 345 s | 6.30 | 185 MB | |
+
+So the late warnings had been the loaded machine's. The link is full for 302 of the 320 s, and only fewer bytes can reach the aim.
+
+Two more designs ran at full size on a loaded machine (seed 40417, one direction). Both are reverted.
+
+| Design | The bundle, MB | The link was full for | First slice in | Why not |
+|---|---|---|---|---|
+| Six slices (the quiet run) | | 296 s | 74 s | |
+| Two slices, of five sixths and a sixth | 5.21 | 283 s | 303 s | With the 24 s before and after, it still misses 300 s. The reader holds 3.1 million blocks at once, which gives up the heap's aim. |
+| A first slice of 30,000 blocks, of accounts that nobody has paid | 5.67 | 308 s | **33 s** | It fits a contact of 40 s, and needs no hash of a later slice. But it brings under 1% of the blocks and no receive, and costs every merge 12 s. |
+
+A short contact is not wasted without it, since its pieces are kept for the next.
+
 ## Warnings within 10 s: a second attempt, which failed
 We had guessed that packing all fork points at once held up the last frame of the reconciliation. So we packed 64 at a time, after that frame had left.
 The slower end was then warned in 12.8 and 14.4 s, against 10.3, 10.7, 12.2 and 13.4 s without it. It was reverted. The quicker end takes 9.3 to 10.9 s either way.
