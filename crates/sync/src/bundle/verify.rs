@@ -157,7 +157,7 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash, Hash)
         let mut batch = Batch::default();
         for &(index, signature) in claims {
             let (number, _, hash) = &starts[index];
-            batch.add(&network.ledger_for(*number), Domain::Checkpoint, hash, signature);
+            batch.add(network.ledger_for(*number), Domain::Checkpoint, hash, signature);
         }
         batch.holds()
     })?;
