@@ -52,8 +52,13 @@ def commands(args: argparse.Namespace) -> dict[str, list[str | Path]]:
     if args.step == "run":
         return {name: ["taskset", "-c", case.cores, *run(name, case)] for name, case in cases.items()}
     dumped = [name for name in cases if (args.folder / f"{name}.dump").exists()]
-    distinct = {"".join(re.findall(r'_dump": "\w+', (args.folder / f"{name}.run").read_text())) or name: name for name in dumped}
-    return {name: merge(cases[name].forged, *cases[name].flags, "--check", args.folder / f"{name}.dump") for name in distinct.values()}
+    distinct = {
+        "".join(re.findall(r'_dump": "\w+', (args.folder / f"{name}.run").read_text())) or name: name for name in dumped
+    }
+    return {
+        name: merge(cases[name].forged, *cases[name].flags, "--check", args.folder / f"{name}.dump")
+        for name in distinct.values()
+    }
 
 
 def summary(log: Path) -> str:
@@ -62,7 +67,9 @@ def summary(log: Path) -> str:
     results = [line for line in lines if "agree_s" in line or "everyone_s" in line]
     failures = [line for line in lines[-1:] if line not in results]
     text = " ".join(results[-1:] + failures if results else lines[-3:])
-    text = re.sub(r'"(held_before|start_s|bytes_per_new_block|sound_disputed_percent|doomed)": (\[.*?\]|[\d.]+),? ?', "", text)
+    text = re.sub(
+        r'"(held_before|start_s|bytes_per_new_block|sound_disputed_percent|doomed)": (\[.*?\]|[\d.]+),? ?', "", text
+    )
     return re.sub(r'_s"|[" ]', "", text)
 
 
