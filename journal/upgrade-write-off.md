@@ -84,6 +84,7 @@ The ledger finds the amounts by following each loss as the old export did, and t
 | The victim had tapped "Pay the missing". | A later send of exactly the missing cents to that payee counts as that. The victim is repaid, and owes nothing. |
 
 The last two are guesses, since old sends name no purpose. An ordinary grant in that interval is taken for compensation, and a second purchase for just the missing amount is taken for a top-up. Both err towards not paying twice.
+A tester made both go wrong with everyday events: a food round of 50.00, and a second purchase at one price. A grant that is larger than the victim's losses now counts as none of their compensation, which cures the first. A smaller grant and the second purchase remain, as expected failures.
 An entry now takes 10 bytes, so one message holds about 415,000 sends.
 
 **What remains.** If a claim is anchored while its send is missing, the ledger cannot tell that from a loser which its backup lacks. It stays a debt if its payee has spent none of it, and has had nothing from the agency since. Otherwise, if it comes after the upgrade and loses, only what was set aside is paid.

@@ -346,15 +346,49 @@ fn a_victim_who_was_paid_the_stall_s_part_before_the_upgrade_passes_it_on() {
     }
 }
 
+fn compensation_after_a_grant_before_her_late_send(grant: u64) -> u64 {
+    let mut town = town();
+    town.pay(CHEAT, 4, 30);
+    town.anchor();
+    town.send(AGENCY, 4, grant);
+    town.send(4, 5, 20);
+    upgrade(&mut town);
+    compensate(&mut town, &[CHEAT])
+}
+
+#[test]
+fn a_grant_that_is_larger_than_her_loss_is_not_taken_for_its_compensation() {
+    assert_eq!(compensation_after_a_grant_before_her_late_send(31), 20);
+}
+
+/// Its blocks are those of a capped compensation. See journal/upgrade-write-off.md.
+#[test]
+#[should_panic(expected = "the victim pays from her grant")]
+fn a_smaller_grant_is_not_taken_for_compensation() {
+    assert_eq!(compensation_after_a_grant_before_her_late_send(25), 20, "the victim pays from her grant");
+}
+
+/// Its blocks are those of the next test's top-up.
+#[test]
+#[should_panic(expected = "the stall is paid for one sale")]
+fn a_second_purchase_before_the_upgrade_is_not_taken_for_a_top_up() {
+    assert_eq!(balances_after_a_repeated_send(), [0, 40], "the stall is paid for one sale");
+}
+
 #[test]
 fn a_victim_who_paid_the_missing_money_by_hand_before_the_upgrade_keeps_her_repayment() {
+    assert_eq!(balances_after_a_repeated_send(), [20, 20]);
+}
+
+fn balances_after_a_repeated_send() -> [u64; 2] {
     let mut town = town();
     town.pay(CHEAT, 4, 30);
     town.send(4, 5, 20);
     town.pay(3, 4, 20);
     town.send(4, 5, 20);
     upgrade(&mut town);
-    assert_eq!((compensate(&mut town, &[CHEAT]), balances(&town, [4, 5])), (20, [20, 20]));
+    assert_eq!(compensate(&mut town, &[CHEAT]), 20);
+    balances(&town, [4, 5])
 }
 
 /// An earlier version paid a forfeit to the last payee even with no claim, but only once the money had come.

@@ -212,6 +212,11 @@ impl Payer {
     fn count_compensation_before(&mut self, send: Ref) {
         let later = self.from_agency.split_off(&send);
         for (payment, mut cents) in std::mem::replace(&mut self.from_agency, later) {
+            let listed = self.holdings.iter().filter(|holding| holding.since < payment);
+            // No row of an export was larger than its victim's losses, so this is an ordinary grant.
+            if cents > listed.map(|holding| holding.cents).fold(0, u64::saturating_add) {
+                continue;
+            }
             for holding in self.holdings.iter_mut().filter(|holding| holding.since < payment) {
                 // Nothing tells the amount of a loser that is not held, so any payment may have been all of it.
                 let paid = if holding.cents > Amount::MOST { holding.unpaid } else { cents.min(holding.unpaid) };
