@@ -91,6 +91,7 @@ class PoorRun(Run):
         return started
 
     async def peak(self, share: float = 1) -> Json:
+        self.mesh.switch([self.mesh.uplink], False)  # The end of the join has reset every link.
         earlier = await self.trade(self.args.rate * share, self.args.seconds)
         await asyncio.sleep(20)
         while_cut = {name: self.times(earlier)[name] for name in ("payments", "saved_s", "told_s")}
