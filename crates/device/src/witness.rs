@@ -71,7 +71,8 @@ impl<D: Disk> Device<D> {
 /// and if it is the payee, the proof of funds.
 pub(crate) fn evidence<D>(cx: &Context<D>, prover: &impl Prover, request: &KeepRequest) -> Evidence {
     let (id, witness) = (request.id, &cx.neighbours[&request.peer]);
-    let first = if witness.is_light { request.lacks_from } else { request.first_for_full_node() };
+    let unfetched = request.lacks_from.max(cx.exchange.own_height_at(request.peer));
+    let first = if witness.is_light { unfetched } else { request.first_for_full_node() };
     let mut builder = Builder::new(prover, Evidence::MOST_BYTES * 3 / 4);
     builder.skip(move |block| block.account == id.account && block.seq < first.min(id.seq));
     let add_chain = |builder: &mut Builder<_>| builder.whole(usize::MAX, |builder| builder.add_chain_page(&id));

@@ -69,6 +69,8 @@ struct Link {
     wants: VecDeque<Want>,
     /// What it holds, for the next of those that is an [`Item::ProofPage`].
     held: HeldChains,
+    /// It has asked for the owner's chain below this sequence number.
+    own_height: u32,
     /// The number of the last state root that it was sent, and when.
     root: Option<(u64, Duration)>,
 }
@@ -94,8 +96,20 @@ impl Default for Exchange {
 impl Exchange {
     /// A link has a light wallet at one end or both. `is_light` says whether the neighbour is one.
     pub fn link_up(&mut self, peer: Peer, address: Address, is_light: bool) {
-        let (offers, offered_at, offered_once, available, asked, wants, held, root) = Default::default();
-        let link = Link { address, is_light, offers, offered_at, offered_once, available, asked, wants, held, root };
+        let (offers, offered_at, offered_once, available, asked, wants, held, own_height, root) = Default::default();
+        let link = Link {
+            address,
+            is_light,
+            offers,
+            offered_at,
+            offered_once,
+            available,
+            asked,
+            wants,
+            held,
+            own_height,
+            root,
+        };
         self.links.insert(peer, link);
     }
 
@@ -181,6 +195,18 @@ impl Exchange {
             }
             link.wants.push_back(want);
         }
+    }
+
+    /// A neighbour has asked for the owner's chain up to this block.
+    pub fn note_own_chain_wanted(&mut self, peer: Peer, last: &BlockId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.own_height = last.seq.saturating_add(1);
+        }
+    }
+
+    /// How much of that chain it has asked for. Her next payment need not bring that again.
+    pub fn own_height_at(&self, peer: Peer) -> u32 {
+        self.links.get(&peer).map_or(0, |link| link.own_height)
     }
 
     /// Takes a neighbour's word on the chains that it holds.

@@ -576,3 +576,19 @@ fn her_own_leaf_settles_a_confirmed_payment_from_a_busy_payer() {
     mesh.within(5, |mesh| mesh.is_final(STALL, &send));
     assert_eq!((mesh.balance(STALL), money(&mut mesh).at_risk), (BALANCE + 7, 0));
 }
+
+/// The only node in reach is not certified, and the agency's unsettled chain takes the link several seconds.
+#[test]
+fn the_agency_s_signature_confirms_a_provisional_grant_until_it_is_proved() {
+    let mut mesh = Mesh::new("LFll");
+    mesh.town.sign(0, kestrel_lattice::fixture::mint(10_000));
+    (0..HUGE).for_each(|_| _ = mesh.town.send(0, PAYER, 1));
+    let grant = mesh.town.send(0, STALL, 100);
+    mesh.publish_to(KIOSK);
+    mesh.limit_rate(KIOSK, STALL, 2000);
+    mesh.join(KIOSK, STALL);
+    mesh.within(10, |mesh| advice(mesh, &grant, 100) == Some(Advice::Accept));
+    assert_eq!((mesh.verdict(STALL, &grant), mesh.check(STALL, &grant)), (Some(Verdict::Waiting), Check::Unchecked));
+    assert_eq!((spendable(&mesh), advice(&mut mesh, &grant, 99)), (BALANCE + 100, Some(Advice::Risky)));
+    mesh.within(60, |mesh| mesh.is_applied(STALL, &grant));
+}

@@ -185,7 +185,7 @@ impl LightWallet {
     }
 
     /// Whether a check that begins now may get a certified node's answer.
-    fn may_be_answered(&self, clock: &Clock) -> bool {
+    pub(super) fn may_be_answered(&self, clock: &Clock) -> bool {
         // A route that has gone with its link in this very moment was there when the payment came.
         let was_routed = self.routed_at == Some(clock.now()) || self.checks.expects_route(clock);
         self.reach.claimed.is_some() || self.reach.is_changing || was_routed || self.checks.hears_ledger()
@@ -276,7 +276,7 @@ impl LightWallet {
         if is_unclaimed_income && verdict.moved > 0 {
             self.claimable.insert(*send);
         }
-        if send.account != self.me && verdict == Judgement::WAITING {
+        if send.account != self.me && (verdict == Judgement::WAITING || self.is_unchecked_grant(send)) {
             self.paging.add(clock, *send);
         }
     }

@@ -144,7 +144,8 @@ impl Paging {
 impl LightWallet {
     /// Asks for the next pages, if that is due. Where the ledger is in reach, finality will soon do as well.
     pub(super) fn fetch_sources(&mut self, clock: &Clock, exchange: &mut Exchange) {
-        if self.reach.is_working && self.claims_want().is_some() {
+        // A certified node will say how the old claims of a restored wallet stand.
+        if self.reach.has_route_to_try && (!self.is_restored || self.claims_want().is_some()) {
             return;
         }
         let Some(mut search) = self.paging.search.take().or_else(|| self.begin_search(clock)) else { return };
@@ -185,6 +186,9 @@ impl LightWallet {
     /// Passes on a neighbour's request for a chain that is not held. Whatever that brings is only carried.
     pub fn hear_want(&mut self, clock: &Clock, exchange: &mut Exchange, (peer, from): (Peer, Address), item: Item) {
         let Item::Chain(id) = item else { return };
+        if id.account == self.me {
+            exchange.note_own_chain_wanted(peer, &id);
+        }
         if self.held().holds(&id)
             || self.held().covered_since(&id).is_some()
             || self.reaches_ledger()
@@ -225,13 +229,17 @@ impl LightWallet {
 
     /// Searches for the chain of any send to the owner that has come without it.
     pub(super) fn note_unrooted_payments(&mut self, clock: &Clock, verified: &Verified) {
-        for run in verified.runs().iter().filter(|run| run.last().account != self.me) {
-            let is_to_owner = |body: &Body| matches!(body, Body::Send { to, .. } if *to == self.me);
+        let me = self.me;
+        for run in verified.runs().iter().filter(|run| run.last().account != me) {
+            let is_to_owner = |body: &Body| matches!(body, Body::Send { to, .. } if *to == me);
             if self.held().holds(&run.last()) || !run.run().bodies.iter().any(is_to_owner) {
                 continue;
             }
             let sends = run.run().blocks(self.held().network()).filter(|(_, block)| is_to_owner(&block.body));
             let Some((send, _)) = sends.last().filter(|(send, _)| self.is_unheard_of(send)) else { continue };
+            if send.account == self.held().network().agency().address() {
+                self.confirm_grant(clock, verified, send);
+            }
             let paging = &mut self.paging;
             if paging.unrooted.len() == MOST_UNROOTED && !paging.unrooted.contains_key(&send.account) {
                 continue;
@@ -273,6 +281,7 @@ impl LightWallet {
 
     fn is_waiting(&self, send: &BlockId) -> bool {
         match self.payments.get(send) {
+            Some(_) if self.is_unchecked_grant(send) => true,
             Some(entry) => entry.closed_at.is_none() && self.shown_verdict(send, entry) == Judgement::WAITING,
             None => self.paging.unrooted.get(&send.account) == Some(send) && self.is_unheard_of(send),
         }

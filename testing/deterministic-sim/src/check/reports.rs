@@ -160,7 +160,13 @@ impl World {
                 let mut lower = self.oracle.children(&prev).filter(|rival| rival < send);
                 let is_beaten = (shown.verdict, shown.moved) == (Verdict::Lost, 0)
                     && lower.any(|rival| self.could_know_of(host, &rival));
-                ensure!(was_said || is_beaten, "{send:?} is confirmed as {shown:?} on no certified node's word");
+                let is_grant = shown.verdict == Verdict::Applied
+                    && send.account == wallet.view().network().agency().address()
+                    && self.could_know_of(host, send);
+                ensure!(
+                    was_said || is_beaten || is_grant,
+                    "{send:?} is confirmed as {shown:?} on no certified node's word"
+                );
                 ensure!(entry.judgement == Judgement::WAITING && !shown.is_final, "a confirmation decides {send:?}");
                 self.coverage.note(Event::Unproved);
             }

@@ -25,6 +25,7 @@ use self::fetching::ProofQueue;
 pub(super) use self::fetching::SMALL_PROOF_KB;
 use self::replay::Replay;
 use super::holdings::Charges;
+use super::opinion::Opinion;
 use super::{Entry, LightWallet, Record};
 use crate::{Destination, Item, Router, SignedConfirmation, Standing, Want};
 
@@ -167,21 +168,44 @@ impl LightWallet {
                 self.payments.invalidate(send);
                 self.review(clock, false);
             }
-            if let Item::Proof(send, _) = want.item
-                && self.is_unheard_of(&send)
-                && let Some((body @ Body::Send { to, amount, minute, .. }, signed_send)) =
-                    self.find_signed(evidence, &send)
-                && to == self.me
-                && Repayment::of(body.purpose()).is_none()
-                && let Some(record) = self.payments.list_signed(send, Terms { to, amount, minute })
-            {
-                self.records.push(record);
-                self.confirmations.note_trade(clock);
-                self.keep_signed(send, signed_send);
-                self.review(clock, false);
-                self.paging.add(clock, send);
+            if let Item::Proof(send, _) = want.item {
+                self.list_signed_send(clock, evidence, send);
             }
         }
+    }
+
+    fn list_signed_send(&mut self, clock: &Clock, evidence: &Verified, send: BlockId) -> Option<Terms> {
+        if !self.is_unheard_of(&send) {
+            return None;
+        }
+        let (body, signed_send) = self.find_signed(evidence, &send)?;
+        let Body::Send { to, amount, minute, .. } = body else { return None };
+        if to != self.me || Repayment::of(body.purpose()).is_some() {
+            return None;
+        }
+        let terms = Terms { to, amount, minute };
+        self.records.push(self.payments.list_signed(send, terms)?);
+        self.confirmations.note_trade(clock);
+        self.keep_signed(send, signed_send);
+        self.review(clock, false);
+        self.paging.add(clock, send);
+        Some(terms)
+    }
+
+    /// Takes a send of the agency's that has come without its chain. The agency can mint, so its signature is a confirmation.
+    pub(super) fn confirm_grant(&mut self, clock: &Clock, evidence: &Verified, send: BlockId) {
+        let Some(terms) = self.list_signed_send(clock, evidence, send) else { return };
+        self.set_confirmed(send, Judgement { verdict: Verdict::Applied, moved: terms.amount.cents(), is_final: false });
+        if self.may_be_answered(clock) {
+            self.begin_check(clock, send);
+        }
+    }
+
+    /// Whether only the agency's signature confirms a payment. Its proof is still searched for, since the next payee needs that.
+    pub(super) fn is_unchecked_grant(&self, send: &BlockId) -> bool {
+        self.confirmations.signed_sends.contains_key(send)
+            && !matches!(self.opinion(send), Some(Opinion::Decided(_)))
+            && send.account == self.held().network().agency().address()
     }
 
     /// Takes a certified node's verdicts on the unproved payments, where its word is the one that counts for their checks.
