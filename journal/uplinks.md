@@ -154,6 +154,9 @@ Our own machine has neither that memory nor that disk to spare.
 
 The smallest cluster that holds it has 40 cores, at 4 GB a core and 32 GB of disk a machine: four machines of 8 cores with fifteen gateways each, and one for the ledger, the uplinks, the wallets and the check.
 
+That run left a second question. *Does spacing the reconciliations that follow the drain keep proofs within 15 s?* They are too short to matter at a tenth of the size.
+It needs the full backlog for 15 minutes but no download, so the gateways fit on two machines.
+
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
 those into its books, and a gateway that has only the enrolments and grants catches up. There are 400,002 accounts and
