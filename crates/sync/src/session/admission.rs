@@ -19,6 +19,8 @@ use crate::Timer;
 const MOST_QUEUED: usize = 12;
 /// During a hold, so many gateways are asked for the rest of a bundle that they share: one to spare, for a crash.
 pub(super) const SOURCES: usize = 2;
+/// A reconciliation that spans a backlog reads its blocks too. So many take about as long as one account.
+const BLOCKS_AN_ACCOUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct AdmissionControl {
@@ -26,6 +28,8 @@ pub(super) struct AdmissionControl {
     pub is_holding: bool,
     pub is_crowded: bool,
     next_session_at: Duration,
+    /// The same for gateways with a backlog, which so delay no other's.
+    next_long_session_at: Duration,
 }
 
 impl AdmissionControl {
@@ -45,13 +49,18 @@ impl AdmissionControl {
         self.is_crowded = queued >= MOST_QUEUED;
     }
 
-    /// Whether a reconciliation may begin now. If so, it is taken that one does.
-    pub fn take_turn<S: BlockStore>(&mut self, cx: &Context<S>) -> bool {
-        let may = cx.clock.reached(self.next_session_at);
-        if may {
-            let gap = Timer::LedgerSessionGap.period() * cx.lattice.store().addresses() / 100_000;
-            self.next_session_at = cx.clock.now() + gap;
+    /// Whether a reconciliation may begin now. If so, it is taken that one does. `backlog` is the gateway's own count of
+    /// its blocks that are not final.
+    pub fn take_turn<S: BlockStore>(&mut self, cx: &Context<S>, backlog: u32) -> bool {
+        let is_long = backlog as usize > cx.config.large_blocks;
+        if !cx.clock.reached(self.next_session_at) || is_long && !cx.clock.reached(self.next_long_session_at) {
+            return false;
         }
-        may
+        let after = |accounts| cx.clock.now() + Timer::LedgerSessionGap.period() * accounts / 100_000;
+        self.next_session_at = after(cx.lattice.store().addresses());
+        if is_long {
+            self.next_long_session_at = after((cx.lattice.len() - cx.lattice.evicted()) / BLOCKS_AN_ACCOUNT);
+        }
+        true
     }
 }

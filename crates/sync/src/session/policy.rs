@@ -135,7 +135,8 @@ impl<D: PieceStore> Sessions<D> {
         let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
         let is_free = is_free && self.has_room_to_reconcile(cx, peer, true);
         let starts = self.link(peer).trigger.is_due(cx, is_free);
-        if !(starts || joins) || self.admission.as_mut().is_some_and(|admission| !admission.take_turn(cx)) {
+        let backlog = self.backlog_of(peer).unwrap_or(0);
+        if !(starts || joins) || self.admission.as_mut().is_some_and(|admission| !admission.take_turn(cx, backlog)) {
             return;
         }
 
