@@ -24,6 +24,9 @@ const HEADS_A_BLOCK: usize = 16;
 const MOST_CACHED: usize = 64;
 /// An offer counts as settled while the ledger's provisional blocks are fewer than one in so many of the offer's.
 const SETTLED_ONE_IN: usize = 8;
+/// A settled offer is cut at the first checkpoint past so many blocks. That must fit a reader's memory, or blocks would be
+/// left out and their checkpoints sent with whole heads.
+const SETTLED_PART: usize = crate::bundle::MOST_BLOCKS * 2 / 3;
 
 /// What a peer lacks, until it is packed.
 pub(super) struct Offer {
@@ -56,8 +59,9 @@ impl Offer {
 
     /// What its next bundle is to hold, if that is at most so many blocks.
     fn cut<S: BlockStore>(&self, cx: &Context<S>, most: usize) -> MissingSet {
-        if self.is_settled && self.missing.blocks.len() > most {
-            let part = self.missing.next_checkpoints(cx.lattice, most);
+        let settled_part = most.min(SETTLED_PART);
+        if self.is_settled && self.missing.blocks.len() > settled_part {
+            let part = self.missing.next_checkpoints(cx.lattice, settled_part);
             if part.most_checkpoints != Some(0) {
                 return part;
             }
