@@ -105,7 +105,7 @@ class Share:
                 self.fetch(f"keys/{key}.key", self.folder / "keys" / f"{key}.key")
                 if self.forged:
                     copy_folder(self.forged / side, data)
-                elif firsts.setdefault(side, data) == data:
+                elif firsts.setdefault(side, data) == data and not data.exists():
                     for name in plan["files"][side]:
                         self.fetch(f"{side}/{name}", data / name)
                 else:
