@@ -57,5 +57,18 @@ Each row is one run of `settle.py day --scale 0.05 --paying 4 --day 300` (seed 7
 - We had estimated that making sends wait would save 4 MB. It saves 1.8, and leaves a road only 3 s of the 15.
 - Slower pushes should have saved 3 MB, and more than doubled the bytes. We guess that wallets and nodes then take blocks to be late, and ask the ledger for proofs. That was not traced.
 
+## Fewer datagrams
+A trace of the first row above showed about five datagrams each way for each push, where one would do. The command is the same, with seed 9377 and 106 payments. The four ran side by side on a busy machine, and their dumps were checked.
+
+| 20,000 accounts | Up, MB | Down, MB | In all | Datagrams a second | Pay to final: median, p99 |
+|---|---|---|---|---|---|
+| As it is | 12.3 | 21.2 | 33.5 | 1.95 | 4.7 s, 8.1 s |
+| A satellite link is pinged after 6 s of silence, and not 2 | 11.6 | 20.3 | 31.9 | 1.78 | 4.5 s, 7.3 s |
+| Acknowledgements wait 1.4 s, and not 0.7 | 12.2 | 21.2 | 33.4 | 2.01 | 4.8 s, 9.4 s |
+| Both, and sends go up only with the reply to a push | 8.2 | 19.3 | **27.5** | 1.08 | 7.3 s, 14.0 s |
+
+Together they save more than apart, probably because pings had filled the silences that waiting sends left. Even so the aim is missed, and 400,000 accounts would add about 5 MB.
+All three are reverted. The last row leaves a road 1 s of the 15. Later pings find a restarted ledger 4 s later, and it listens for unknown gateways for only 6 s.
+
 ## What is left
-By estimate: pings after 2 s of silence take 2 MB, and challenges and heartbeats 3. Naming a payee among the payer's recent ones would save 2, and sending a root without its hash 0.5.
+By estimate, challenges and heartbeats take 3 MB. Naming a payee among the payer's recent ones would save 2, and sending a root without its hash 0.5.
