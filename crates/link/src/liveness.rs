@@ -100,11 +100,11 @@ impl Liveness {
     }
 
     /// `answer` is how long one usually takes.
-    pub(crate) fn ping_at(&self, answer: Duration, grace: Duration) -> Instant {
+    pub(crate) fn ping_at(&self, answer: Duration) -> Instant {
         if self.is_dialler && self.pinged_at < self.due_at {
-            return self.due_at + grace;
+            return self.due_at;
         }
-        (self.due_at + grace + answer.min(KEEP_ALIVE)).max(self.pinged_at + PING_GAP)
+        (self.due_at + answer.min(KEEP_ALIVE)).max(self.pinged_at + PING_GAP)
     }
 
     /// It counts from when a ping was due, so a process that has slept through that gives up as it wakes.

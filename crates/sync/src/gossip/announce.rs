@@ -193,7 +193,7 @@ impl Announcer {
             let is_urgent = is_fork || is_upward || payee == Some(link.address);
             if is_urgent {
                 // Nobody waits for a receive to be final.
-                let can_wait = link.is_paced && !is_fork;
+                let can_wait = link.is_paced && !is_fork && matches!(record.body, LocalBody::Receive { .. });
                 link.add(news.at, news.hops, !can_wait);
             } else if is_deferred {
                 continue;
