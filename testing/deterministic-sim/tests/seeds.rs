@@ -148,10 +148,11 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
     [9530686371311, 9530686371765, 5449078041828].into_iter().for_each(replay);
 }
 
-/// B26: in a line of 29 with a lying relay, a light wallet's settled balance is still behind after 300 s.
+/// B26: in a line of 25 or 29 with a lying relay, a light wallet's settled balance is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(5449078041564, "long after the faults ended");
+    replay_open(1200000040, "long after the faults ended");
 }
 
 /// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.

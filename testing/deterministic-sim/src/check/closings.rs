@@ -28,6 +28,19 @@ impl Oracle {
         self.heir_on(&self.blocks_of(account).rfind(|id| self.is_anchored(id))?)
     }
 
+    /// The final money in a closed account that the ledger has yet to pass on.
+    fn unforwarded(&self, closed: Address) -> u64 {
+        let Some(head) = self.blocks_of(closed).rfind(|id| self.heir_on(id).is_some()) else { return 0 };
+        let mut cents = 0;
+        for (id, block) in Vec::from_iter(self.chain(&head)).into_iter().rev() {
+            match block.body {
+                Body::Send { amount, .. } => cents -= amount.cents().min(cents),
+                _ => cents += self.finals.get(id).map_or(0, |outcome| outcome.moved),
+            }
+        }
+        cents
+    }
+
     /// The closed accounts whose money has come to this one, directly or through others.
     pub(super) fn closed_to(&self, heir: Address) -> impl Iterator<Item = Address> {
         let heirs = move |closed: Address| std::iter::successors(self.heir_of(closed), move |it| self.heir_of(*it));
@@ -100,7 +113,8 @@ impl World {
         ensure!(repaid(&|send| send == *named) <= missing, "with {id:?}, {name} has repaid more than {named:?} lacks");
         let is_hers = |block: &Block| matches!(block.body, Body::Send { to, .. } if to == id.account);
         let forwarded = oracle.blocks().filter(|(send, block)| is_hers(block) && oracle.heir_on(send).is_some());
-        let inherited: u64 = forwarded.map(|(_, block)| cents(block)).sum();
+        // The next checkpoint forwards what this one has brought to the closed account (seed 90761107).
+        let inherited = forwarded.map(|(_, block)| cents(block)).sum::<u64>() + oracle.unforwarded(named.account);
         let spent = repaid(&|send| send.account != id.account);
         ensure!(spent <= inherited, "with {id:?}, {name} has repaid {spent} cents, and inherited only {inherited}");
         self.coverage.note(Event::RepaidByHeir);
