@@ -4,8 +4,8 @@
 //! first, and under no signature but the ledger's. That is a few bytes a block, which a satellite link can carry at a
 //! peak that gossip cannot. It is only a shortcut: [`crate::gossip`] fetches whatever does not come this way.
 //!
-//! On a circuit a backlog of some minutes comes this way too, in *steps*. Each node passes a step on as soon as it counts,
-//! where a session would take several round trips at each level of the tree. See `journal/healing.md`.
+//! On a circuit or an uplink, a backlog of some minutes comes this way too, in *steps*. Each node passes a step on as soon as
+//! it counts, where a session would take several round trips at each level of the tree. See `journal/healing.md`.
 
 mod delta;
 mod pace;
@@ -31,6 +31,8 @@ const WINDOW: u64 = 8;
 const STEP: u64 = 8;
 /// The window for steps, which keeps a long circuit busy.
 const STEP_WINDOW: u64 = 6 * STEP;
+/// A paced push can be longer than a step, so an uplink takes steps only if its ends are further apart than this.
+const UPLINK_LEAD: u64 = 2 * STEP;
 /// A larger push would hold up the link for seconds, with blocks that the subscriber may well have.
 const LARGEST: usize = 32 << 10;
 /// So many checkpoints at once show that the ledger is pacing its pushes.
@@ -94,8 +96,8 @@ struct Link {
     pace: Pace,
     /// Whether it lacks checkpoints that are waiting for its next push.
     is_waiting: bool,
-    /// Since when one end has been more than a step ahead of the other.
-    apart_since: Option<Duration>,
+    /// While the ends are far enough apart for steps: the least number of checkpoints between them, and when they reached that.
+    closest: Option<(u64, Duration)>,
 }
 
 impl Source {
@@ -184,13 +186,16 @@ impl Feed {
     }
 
     /// Whether steps are likely to bring this node and the peer level in some seconds. A session would fetch the same blocks.
-    pub fn is_levelling(&mut self, clock: &Clock, peer: Peer, checkpoints_apart: u64) -> bool {
+    pub fn is_levelling(&mut self, clock: &Clock, peer: Peer, theirs: Role, checkpoints_apart: u64) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return false };
-        if !peer.is_circuit() || checkpoints_apart <= STEP {
-            link.apart_since = None;
+        let is_uplink = [self.role, theirs].contains(&Role::Ledger);
+        if !takes_steps(peer, is_uplink, checkpoints_apart) {
+            link.closest = None;
             return false;
         }
-        let since = *link.apart_since.get_or_insert(clock.now());
+        // A satellite link has no room for a bundle beside the steps, so the session waits for as long as those gain.
+        link.closest.take_if(|(apart, _)| is_uplink && checkpoints_apart < *apart);
+        let (_, since) = *link.closest.get_or_insert((checkpoints_apart, clock.now()));
         link.left_at.is_none() && link.failed_at.is_none() && !clock.expired(Timer::UsualLag, since)
     }
 
@@ -220,11 +225,12 @@ impl Feed {
         let Some((sent, form)) = subscription else { return };
         let (ours, theirs) = (lattice.last_checkpoint().0, gossip.tip(peer).unwrap_or(0));
         let wanted @ (after, form) = (theirs.max(*sent), *form);
-        let window = if peer.is_circuit() { STEP_WINDOW } else { WINDOW };
+        let is_stepping = takes_steps(peer, self.role == Role::Ledger, ours.saturating_sub(after));
+        let window = if peer.is_circuit() || is_stepping { STEP_WINDOW } else { WINDOW };
         if after >= ours || after - theirs >= window || *left_at == Some(after) {
             return;
         }
-        if peer.is_circuit() && ours - after > STEP {
+        if is_stepping {
             let is_signed = |number: &u64| lattice.checkpoints_numbered(*number).any(|it| it.is_signed());
             let last = (after + STEP..ours).find(is_signed).unwrap_or(ours);
             if let Some(step) = delta::encode(lattice, after, last).filter(|step| step.len() <= LARGEST) {
@@ -283,6 +289,10 @@ impl Feed {
             clock.expired(Timer::FeedSilence, clock.now());
         }
     }
+}
+
+fn takes_steps(peer: Peer, is_uplink: bool, checkpoints_apart: u64) -> bool {
+    if peer.is_circuit() { checkpoints_apart > STEP } else { is_uplink && checkpoints_apart > UPLINK_LEAD }
 }
 
 /// The checkpoints after a number, unless that is too far back or too much. Each account's blocks are left out up to the last one

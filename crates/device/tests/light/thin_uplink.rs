@@ -124,3 +124,22 @@ fn a_gateway_that_is_catching_up_leaves_most_of_its_uplink_to_that() {
     assert!(wallets.into_iter().zip(&sends).all(|(payer, send)| mesh.is_final(payer, send)));
     assert!(!mesh.is_final(GATEWAY, &sends[0]));
 }
+
+/// At the peak, the ledger signs more than a push can carry while one bundle is agreed, packed and sent.
+#[test]
+fn a_gateway_that_was_cut_off_for_a_minute_catches_up_with_no_bundle() {
+    let mut mesh = Mesh::new("LGll");
+    join_by_satellite(&mut mesh, GATEWAY);
+    trade_elsewhere(&mut mesh, 10);
+    mesh.cut(LEDGER, GATEWAY);
+    trade_elsewhere(&mut mesh, 80);
+    mesh.meddle(
+        |_, _, message| {
+            if message.purpose() == "feed" || message.encode().len() < 200 { vec![message] } else { Vec::new() }
+        },
+    );
+    let missed = mesh[LEDGER].lattice().last_checkpoint().0;
+    join_by_satellite(&mut mesh, GATEWAY);
+    trade_elsewhere(&mut mesh, 8);
+    assert!(mesh[GATEWAY].lattice().last_checkpoint().0 >= missed);
+}
