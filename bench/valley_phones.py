@@ -165,8 +165,10 @@ class Phones(Machine):
         asyncio.get_running_loop().call_later(self.until(-10), self.mesh.set_rates, 1)
         for visitor in self.mesh.visitors:
             visitor.start()
-        figures = await self.joining.join()
-        self.record("joined", **figures, wrong=self.joining.wrong)
+        joined = self.joining.spawn(self.joining.join())
+        await asyncio.sleep(self.until(0))
+        wrong = list(self.joining.wrong)  # From now on a first balance may differ from the grant.
+        self.record("joined", **await joined, wrong=wrong)
 
     async def restart(self) -> None:
         async def boot(after: float, phone: Node) -> float:
