@@ -21,11 +21,16 @@ Heads and chains have a queue each. In one queue, a flooder's chain of 8 KB woul
 Heads first went only along the route. After a minute of congestion the relays gave that route up for a kiosk nearby, and the test with a flooder forked.
 A device with no route to the ledger now uses the neighbour with the least distance.
 
+## The owner's own head
+A full node also sent the head of its owner's receive, alone. If its disk was lost before any peer had the blocks before that one, the owner waited without end for a chain that nobody had.
+On an overloaded machine that failed `forgetful` (seed 1766950604) and `returning-valley` (3035489686) in one run of CI, and probably `far-bulk` (865535677) before. We matched their logs to this cause, and could not replay them.
+
+Sending no head would let an old disk claim the payment again, and a bounded wait would fork behind a slow road. So the node now sends all its owner's blocks since her last saved payment, and the first full node with her earlier blocks keeps them.
+If they are over 8 KB and a payment is unsaved, it sends nothing. The cost is about 70 bytes for each further block, on a road that is already late, and more than six blocks take the slower queue.
+
 ## What remains
 - If the witness is lost after it has sent the head, the chain never comes, and the owner must overrule the wait. That is so even if the branch has already lost.
-- A full node also sends the head of its owner's own receive. If its disk is rolled back before any peer has the blocks before that one, the same wait follows, though nothing was saved
-  (`a_full_node_signs_again_after_a_lost_burst`). That fits what `far-bulk` showed with seed 865535677, whose processes we could not replay. Signing on would fork against a head that the ledger holds,
-  and without the head an old disk could claim the payment a second time.
+- An owner's unshared blocks that pass no full node with the blocks before them leave only their hashes at the ledger. So do over about 110 receives in a row. A lost disk just then still needs an overrule.
 - A wallet whose disk never signed the dead branch waits until that chain arrives. No rule can do better: a head says nothing of the blocks before it, so it may as well follow her winner, on a disk that is newer than hers.
   A disk that did sign the branch does not wait (`the_head_of_a_dead_branch_that_her_wallet_log_has…`).
 - A block that came in a large bundle has no signature of its own, so only its witness can send its head.

@@ -16,6 +16,13 @@ pub(super) enum Part {
     Chain,
 }
 
+impl Part {
+    /// For a chain, how many blocks lead to this one from the last that is anchored.
+    pub(super) fn blocks(self, id: &BlockId, anchored: u32) -> Option<u32> {
+        if self == Self::Chain { Some(id.seq.saturating_sub(anchored)) } else { None }
+    }
+}
+
 /// A light wallet has the blocks that it has witnessed, until a gateway confirms them. A full node has those and its owner's
 /// receives, which get no receipt, until they are anchored.
 #[derive(Default)]

@@ -19,6 +19,7 @@ use kestrel_sync::Peer;
 use self::late::{LateBlocks, Part};
 use self::queue::Queue;
 use crate::any_role::AnyRole;
+use crate::full::Full;
 use crate::{Device, Message};
 
 /// The most bytes of a head, with its account's `open`, and of a chain.
@@ -120,13 +121,35 @@ impl<D: Disk> Device<D> {
         match &self.role {
             AnyRole::Full(full) => {
                 let anchored = full.lattice.account(&id.account).map_or(0, |account| full.lattice.anchored(account));
-                evidence_of(&FullProver::new(&full.lattice, None), id, anchored.saturating_sub(1), part)
+                let (prover, anchored) = (FullProver::new(&full.lattice, None), anchored.saturating_sub(1));
+                let unshared = self.own_blocks_since_saved(full, id);
+                if unshared > 1 {
+                    let evidence = evidence_of(&prover, id, anchored, Some(unshared));
+                    // Too many receives are most likely on their way. Too many payments that no witness has taken are not.
+                    if !evidence.runs.is_empty() || self.unsaved() > 0 {
+                        return evidence;
+                    }
+                }
+                evidence_of(&prover, id, anchored, part.blocks(id, anchored))
             }
             AnyRole::Light(light) => {
                 let held = light.wallet.held();
-                evidence_of(held, id, held.start_before(id).map_or(0, |base| base.head.seq), part)
+                let anchored = held.start_before(id).map_or(0, |base| base.head.seq);
+                evidence_of(held, id, anchored, part.blocks(id, anchored))
             }
         }
+    }
+
+    /// How many of the owner's blocks lead from her last saved or anchored one to this. Only this disk may have them, so they go
+    /// together. If it were lost, a head alone would leave her waiting for a chain that nobody has.
+    fn own_blocks_since_saved(&self, full: &Full<D>, last: &BlockId) -> u32 {
+        let Some(account) = full.lattice.account(&last.account) else { return 0 };
+        if last.account != self.cx.identity.address() {
+            return 0;
+        }
+        let newest_first = full.lattice.unanchored(account).iter().rev().map(|at| full.lattice.id(*at));
+        let up_to_last = newest_first.skip_while(|id| id.seq > last.seq).take(Run::PAGE as usize);
+        up_to_last.take_while(|id| self.is_saved(id) != Some(true)).count() as u32
     }
 
     /// Relays give up a route that is congested for long, and its urgent lane may work all the same.
@@ -139,11 +162,12 @@ impl<D: Disk> Device<D> {
 }
 
 /// It is empty if the block has no signature of its own here, or the chain is too long. The ledger has the chain up to `anchored`.
-fn evidence_of(prover: &impl Prover, id: &BlockId, anchored: u32, part: Part) -> Evidence {
+/// It has so many blocks, or else only the signed head.
+fn evidence_of(prover: &impl Prover, id: &BlockId, anchored: u32, blocks: Option<u32>) -> Evidence {
     let mut builder = Builder::new(prover, CHAIN_BYTES);
-    match part {
-        Part::Head => builder.add_signature(id, HEAD_BYTES),
-        Part::Chain => _ = builder.whole(usize::MAX, |builder| builder.add_tail(id, id.seq.saturating_sub(anchored))),
+    match blocks {
+        None => builder.add_signature(id, HEAD_BYTES),
+        Some(blocks) => _ = builder.whole(usize::MAX, |builder| builder.add_tail(id, blocks)),
     }
     // The ledger may not know the account's key yet.
     if anchored == 0 {
