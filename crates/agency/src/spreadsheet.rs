@@ -32,8 +32,7 @@ impl Spreadsheet {
     pub fn row(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>) {
         for cell in cells {
             let cell = cell.as_ref();
-            let is_number = cell.strip_prefix('+').unwrap_or(cell).bytes().all(|byte| byte.is_ascii_digit());
-            let cell = if self.is_for_machine && is_number { cell.into() } else { as_text(cell) };
+            let cell = if self.is_for_machine && is_account_number(cell) { cell.into() } else { as_text(cell) };
             self.out.write_field(cell.as_bytes()).expect("memory takes any field");
         }
         self.out.write_record(None::<&[u8]>).expect("each row has every column");
@@ -43,6 +42,12 @@ impl Spreadsheet {
     pub fn finish(self) -> Vec<u8> {
         self.out.into_inner().expect("memory takes it all")
     }
+}
+
+/// Digits in groups, as people write those of a bank account or a phone.
+fn is_account_number(cell: &str) -> bool {
+    let mut bytes = cell.strip_prefix('+').unwrap_or(cell).bytes();
+    !cell.trim_start().starts_with('-') && bytes.all(|byte| byte.is_ascii_digit() || b" -.()".contains(&byte))
 }
 
 fn as_text(cell: &str) -> String {
@@ -83,6 +88,13 @@ mod tests {
         sheet.row([amount(5), date(1_800_000_000)]);
         let text = "\u{feff}a,b\n#x,#y\n'=1+1,'00101\n' @SUM(A1),\"أمل, \"\"x\"\"\"\n0.05,2027-01-15T08:00:00Z\n";
         assert_eq!(String::from_utf8(sheet.finish()).unwrap(), text);
+    }
+
+    #[test]
+    fn the_bank_gets_an_account_number_with_its_spaces() {
+        let mut sheet = Spreadsheet::for_machine(&["a", "b", "c"]);
+        sheet.row(["+254 712 345 679", "+1 (555) 010-0199", "+1 +A1"]);
+        assert_eq!(sheet.finish(), b"a,b,c\n+254 712 345 679,+1 (555) 010-0199,'+1 +A1\n");
     }
 
     #[test]
