@@ -81,6 +81,7 @@ class Payment:
     amount: int
     began: float = field(default_factory=now)
     id: str | None = None
+    is_overdraft: bool = False  # whether it was rightly refused
     at: dict = field(default_factory=dict)  # when it was "saved", "told", and final for the "payer" and the "payee"
     said: dict = field(default_factory=dict)  # each phone's last answer
     verdicts: list = field(default_factory=list)  # each (verdict, moved) that a phone called final
@@ -138,13 +139,20 @@ class Run:
             if answer.get("saved"):
                 payment.at["saved"] = now()
                 return
+            if answer.get("code") == "too-little" and not payment.id and self.has_spent_all_elsewhere(payment.payer):
+                payment.is_overdraft = True
+                return
             if status in (409, 422):
-                whose = "cheat" if payment.payer in self.mesh.twins else "account"
-                self.wrong.append(f"a sound order of {whose} {payment.payer.key} was refused: {answer}")
+                self.wrong.append(f"a sound order of account {payment.payer.key} was refused: {answer}")
                 return
             self.refusals.update({answer.get("code", str(status))} - codes)
             codes.add(answer.get("code", str(status)))
             await pause(payment.began)
+
+    def has_spent_all_elsewhere(self, phone: Node) -> bool:
+        """A cheat's order may wait for its look-up until the cut heals. Her phone then learns of her other spend."""
+        twin = self.mesh.twins.get(phone)
+        return any(p.payer is twin and p.id for p in self.payments) and all(p.payee is not phone for p in self.payments)
 
     async def follow(self, payment: Payment, side: str) -> None:
         """Waits for a verdict, and then for a final one. Unlike a look-up, waiting uses no radio."""
@@ -292,6 +300,7 @@ class Run:
         during, meter, self.healed = meter.read(), Meter(mesh), now()
         mesh.switch(mesh.cut, True)
         await self.finish(started.values())
+        started = {payment: task for payment, task in started.items() if not payment.is_overdraft}
         waits = [p.final_after(self.healed) for p in started if (p.final_at() or math.inf) > self.healed]
         lost = sum(("lost", 0) in spend.verdicts for spend in spends)
         return (
@@ -341,7 +350,7 @@ class Run:
         expected: dict[int | str, int] = defaultdict(lambda: FUNDS, self.funds)
         for task in self.tasks:
             task.cancel()
-        unsure = {node.key for p in self.payments if not p.verdicts for node in (p.payer, p.payee)}
+        unsure = {node.key for p in self.payments if not (p.verdicts or p.is_overdraft) for node in (p.payer, p.payee)}
         for p in (p for p in self.payments if p.verdicts):
             expected[p.payer.key] -= p.verdicts[0][1]
             expected[p.payee.key] += p.verdicts[0][1]
@@ -400,7 +409,7 @@ class Run:
             self.wrong += [
                 f"{p.id} was shown as final and {told}, but is {truth}" for told in p.verdicts if told != truth
             ]
-        orders = Counter((p.payer.address, p.payee.address, str(p.amount)) for p in self.payments)
+        orders = Counter((p.payer.address, p.payee.address, str(p.amount)) for p in self.payments if not p.is_overdraft)
         ordered = (row for row in blocks.values() if row["kind"] == "send" and not row["repays"])
         sends = Counter((row["account"], row["to"], row["amount"]) for row in ordered)
         self.wrong += [f"the order {order} was signed too often" for order in orders if sends[order] > orders[order]]
