@@ -220,7 +220,7 @@ class Run:
         if not is_new:
             await phone.stop()
         phone.start()
-        began, link = now(), phone.links[0]
+        began, link = now(), next(link for link in phone.links if link.kind != "uplink")
         while (reply := await phone.call(f"accounts/{phone.address}"))[0] != 200:
             await pause(began, 1)
         if is_new and not self.payments and reply[1]["balance"] != FUNDS:

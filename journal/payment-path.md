@@ -92,4 +92,4 @@ We modelled a limit on that detour, on eight maps of 6,667 phones. It only trade
 | 6 | 5.5 | 3-7 |
 | 4 | 4.7 | 3-12 |
 
-The cure would be for relays to copy the feed where circuits branch. The ledger signs it, so it needs no tunnel. That is one copy on each road, and no detour. It was not built.
+The cure would be for relays to copy the feed where circuits branch. The ledger signs it, so it needs no tunnel. That is one copy on each road, and no detour. [A simpler cure](whole-catchment.md#the-feed-crosses-a-link-once) was built later.

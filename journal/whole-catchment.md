@@ -27,7 +27,7 @@ So a p99 of 60 s from each phone's own start cannot be met at this size by any p
 | Grace and floods that fit the mesh, slow probes, and phones in the idle scheduling class | 5,932 in 157 s | 60% idle | 3,100 watches crossed to the gateway, where we estimate that 700 belong. |
 | Kiosks give out leaves while they catch up (seed 73019, with unrelated changes) | 6,127 in 147 s | 59% idle | As many watches still crossed. We guess that kiosks which are not fresh in 45 s pass them on, and have not traced it. |
 
-## Where it stands
+## The first full-size figures
 `bench/catchment.py --valley --seconds 30 --seed 73019` at 3e25a586, on 32 cores, with no `--warm`. Each figure is one run. Times are the p99 in seconds.
 
 | | Wanted | 1,000 phones | 2,500 | 6,667 |
@@ -44,7 +44,7 @@ So a p99 of 60 s from each phone's own start cannot be met at this size by any p
 | Peak: busiest road, KB/s | 6 | | **8.4** | |
 
 The idle phase lasted only 50 s, so it may have missed queries that repeat every 2 or 20 minutes. Time ran out before the empty cells, `cut`, `move` and every audit.
-In the morning the trunks carried 21 KB/s inward, far more than its head queries. We have not found why, and a recent change may be the cause: virtual time had given 11 s.
+In the morning the trunks carried 21 KB/s inward, far more than its head queries. [morning.md](morning.md) has the cause.
 
 ## Each cure's gain
 `one_gateway` on virtual time: 2,500 phones, seed 1, one run each. Rows include those above.
@@ -80,12 +80,40 @@ On virtual time, with 800 phones, for the 240 s after a join:
 | A heartbeat crosses each link once: messages from each phone, in the second such period | 62 | 46 |
 | A renewal leaves out watches that ended unlisted: B/s of renewals and nearby watches from each phone | 10.4 | 1.9 |
 
+## The feed crosses a link once
+Each circuit carried its own copy of the feed, and the tree's [detours](payment-path.md#what-remains-the-tree) made it slow. We weighed two cures.
+
+| | |
+|---|---|
+| Relays subscribe to the feed, and copy it. | Light wallets would need its windows, steps and defences. Not built. |
+| Each message of a circuit has its own cells, and a link sends a repeated cell as one byte (`light/src/repeats.rs`). | Built. Nobody is trusted with more. A further copy still costs two signatures for each push. |
+
+With copies cheap, a parent must stand within six links of the route, unless six circuits share that already.
+
+| `catchment.py --valley`, 700 phones in a row, seed 5; one run each on a full machine | Feed to the last node, s | Trunk inward, outward, KB/s | Peak p99: told, final, s | Join: median, s |
+|---|---|---|---|---|
+| Before | 5-8 | 8.3, 8.5 | 6.8, 26.6 | 31.6 |
+| Repeats, and short detours | 3-5 | 4.3, 4.8 | 9.1, 17.9 | 27.7 |
+| Circuits ahead of reports, the morning's second cure, and an old congestion forgotten | | 4.7, 7.4 | 7.2, 13.3 | 17.0 |
+
+The detour's limit by itself gained nothing on virtual time (2,500 phones, seed 1): the p99 to final was 8.1 s before and 8.3 after.
+Circuits first went in the urgent lane. Anybody could then have delayed receipts and heartbeats, so they now have a lane of their own.
+The join's tail did not improve: 1, 3 and 14 phones were out after 52 s. In the last run the slowest were in two villages that had no certified node, and so fetched their leaves over a road.
+
+## Aid day
+At 6,667 phones, the busiest relay passed 2,400 watches towards the gateway, and 2.7 MB of reports back. The roads never fell quiet, and the morning that followed collapsed in floods.
+We found two ways there. A claim that was not final in 20 s went to the gateway, and a watch that had gone there for a state root stayed.
+
+Nobody waits for a claim, so a certified node now has five minutes for one. On virtual time, with 6,600 phones, watches on the trunks fell from 6.0 to 3.2 KB/s (with some unrelated changes).
+The claims themselves take 31 KB/s of the trunks inward.
+
 ## What failed
 | Tried | Result |
 |---|---|
 | An overdue query stays on its link when the route changes. | 307 messages from each phone, as before |
 | Small improvements of a route are announced only every 5 s. | At 6,600 phones: p99 87.4 s against 87.9, and 325 messages against 322 |
 | No `open` is offered for a lost chain. We took those for the empty supplies. | No change |
+| A kiosk holds watches for 90 s after a heal, and its wallets wait 120 s. | With 6,667 phones 631 were out after 141 s, against 472 after 147 s. Other changes were in that run. It also broke the bound on a false shortcut. |
 | For the busiest relay: statuses wait up to 3 s to share a circuit's signature. | 275 MB of messages a day fell to 247, at 1,000 phones on virtual time. |
 | The feed waits too. | 171 MB, but the median to final rose from 4.3 s to 8.2. |
 
