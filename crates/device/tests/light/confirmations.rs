@@ -592,3 +592,21 @@ fn the_agency_s_signature_confirms_a_provisional_grant_until_it_is_proved() {
     assert_eq!((spendable(&mesh), advice(&mut mesh, &grant, 99)), (BALANCE + 100, Some(Advice::Risky)));
     mesh.within(60, |mesh| mesh.is_applied(STALL, &grant));
 }
+
+/// The kiosk lacks the send that she claimed in town, so it calls all her later provisional money untraced.
+#[test]
+#[should_panic(expected = "it did not happen within 120 s")]
+fn a_stall_that_was_paid_in_town_spends_confirmed_money_at_home() {
+    let (mut mesh, _) = village_after_sale(HUGE);
+    mesh.cut_off(KIOSK);
+    mesh.join(LEDGER, OTHER_KIOSK);
+    let in_town = mesh.pay(OTHER_KIOSK, STALL, 70);
+    mesh.within(30, |mesh| mesh.is_final(OTHER_KIOSK, &in_town));
+    mesh.join(OTHER_KIOSK, STALL);
+    mesh.within(30, |mesh| mesh.is_claimed(STALL, &in_town) && mesh.is_final(STALL, &in_town));
+    mesh.cut_off(STALL);
+    mesh.chain(&[STALL, KIOSK, NEIGHBOUR]);
+    mesh.wait(30);
+    let send = mesh.pay(STALL, NEIGHBOUR, BALANCE + 100);
+    mesh.within(120, |mesh| confirmed(mesh, NEIGHBOUR, &send) == Some(Verdict::Applied));
+}
