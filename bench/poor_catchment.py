@@ -37,7 +37,8 @@ class PoorMesh(Mesh):
                 return payer, payee, amount
 
     def forge_into(self, folder: Path, certified: str) -> None:
-        rng, trace = random.Random(self.args.seed), self.scratch / "trace.csv"
+        # With the peak's own draws, restored wallets would take its orders for retries of these.
+        rng, trace = random.Random(f"history {self.args.seed}"), self.scratch / "trace.csv"
         self.balances = dict.fromkeys(self.phones, GRANT)
         with open(trace, "w") as file:
             file.write("time,side,payer,payee,amount,received\n")
