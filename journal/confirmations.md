@@ -1,9 +1,27 @@
 # Confirmations, and smaller proofs
 
 Where money moves fast, a proof of funds takes in the whole village. A restored wallet proved its whole balance before it signed, and a payee waited for megabytes.
-We let a certified node's verdict stand in for a large proof, and made the remaining proofs smaller. Payments beside a node are now fast. Payments of such money with no node in reach are not, and the heap is still too large.
+We let a certified node's verdict stand in for a large proof, and made the remaining proofs smaller. Payments beside a node are now fast. Payments of such money with no node in reach are not, and a busy stall's heap and join are still too large.
 
-**Method.** `bench/resident.py`, 50 wallets, on `economy.py halves --scale 0.1` (*rich*) and with `--grant 5000` (*poor*). Cells are median / p90 / worst, and `-` is never: 90 s to join, 20 s to pay.
+## Where each figure stands
+One run of a release build with changes A to I, on 32 cores with nothing else on them. All five economies (`bench/economies.py`) and a catchment of 250 ran side by side. Misses are bold.
+
+| Median / p90 / worst | Wanted | Rich | Poor | Poor, full size | 14 days | 30 days | Attempts |
+|---|---|---|---|---|---|---|---|
+| Join s | 20 at worst | 12 / 13 / 18 | 12 / 15 / **22** | 13 / 13 / **46** | 12 / 23 / **32** | 13 / 27 / **31** | B, C, E |
+| Join KB | 100 at the median | 48 | 62 | 71 | **208** | **471** | B, C, E |
+| Beside a node s | 1 / 2 / 5 | 0.5 / 1.5 / 2.2 | **1.2** / 1.8 / 2.3 | **1.1** / 1.7 / 2.7 | **1.6 / 3.3 / 6.0** | **2.3 / 3.6 / -** | B, E, G |
+| Alone, within 5 s | 90% if rich | **88%** | 52% | 80% | 50% | 22% | C, D, G, H, I |
+| Alone again, within 8 s | 90% if poor | 90% | **66%** | **88%** | 56% | 26% | C, D, H, I |
+| Loser shown s | 20 at worst | 6.2 | 8.4 | 18 | 9.2 | 13 | B1, B2 |
+| Heap MB | 20 at worst | 12 / 18 / 20 | 14 / 22 / **24** | 13 / 19 / **33** | 24 / 38 / **42** | 29 / 45 / **52** | B, F, H, I |
+| Ordinary wallets alone: worst join s; alone within 5 s; worst heap | | 13; 98%; 20 | 13; 58%; 18 | 13; 87%; 23 | 13; 79%; 25 | 13; 42%; 29 | |
+| Busy stalls: their number; alone within 5 s | | 7; 29% | 7; 14% | 4; 0% | 19; 5% | 22; 0% | |
+
+No payee saw a wrong verdict at the end in the four smaller economies. The full size was stopped before its two nodes agreed, so its verdicts could not be judged. A whole run of it at H, on a loaded machine, had none wrong.
+The three larger economies were run only at E, and at H or I. A debug build at I took 24 MB at worst in the rich one.
+
+**Method of the earlier runs.** `bench/resident.py`, 50 wallets, on `economy.py halves --scale 0.1` (*rich*) and with `--grant 5000` (*poor*). Cells are median / p90 / worst, and `-` is never: 90 s to join, 20 s to pay.
 Each is **one run of a debug build on a machine with a load of 50 to 500**, so bytes and shares are firmer than seconds. From C on, the benchmark stays offline 20 s longer, which raises the heap.
 
 ## Each change by itself
@@ -25,6 +43,9 @@ Each is **one run of a debug build on a machine with a load of 50 to 500**, so b
 | D | 12 / 13 / 16 | 51 / 637 / 740 | 0.6 / 1.0 / 2.0 | 86%, p90 7.0 s | 96% | 5 / 6 / 6 | 26 / 32 / 39 |
 | E | 12 / 13 / 18 | 54 / 668 / 753 | 0.5 / 1.4 / 2.0 | 86%, p90 5.3 s | 96% | 6 / 7 / 8 | 13 / 23 / 26 |
 | G. F, and an offer is answered by pages | 12 / 13 / 18 | 52 / 647 / 764 | 0.5 / 1.5 / 3.3 | 86%, p90 - | 90% | 7 / 8 / 9 | 13 / 24 / 26 |
+| G again | 12 / 12 / 17 | 48 / 645 / 741 | 0.6 / 1.6 / 1.9 | 84% | 90% | 6 / 7 / 7 | 21 / 25 / 27 |
+| H. Carried chains wait for needed ones; compaction holds one lattice | 12 / 13 / 17 | 48 / 646 / 767 | 0.6 / 1.6 / 2.5 | 84% | 90% | 6 / 7 / 7 | 14 / 20 / 22 |
+| I. A fetched chain is not sent again; carried blocks are not judged | 12 / 13 / 17 | 49 / 662 / 743 | 0.5 / 1.6 / 3.6 | 88% | 90% | 6 / 6 / 8 | 13 / 17 / 24 |
 
 | Others, at E | | | | | | | |
 |---|---|---|---|---|---|---|---|
@@ -44,26 +65,37 @@ From D on, each node had its own share of the processor, so some of D's gain in 
 ## What limits each figure
 - **Joining** has a floor of 12 s, which a wallet listens for after a lost disk. A stall must fetch her own chain and about 75 bytes for each claimed send, so her join is not bounded. That would take signing without the chain, and retries could then not be recognised.
 - **Alone.** A payer cannot show a proof that she does not have, and the poor economy's are either small or megabytes. At 700 bytes of heap a block, holding those contradicts the heap target.
-  **G made the rich stalls worse:** at E their median was 8.9 s, and at G most were not proved in 20 s. Either their payees had been getting the sources as carried chains, or paging a proof of several pages stalls. We have not found which, and no test has a proof of several pages.
-- **A loser** shows about a second after the full node knows. In the poor economy that node took 22 s (F); in the rich one, 5 s.
-- **Heap** is 4 / 12 / 15 MB after joining. The rest is the neighbours' chains, which a cut-off wallet carries, and the copy that compaction makes. Not offering fetched chains halved the rich median, and did nothing for the poor one.
-- **At 30 days the benchmark fails.** In three runs, one to several payments that had lost or were unfunded still showed as applied when it ended. In the one that we traced, a stall had asked the returning kiosk for a megabyte of sources, its reports seem to have waited behind those, and it gave up that route.
-  Its page said Risky. A wallet now fetches no pages while a confirmation is on its way, but **that has not been measured**.
+  We suspected that a proof of several pages stalls. It does not. Four of the seven rich stalls cannot prove their own money, after 512 KB of background proofs, and their payees then fetch up to 1 MB in vain.
+  The other three need about 70 KB of sources. At H those came in 5 to 7 s, after 45 KB of her chain that the payee had already.
+- **A loser** shows about a second after the full node knows. The 22 s at F were the loaded machine's.
+- **Heap** is 3 to 17 MB after joining, three days apart. The rest is the neighbours' chains, which a cut-off wallet carries. By heaptrack, at G, the peak was in compaction: two lattices, 3 MB of cached verdicts on carried blocks, and a 2 MB list of stale ones.
+- **At 30 days the benchmark failed** in three runs up to G: payments that had lost still showed as applied. A stall's reports had waited behind a megabyte of sources.
+  A wallet now fetches no pages while a confirmation is on its way, and both runs since had no wrong verdict.
+- **A wallet with 7,000 blocks took seconds to answer.** By `perf`, 40% of its time went on reading one payer's chain again for each of her 3,200 sends in a proof. It is now read once. Another 28% traces money afresh for each call, and still does.
+  On one seed of the promise check, the slowest call went from 5.5 s to 1.4 s, and the busiest wallet's processor time from 39 s to 11 s. Each is one run on a loaded machine.
 
 ## The hamlet, the month and the catchment
 - **A hamlet of 200** (`light::hamlet`, virtual time, 20 KB/s links, balances of 100.00, at C): all 3,000 sales were accepted within 5 s. A walker's first 40-second trip made 2,900 final, and the eighth all. After 2, 3 and 10 trips, 2,537, 2,886 and 2,999 payees knew.
 - **A month** (`month.py`, six links, ten payments a day): 2.1 MB of disk, and 0.22 MB of writes and 0.05 MB of radio a day. An idle wallet adds 7.9 MB of radio a day (`idle.py quiet`). That leaves out relaying in a crowd, and the minute for which each payment keeps links awake.
-- **A poor catchment** (`poor_catchment.py`, 250 phones) misses everything. With the uplink down, 139 of 244 wallets had not joined after three minutes. With background proofs charged by the square of the route's length, 201 had not, and with fast links, 103.
-  Carried chains and flooded queries took most of the bytes. The one peak that we ran after such a join made none of 172 payments final in time, so the peak among wallets that have joined is not measured.
+- **A poor catchment** (`poor_catchment.py`, 250 phones) first missed everything. With the uplink down, 139 of 244 wallets had not joined after three minutes. With background proofs charged by the square of the route's length, 201 had not, and with fast links, 103.
+  We blamed carried chains and floods. The tally showed 2.6 MB a phone of proofs of old payments, which each restored payer offered to her payees. With those left to the certified node, it was 0.16 MB, and the wallets that had not joined in two minutes went from 94 to none.
+  At I, all joined on the quiet machine, in 33 s at the median and 74 s at worst. On the loaded one, 19 had not after two minutes.
+  A few wallets whose owners had overruled the wait showed too low a balance at first. A page of claims skips a send that a neighbour has brought, which is the likely cause.
+- **Its peak is still missed** (at I, debug build, loaded machine, after a join on fast links). While cut off, all 102 payments were shown, in 1.4 s at the median and 4.8 s at worst.
+  As the uplink returned, that took 3.9 s and 76 s, and none of 105 was final within 90 s. We did not trace that, and the run's audit did not end.
+  The benchmark had two faults until then: its uplink came back early, and a quarter of its orders repeated old ones. With the second, 20 of 85 signed payments were final in time at H, and all 75 at I on the quiet machine.
 
 ## What we got wrong
 - We first dropped the signed send once it was listed. The simulation refused that: a payee must keep what she accepts. It then found a claimed payment that was confirmed after compaction had dropped its send.
 - A node named only the rejected claims among a stall's last 1,024 blocks. With proofs those stalls had shown `waiting`; with confirmations they showed `applied`. The statement now lists all.
 - A proof had done other work. It showed a rival, so two kiosks could now confirm both halves of a double spend to one stall. It listed a payer's whole burst at once, so some payments were never listed. And it went with the money to a gateway, so spending there waited for days. Each is fixed, with a test.
 - After a restart, a logged verdict on the owner's own send made her claim it. No check of the simulation asked whom a claimed send pays, and now one does.
-- One loss stays. Only the whole past shows that confirmed money has lost at the ledger, and to a gateway it looks like any honest village's. Distrusting it would make every traveller's customers Risky. It has an expected failure.
+- Only the whole past shows that confirmed money has lost at the ledger. A test shows that a gateway says the same of honest money, so it now withdraws both confirmations, and neither is refused.
+  If no staler node could give one back, an honest traveller could not pay at home until the road opened. So her kiosk can, unless the gateway had a rival, and her advice stays Wait.
+- A traveller who has been paid in town has a receive that her kiosk cannot judge. The kiosk then confirms none of her later provisional money. That is open, and has an expected failure. It could overlook a missing source while it is behind, as it does for its owner, but would then pass checks that it now leaves unchecked.
 - We expected packing to save two thirds. It does among a few accounts, but a stall's sources are hundreds of strangers, each with a 128-byte key and a Merkle path, and her join shrank by a sixth.
-- A provisional send of the agency does not yet count as a confirmation by itself.
+- The tenth promise check saw honest money `outdated`. A kiosk cannot check its own payment, and its old state stopped explaining that proof's age once a gateway answered. It now goes on doing so for a claimed payment.
+  The full phone's `unchecked` from 104 s on is as documented: it had a later root alone, and its roads to the certified nodes were cut. Its first, at 22 s, fits a root that overtook its checkpoint after the claim, but the record cannot prove that.
 
 ## A lying certified node
 In the simulation's seeds from 2^60 on, one certified node calls every provisional payment applied, and lists old ones as unclaimed. 287 such seeds passed, with 2,064 false confirmations.
