@@ -38,8 +38,11 @@ Queries and circuits followed them for 40 s. The first two runs had no such stor
 | A route that is over eight links longer than the one just lost must stand for 4 s | 16 | 0, from 12 s on |
 | The same, only after four losses | 83 | 43 after 30 s, as before |
 
-None was kept, and that test is expected to fail. The rule that works also delays a true long route by 4 s at each device, which three tests forbid.
-The cure is probably a withdrawal that names the link which broke, so that every route over it dies at once.
+None was kept. The rule that works also delays a true long route by 4 s at each device, which three tests forbid.
+
+A withdrawal now names the link that broke (`light/src/broken_links.rs`), and no stale route is left after 15 s. For 10 s a device takes no route over that link, unless the route is new and no longer than the lost one.
+So neither a true detour nor a heal waits. Babel's sequence numbers were weighed: a longer route would wait for a round trip to the ledger, which would have to sign each number.
+The news is hearsay. It is believed only from a next hop that has not been given up or demoted, and a payment gets past a neighbour who repeats it falsely within 30 s.
 
 ## What remains
 A first circuit took up to 11 s. Routes were still long when it opened, so it was led to a node that was no nearer the ledger, and had to be opened again.
