@@ -44,6 +44,14 @@ A withdrawal now names the link that broke (`light/src/broken_links.rs`), and no
 So neither a true detour nor a heal waits. Babel's sequence numbers were weighed: a longer route would wait for a round trip to the ledger, which would have to sign each number.
 The news is hearsay. It is believed only from a next hop that has not been given up or demoted, and a payment gets past a neighbour who repeats it falsely within 30 s.
 
+## The heal again
+`catchment.py --warm --strangers 20000 --elsewhere 226`, 1,000 phones, seed 6103, one run each. Neither had a miss or a wrong answer.
+
+| From the heal to final, s | Median | p99 | Flooded messages a phone | Expedited, while cut |
+|---|---|---|---|---|
+| Broken links are named (release build, five cores) | 33.7 | 46.1 | 190 | 173 |
+| [Nothing is flooded or expedited while distances count](overload.md#a-cut-in-a-large-mesh) (debug build, six cores for the nodes) | 21.8 | **32.4** | too few to be listed | the same |
+
 ## What remains
 A first circuit took up to 11 s. Routes were still long when it opened, so it was led to a node that was no nearer the ledger, and had to be opened again.
 Going straight to the gateway would be quicker, but every full node would then fetch its own copy over the trunk.

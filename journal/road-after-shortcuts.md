@@ -42,3 +42,44 @@ All three aims are still missed. These are all the runs, at 042c0bdb. Two or thr
 | `overload.py`, 1,000 phones on four cores | **Collapsed.** 120 phones had not joined when the minute on one core began. Back on four, the wallets used 3.4 cores for the next five minutes, and most payments were not even saved. `double` began in that state, so it says nothing. |
 
 With gateways up and no burst, the road's p99 to saved is 1.2 s.
+
+## The stall, and the slow start
+They had one cause. A confirmed payment became final only once its send was among the wallet's evidence, which took all the blocks from there to its payer's leaf.
+The officer's did not fit in any report. The agency's did, and at the start a thousand wallets fetched them. Her own leaf now settles it, since it covers her claim.
+We had suspected slower re-asking. Our first three directed tests passed, since their payers' chains were short enough to fetch.
+
+| Also found | Change |
+|---|---|
+| A far stall took 141 s to claim 1,000 payments, 256 for each leaf of hers. | One leaf of their payer's settles them all: about 50 s. |
+| 27 of 1,000 look-ups at once took over 4 s, mostly in villages with no full node. | A look-up fetches no signature. |
+| The check took two accepted payments for lost in a crash. | By reading, they were in the log, and `dump` left out confirmed sends. It prints them now. |
+
+## The last runs
+At 469627b9, release build, up to four at once on 32 cores. These are all the runs of that build.
+
+| Run | Passed | Ready, s | Settled, s | Saved, p99 | The same in its first minute, and its last |
+|---|---|---|---|---|---|
+| `road` 52361 | yes | 34 | 4 | 3.0 | 9.3, 1.1 |
+| `road` 275364 | yes | 45 | 14 | 2.6 | 8.8, 1.1 |
+| `road` 293914 | yes | 41 | 7 | 5.5 | 9.9, 1.5 |
+| `road` 419625 | yes | 44 | 26 | 4.3 | 6.9, 1.7 |
+| `road` 52361, with a shortcut for every wallet, and asking around after 0.4 s | yes | 42 | 8 | 2.4 | 2.4, 1.1 |
+| `long-outage` 7301 | **no** | 43 | 74 | 2.8 | 9.2, 2.1 |
+
+The fifth row suggests that the slow orders are those of wallets near a dead gateway, which have no shortcut. It was not kept, since its cost to a catchment is unmeasured. Even a quiet minute takes over 1 s, because [a payee must be looked up](payment-path.md#the-floor).
+
+`long-outage` had four breaches. Three look-ups of about 1,000 got 503 on the settled mesh, which is not traced. One payment was `waiting` and shown as `unfunded`. Its advice was cut from our copy, and by reading was Refuse, which the check allowed only for a proved verdict.
+
+Earlier, with six cores each, seeds 52361 and 930562 [collapsed](overload.md#a-cut-in-a-large-mesh), and two more runs were stopped for lack of time. On seven, `long-outage` settled in 141 s with 135 breaches.
+
+## Each aim
+| Aim | Reached | Attempts |
+|---|---|---|
+| The road passes on 52361 and three fresh seeds | **Met** | Shortcuts: 146 breaches. Look-ups at the nearest node: never settled. Her own leaf, and unsigned look-ups: four of four. |
+| Its p99 to saved is 1 s | 2.6 to 5.5 | Less work for a busy payer: 3.5. Shortcuts for all, and early asking around: 2.4. |
+| A far stall claims 1,000 in 60 s | **Met**, about 50 | Whole leaves of her own: 141. The payer's leaf. |
+| `long-outage` settles in 90 s | **74**, but the run fails | Shortcuts: 151. Steps: over 200. Her own leaf, on seven cores: 141. All the changes: 74. |
+| Twice the peak: recovery in 60 s | **Met** with 1,000 phones, 14 | [One run](overload.md) |
+| A quarter of the cores: recovery in 60 s | 70 with 1,000 phones, 111 with 2,500 | Before: never. Local health: 117. Wallets stay with their nodes: 70. |
+| A healed cut is final in 30 s | 32.4 with 1,000 phones | [Bundles](healing.md): 48. Steps: over 45. Broken links named: 46. No floods while distances count: 32.4. |
+| Stale routes die out | **Met** | [Three hold-downs](healing.md#stale-routes), and then naming the broken link |
