@@ -16,7 +16,9 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
         require(!is_lost || !told.is_confirmed(), Promise::Saved, "and the ledger never got it");
         let is_paid = block.is_none_or(|block| (&block.account, block.amount) == (&told.with, Some(told.amount)));
         require(is_paid, Promise::Advice, "which is not what was paid");
-        let is_rejected = matches!(told.verdict, Verdict::Lost | Verdict::Unfunded);
+        // A certified node's word rejects a payment that the wallet cannot prove.
+        let verdict = if told.verdict == Verdict::Waiting { told.shown } else { Some(told.verdict) };
+        let is_rejected = matches!(verdict, Some(Verdict::Lost | Verdict::Unfunded));
         require((advice == Some("refuse")) == is_rejected, Promise::Advice, "but `refuse` must mean rejected");
         let is_clean = !told.payer_forked && told.origin.as_deref().is_none_or(|origin| origin == "clean");
         let has_confirmation = told.shown == Some(Verdict::Applied) && told.check.as_deref() == Some("passed");

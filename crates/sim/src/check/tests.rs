@@ -480,6 +480,7 @@ fn a_payee_must_be_told_the_truth() {
             ("not what was paid", &[("history", "'with':'A'", "'with':'C'")]),
             ("must mean rejected", &[("history", "'accept'", "'refuse'")]),
             ("must mean rejected", &[("history", "'applied','can_flip'", "'lost','can_flip'")]),
+            ("must mean rejected", &[("history", "'applied',", "'waiting','shown':'unfunded',")]),
             ("not safe", &[("history", "'applied','can_flip'", "'waiting','can_flip'")]),
             ("not safe", &[("history", "'applied',", "'waiting','shown':'applied','check':'unchecked',")]),
             ("not safe", &[("history", "'applied',", "'waiting','shown':'waiting','check':'passed',")]),
