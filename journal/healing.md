@@ -50,7 +50,7 @@ The news is hearsay. It is believed only from a next hop that has not been given
 | From the heal to final, s | Median | p99 | Flooded messages a phone | Expedited, while cut |
 |---|---|---|---|---|
 | Broken links are named (release build, five cores) | 33.7 | 46.1 | 190 | 173 |
-| [Nothing is flooded or expedited while distances count](overload.md#a-cut-in-a-large-mesh) (debug build, six cores for the nodes) | 21.8 | **32.4** | too few to be listed | the same |
+| [Nothing is flooded or expedited while distances count](overload.md#a-cut-in-a-large-mesh) (debug build, six cores for the nodes) | 21.8 | **32.4** | not among the eight largest kinds | nor are these |
 
 ## What remains
 A first circuit took up to 11 s. Routes were still long when it opened, so it was led to a node that was no nearer the ledger, and had to be opened again.
