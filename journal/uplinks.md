@@ -4,9 +4,8 @@ Satellite bytes cost money. There are three goals. Sixty overlapping, crashing g
 a backlog. Settled history costs at most 8 bytes a payment. At the peak, a payment that has reached a gateway is final
 there within 10 s, at p99.
 
-**The first is met until the ledger has anchored the backlog:** 1.33 copies of 12 million blocks from different valleys.
-If the gateways' download afterwards is counted too, it is not shown. No full-size run got to its end, and at a tenth
-of the size different valleys take 2.9 to 3.0 copies. The other two goals are met.
+**The first is met until the ledger has anchored the backlog:** 1.3 to 1.5 copies of 12 million blocks from different valleys.
+With the gateways' download afterwards, and people paying, it is [missed](#every-figure-and-the-attempts-on-it). The other two goals are met.
 
 ## How it was measured
 `bench/settle.py`, with real processes. Uplinks carry 10 KB/s, with a round trip of 1.4 s and 2% loss. Gateways are
@@ -156,6 +155,56 @@ The smallest cluster that holds it has 40 cores, at 4 GB a core and 32 GB of dis
 
 That run left a second question. *Does spacing the reconciliations that follow the drain keep proofs within 15 s?* They are too short to matter at a tenth of the size.
 It needs the full backlog for 15 minutes but no download, so the gateways fit on two machines.
+
+### The full size, on five machines
+`settle.py valleys --scale 1 --paying 12 --seed 41907 --shares 4`, with release builds and no link-time optimisation. One copy is the earlier 25.9 MB.
+Each row was run once. The machines were virtual, and their speeds differ by up to two times.
+
+| Run | Code | Uplinks | Seconds | Crashes | Up | Copies | Down, a gateway | Payments | Anchored to final: median, p99, worst |
+|---|---|---|---|---|---|---|---|---|---|
+| A, until drained | shared bundles, and no whole checkpoints while put off | 10 KB/s | 475 | 233 | 36.0 MB | **1.39** | 0.6 MB | 541 | 3.2 s, 25 s, 26 s |
+| A, until all sixty were downloading | | 10 KB/s | 764 | 233 | 41.8 MB | 1.61 | 1.3 MB | 852 | 3.1 s, 39 s, 109 s |
+| A, until stopped | | then 100 KB/s, and from 1,090 s 1 MB/s | 1,291 | 233 | 54.0 MB | 2.09 | 30.6 MB | 1,495 | 3.5 s, 68 s, 109 s |
+| B, on three machines, until drained | and spaced reconciliations | 10 KB/s | 614 | 298 | 38.9 MB | 1.50 | 0.6 MB | 679 | 3.6 s, 27 s, 42 s |
+| B, the next 315 s | | 10 KB/s | | 0 | 6.1 MB | 0.24 | 1.3 MB | 370 | 2.8 s, **14.0 s**, 37 s |
+| A resumed, from the gateways' own disks | and parts that fit a bundle | 100 KB/s | 296 | 0 | 7.1 MB | 0.27 | 2.4 MB | 334 | 1.4 s, 9.6 s, 14.5 s |
+| **A resumed again, with the gateways' disks as forged, until all was final** | the same | 100 KB/s | 974 | 0 | 17.1 MB | 0.66 | 27.5 MB | 1,112 | 2.5 s, 19 s, 64 s |
+
+**In the last row all sixty gateways had all 13.1 million blocks as final, and their dumps had the fingerprint of the ledger's.** That is not one unbroken run.
+The ledger was A's, but the gateways began again from their forged disks, did not crash, and had uplinks ten times as fast.
+
+**The check against the rule, the postings and the trace did not finish.** The valleys trade with each other, so `settled.py` put nearly all 5.6 GB of the dump in one group, on one core.
+It had run for nine minutes when we gave the machine back. The other eleven groups, which are little more than the agency's chain, passed.
+
+**What changed.**
+- *Shared bundles* are back. *Whole checkpoints* wait from the ledger's first busy status until a session has caught up, or seven have failed, so the fallback remains.
+  The earlier attempt paused only while the status said busy. The gossip is polled before the next session starts, which probably let every gateway through.
+  With these two, a tenth took 4.0 copies and a p99 of 30 s, at a load of up to 1,400. It had taken 3.3 copies and 13 s when the download ended. All 61 dumps were checked.
+- *Spaced reconciliations.* One that spans 13 million blocks takes the ledger's thread 2 s, and the gap between their starts counted only accounts: 0.3 s. For two minutes the ledger answered in up to 7 s.
+  Gateways with a backlog now start 3.3 s apart at that size. It also improved sharing: A packed the first part six times, since a gateway cannot share a backlog that is newer than its session.
+- *Parts that fit.* A part ended at the first checkpoint *past* the most blocks of a bundle. It then lost two fifths of its blocks and kept their checkpoints, with whole heads: 15.5 MB for 3.4 million blocks, where 7.1 MB suffice.
+
+**What went wrong, and wrong guesses.**
+- A first run was void after 13 minutes. `forge` had begun to claim in batches, and claims what is open at a side's end. So three quarters of a valley forked from the whole in thousands of accounts.
+  Our small trials had been forged by an older program. `valleys` now uses `--exact-minutes`. That run did show that a reconciliation across so many forks takes about 330 s of an uplink,
+  and begins again after a crash. One ended in nine minutes, while they uploaded 30 MB.
+- We guessed that the ledger's state tree falls behind during a drain. In A it was within four checkpoints at each look.
+- One Python process cannot shape sixty links of 1 MB/s. Sessions began again from then on, so A's third row says little of the product. Two of its payments were not final on a phone when we stopped it, 90 s after they were made.
+
+**What is left.**
+- When A was resumed in the middle of the download, with the ledger restarted too and all unfinished bundles deleted, each gateway got bundles of its own. The ledger packed one in 17 s, and would have needed about 40 minutes, so we stopped.
+  Our guess is that a shared backlog starts only after the blocks that the ledger held at the gateway's last checkpoint. A small test in which only the gateways restart did not show it, so no test covers this.
+- In the last row the p99 was 13 s until gateways began to catch up. Then one gateway's people waited up to 64 s. That was not traced, nor were the slow proofs during the crashes.
+- A gateway downloads 27.5 MB, against about 22 MB with bundles of its own, since it is sent what it holds too.
+- The ledger anchors oldest first, so a new payment waits behind the backlog: up to 208 s in A, and 290 s in B.
+
+### Every figure, and the attempts on it
+| Aim | Reached | Attempts |
+|---|---|---|
+| Run to the end, and check every dump | **In part.** All final, with 61 equal dumps, but in separate runs, and the rule's check did not finish. | One machine, in two parts: not to the end. Five machines: above. |
+| At most 2 copies in all | **Missed.** 1.39 and 1.50 when drained, and 1.61 and 1.74 once all were downloading. By calculation 2.1 to 2.2 at the end: 25 MB take 2,500 s, at the 5 KB/s that all then upload. | At a tenth, from 4.5: no gossip while the ledger is busy, 7.1. Shared bundles, no end. Those and no whole checkpoints from afar, 3.39. As shipped, 4.0 under heavy load. |
+| Proved within 15 s of anchoring, at p99 | **Missed.** 25 to 27 s during the crashes, and 10, 14 and 19 s after them. | At a tenth: 17.9, 13.7 and 10.9 s above. At full size, spaced reconciliations took the worst after the drain from 109 s to 37 s. |
+| 25 MB on an ordinary day | **Missed.** 33.5 at 20,000 accounts, and 39 at 400,000. | [Sends wait](thin-uplink.md), 31.7. Slower pushes, 74 to 82. Later pings, 31.9. Later acknowledgements, 33.4. One datagram each way for a push, 27.5. All reverted. |
 
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
