@@ -190,5 +190,15 @@ def first_run_loses_the_passphrase_or_the_key(binary, trigger):
         return may_sign and is_locked and is_same, f"may sign: {may_sign}, locked: {is_locked}, same words: {is_same}"
 
 
+@case
+def rounds_own_report_is_not_recognised_as_paid(binary, trigger):
+    """The report is given back as a file of grants. With the trigger, it has put a `'` before the reference."""
+    with Programme(binary) as office:
+        file = f"address,cents,reference\n{register(office, 'a')},5000,{'00101' if trigger else 'HH-1'}\n"
+        need(lambda: office.grants(file, "May", "--pay").returncode == 0, "grant")
+        again = office.grants(done(office, "GET rounds/1/report.csv").body, "May")
+        return again.returncode == 0, again.stdout
+
+
 if __name__ == "__main__":
     main()
