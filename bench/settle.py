@@ -244,6 +244,8 @@ class Run:
             figures["interrupted_s"] = figures.pop("all_final_s")
             figures["final_at_gateways"] = sorted(sum(coordinator.all("final"), []))
             sys.exit(f"interrupted: {json.dumps(figures)}")
+        if figures["last_rate"] != args.rate:
+            figures["sped_up_s"] = figures.pop("all_final_s")
         in_all = coordinator.plan["blocks"] + 2 * len(self.paid)
         rig.wait_for(lambda: rig.is_settled(ledger.status(), in_all), 120, "end of settlement")
         rig.wait_for(lambda: set(coordinator.all("digest") or ()) == {(ledger.status() or {}).get("digest")}, 300, "equal digests")
