@@ -179,3 +179,9 @@ fn a_wallet_signs_again_after_a_flipped_bit() {
 fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
     replay(1500010162);
 }
+
+/// B30: a link loses only the message with a new ledger key, which no real link can. That key's checkpoints then look forged.
+#[test]
+fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
+    replay_open(90005905, "hung up on an honest peer");
+}
