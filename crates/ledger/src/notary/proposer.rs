@@ -282,6 +282,10 @@ impl Proposer {
     /// How many questions had come before a quorum was asked, and said that no number after `tip` is released.
     pub(crate) fn take_confirmed(&mut self, tip: u64) -> u64 {
         self.has_confirmation = false;
+        // Answers from before a new roster took over can make a quorum of it, and know nothing of the old one's last numbers.
+        if self.released() > tip {
+            return 0;
+        }
         let is_confirmed = |questions: &u64| {
             self.has_quorum(|heard| heard.state.highest_number() <= tip && heard.questions >= *questions)
         };
