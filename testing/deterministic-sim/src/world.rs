@@ -173,6 +173,7 @@ impl World {
             let grant = if is_poor { self.random.within(1..=20) } else { GRANT };
             let opened = sign(self, resident, open(resident));
             head = sign(self, &agency, Block::after(&head, send(opened.account, grant)));
+            self.oracle.first_grants.push(head);
             if !self.plan.new_keys.contains(&index) {
                 sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
             }

@@ -41,7 +41,10 @@ impl World {
         let at_price = |send: &BlockId| priced(&oracle.blocks[send]).is_some_and(|(other, _)| other == price);
         let sends = oracle.blocks_of(id.account).filter(at_price);
         let keys = BTreeSet::from_iter(sends.flat_map(|send| oracle.requests.get(&send)).flatten());
-        let (promised, ordered) = (oracle.promised(id, price), keys.len() as u64 * price.1.cents());
+        // No client has ordered the agency's first grants (seed 2305843009219694878).
+        let orders =
+            keys.len() + oracle.first_grants.iter().filter(|it| it.account == id.account && at_price(it)).count();
+        let (promised, ordered) = (oracle.promised(id, price), orders as u64 * price.1.cents());
         ensure!(promised <= ordered, "with {id:?}, {name} has paid {promised} cents for orders of {ordered}");
 
         let Some(named) = repaid_by(&oracle.blocks[id]) else { return Ok(()) };

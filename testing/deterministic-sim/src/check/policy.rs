@@ -198,7 +198,8 @@ impl World {
             self.coverage.note(Event::ForcedCheat);
             return Ok(());
         }
-        if self.oracle.ordered.contains(id) {
+        // A send cannot be anchored without those before it, and one may have begun to wait since the order (seed 91000505).
+        if self.oracle.ordered.iter().any(|named| self.oracle.leads_to(id, named)) {
             self.coverage.note(Event::ForcedByAgency);
             return Ok(());
         }

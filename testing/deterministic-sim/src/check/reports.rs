@@ -84,7 +84,8 @@ impl World {
     fn could_know_of(&self, host: usize, id: &BlockId) -> bool {
         let host = &self.hosts[host];
         let mut runs = host.heard.runs.iter().filter(|run| run.account == id.account && run.seq <= id.seq);
-        host.process.as_ref().is_some_and(|process| process.observed.get(id).is_some())
+        let lattice = host.process.as_ref().and_then(|process| process.device.lattice_if_full());
+        lattice.is_some_and(|lattice| lattice.find(id).is_some())
             || host.forgotten.contains(&id.hash)
             || runs.any(|run| run.blocks(&self.fixture.network).any(|(other, _)| other == *id))
     }
