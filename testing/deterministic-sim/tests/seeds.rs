@@ -142,10 +142,13 @@ fn a_wiped_wallet_does_not_sign_over_a_block_that_the_second_ledger_process_hold
     replay(1839414501475);
 }
 
-/// In these the checks were wrong: about a balance before a second ledger key, and about an offer on a restarted link.
+/// In these the checks were wrong. `journal/deterministic-simulation.md` and `journal/staged-scenes.md` say how.
 #[test]
 fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
     [9530686371311, 9530686371765, 5449078041828].into_iter().for_each(replay);
+    [2000000070, 90761107, 1700761829, 91000505, 2305843009219694878, 1201007049, 1200780783]
+        .into_iter()
+        .for_each(replay);
 }
 
 /// B26: in a line of 25 or 29 with a lying relay, a light wallet's settled balance is still behind after 300 s.
@@ -184,4 +187,10 @@ fn an_overruled_gateway_signs_over_no_block_that_it_was_told_of() {
 #[test]
 fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
     replay_open(90005905, "hung up on an honest peer");
+}
+
+/// B30: a wiped light wallet with a history of two never ends its look-up of a rejected payment that it has forgotten.
+#[test]
+fn a_wiped_wallet_finds_a_rejected_payment_that_it_has_forgotten() {
+    replay_open(90780622, "has not found");
 }

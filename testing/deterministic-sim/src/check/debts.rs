@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kestrel_lattice::debts::is_forfeit_payout;
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
 
 use super::{Held, Oracle};
@@ -112,8 +113,8 @@ pub(super) fn priced(block: &Block) -> Option<(Price, u64)> {
     let Body::Send { to, amount, .. } = block.body else { return None };
     let face = match block.body.purpose() {
         Some(Purpose::Repays { face, .. }) => face,
-        Some(Purpose::Name(_)) => return None,
-        None => amount,
+        Some(purpose) if is_forfeit_payout(&purpose) => return None,
+        _ => amount,
     };
     Some(((to, face), amount.cents()))
 }

@@ -228,6 +228,7 @@ impl World {
     /// A host has been given an old disk, on which nothing shows that a later one was wiped.
     pub fn note_old_disk(&mut self, host: usize) {
         self.hosts[host].memory.wiped = None;
+        self.hosts[host].memory.abandoned = None;
     }
 
     /// An owner has taken on herself the risk that her wallet was waiting to rule out. `later` is the block that it lacked.
@@ -247,6 +248,7 @@ impl World {
         let own = self.oracle.blocks_of(self.hosts[host].address);
         let anchored = own.filter(|id| self.oracle.is_anchored(id)).collect();
         self.hosts[host].memory.wiped = Some(Wiped { at: self.now, anchored, has_heard_from_ledger: false });
+        self.hosts[host].memory.abandoned = None;
     }
 
     /// Runs after each flush. What the answers have proved is then on the disk, unless that is full.

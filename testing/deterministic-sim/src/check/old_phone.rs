@@ -114,6 +114,9 @@ impl World {
         let repaid: u64 = top_ups.map(|held| held.outcome.moved).sum();
         let balance: i64 = blocks.iter().map(|held| held.change()).sum();
         let name = &self.hosts[payer].name;
+        // If her own phone signed at the same moment, the send may have lost, and all of it is owed (seed 1200780783).
+        let terms = self.oracle.terms(&send).filter(|_| self.oracle.is_dead(&send));
+        let lacks = terms.map_or(lacks, |terms| terms.amount.cents());
         ensure!(repaid == lacks || balance == 0, "{name} has {balance} cents, and has not topped up {send:?}");
         Ok(())
     }

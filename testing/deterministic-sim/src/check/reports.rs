@@ -163,6 +163,7 @@ impl World {
                     && lower.any(|rival| self.could_know_of(host, &rival));
                 let is_grant = shown.verdict == Verdict::Applied
                     && send.account == wallet.view().network().agency().address()
+                    && self.oracle.terms(send).is_some_and(|terms| terms.amount.cents() == shown.moved)
                     && self.could_know_of(host, send);
                 ensure!(
                     was_said || is_beaten || is_grant,
