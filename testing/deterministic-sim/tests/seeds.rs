@@ -158,6 +158,12 @@ fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
     replay_open(1200000040, "long after the faults ended");
 }
 
+/// B26: in a slow line of 27 with no liar, a wallet is still fetching leaves after 300 s.
+#[test]
+fn a_long_slow_line_settles_in_five_minutes() {
+    replay_open(91005322, "long after the faults ended");
+}
+
 /// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.
 #[test]
 fn a_payment_that_a_stand_in_has_forgotten_is_not_provisional_again() {
@@ -189,8 +195,8 @@ fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
     replay_open(90005905, "hung up on an honest peer");
 }
 
-/// B30: a wiped light wallet with a history of two never ends its look-up of a rejected payment that it has forgotten.
+/// B30: a wiped wallet waits for income that no disk has, and so answers no look-up. The simulation's owner never overrules that.
 #[test]
-fn a_wiped_wallet_finds_a_rejected_payment_that_it_has_forgotten() {
+fn a_wallet_whose_income_is_on_no_disk_answers_look_ups() {
     replay_open(90780622, "has not found");
 }
