@@ -139,7 +139,12 @@ class Run:
             if answer.get("saved"):
                 payment.at["saved"] = now()
                 return
-            if answer.get("code") == "too-little" and not payment.id and self.has_spent_all_elsewhere(payment.payer):
+            has_waited_out_cut = not payment.id and payment.began < self.healed
+            if (
+                answer.get("code") == "too-little"
+                and has_waited_out_cut
+                and self.has_spent_all_elsewhere(payment.payer)
+            ):
                 payment.is_overdraft = True
                 return
             if status in (409, 422):
