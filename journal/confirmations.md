@@ -80,7 +80,10 @@ From D on, each node had its own share of the processor, so some of D's gain in 
 - **A poor catchment** (`poor_catchment.py`, 250 phones) first missed everything. With the uplink down, 139 of 244 wallets had not joined after three minutes. With background proofs charged by the square of the route's length, 201 had not, and with fast links, 103.
   We blamed carried chains and floods. The tally showed 2.6 MB a phone of proofs of old payments, which each restored payer offered to her payees. With those left to the certified node, it was 0.16 MB, and the wallets that had not joined in two minutes went from 94 to none.
   At I, all joined on the quiet machine, in 33 s at the median and 74 s at worst. On the loaded one, 19 had not after two minutes.
-  A few wallets whose owners had overruled the wait showed too low a balance at first. A page of claims skips a send that a neighbour has brought, which is the likely cause.
+  A few wallets whose owners had overruled the wait showed too low a balance at first. We blamed a page of claims, which skips a send that a neighbour has brought, but such a send is asked about by itself.
+  An overrule of the wait for the ledger also ended [the wait for her claims' money](b15-answers-before-catching-up.md). Only a working route then held her balance back, so one that broke before the page came showed 100.00 for 200.01 (`light::restored_balance`).
+  Each overrule now ends one wait, as documented. If a claimed send never comes, she needs a second after two minutes. The benchmark overrules at every poll, so a join that slow can still show too little, by its own choice.
+  Starved runs of `kestrel sim road` reported a balance that "leaves out the grant". Nobody overrules there. Its grants start provisional, and it records only `balance`, which leaves out confirmed money. That would explain it, but with no `shown` the record cannot say.
 - **Its peak is still missed** (at I, debug build, loaded machine, after a join on fast links). While cut off, all 102 payments were shown, in 1.4 s at the median and 4.8 s at worst.
   As the uplink returned, that took 3.9 s and 76 s, and none of 105 was final within 90 s. We did not trace that, and the run's audit did not end.
   The benchmark had two faults until then: its uplink came back early, and a quarter of its orders repeated old ones. With the second, 20 of 85 signed payments were final in time at H, and all 75 at I on the quiet machine.

@@ -72,7 +72,7 @@ impl<D: Disk> Device<D> {
         let has_all = is_ready && self.waiting_receives() == 0;
         let (Some(account), clock) = (&mut self.account, &self.cx.clock) else { return };
         let earlier = &mut account.earlier_finality;
-        if has_all || earlier.has_overruled {
+        if has_all {
             earlier.awaits_income = None;
         } else if let (Some(wait), true) = (&mut earlier.awaits_income, is_ready) {
             wait.poll(clock);

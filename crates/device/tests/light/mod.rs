@@ -43,6 +43,7 @@ mod pauses;
 mod proof_age;
 mod reports;
 mod restarts;
+mod restored_balance;
 mod restored_stall;
 mod retries;
 mod returned_claims;
