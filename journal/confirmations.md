@@ -85,8 +85,26 @@ From D on, each node had its own share of the processor, so some of D's gain in 
   Each overrule now ends one wait, as documented. If a claimed send never comes, she needs a second after two minutes. The benchmark overrules at every poll, so a join that slow can still show too little, by its own choice.
   Starved runs of `kestrel sim road` reported a balance that "leaves out the grant". Nobody overrules there. Its grants start provisional, and it records only `balance`, which leaves out confirmed money. That would explain it, but with no `shown` the record cannot say.
 - **Its peak is still missed** (at I, debug build, loaded machine, after a join on fast links). While cut off, all 102 payments were shown, in 1.4 s at the median and 4.8 s at worst.
-  As the uplink returned, that took 3.9 s and 76 s, and none of 105 was final within 90 s. We did not trace that, and the run's audit did not end.
+  As the uplink returned, that took 3.9 s and 76 s, and none of 105 was final within 90 s. That was before gateways got their backlog in steps, and the run's audit did not end.
   The benchmark had two faults until then: its uplink came back early, and a quarter of its orders repeated old ones. With the second, 20 of 85 signed payments were final in time at H, and all 75 at I on the quiet machine.
+- **Where that time goes.** One run of a release build of 80b1e569, with `--phones 250 --warm --seconds 30 --seed 1 --tally`, on a machine with no idle time. No answer was wrong, and all 250 balances were right at the end.
+
+  | Median / p99 s | Payments | Saved | Shown | Final |
+  |---|---|---|---|---|
+  | Wanted | | 1 | 5 | 15 |
+  | Cut off | 137 | 0.7 / **1.6** | 2.9 / **5.9** | |
+  | As the uplink returns | 110 | 0.6 / **16** | **7.2 / 39** | **37 / 48** |
+
+  | Seconds after its return | What the logs show |
+  |---|---|
+  | 0 to 3 | The link comes up. |
+  | 3 to 21 | The gateway and the ledger compare blocks, in about 2 KB of frames. Those share 10 KB/s with 61 KB of expedited blocks and 51 KB of queries going up, and 105 KB of reports coming down. |
+  | 21 to 27 | The backlog of 7,805 blocks crosses, in 12 KB, and is merged. |
+  | 27 to 53 | It is settled, and the wallets learn of that. The gateway sends them 470 KB of reports, four fifths of it after 37 s. |
+
+  So the backlog is small, and waits behind nine times its bytes of queries and single blocks. Every wallet asks afresh about all its open payments when the ledger comes in reach, and the busiest road carried 19 of its 20 KB/s for 10 s. The gateway used 4% of a core. We did not trace the lull before 37 s.
+  Holding queries and expedited blocks back until the first session ends might save 15 s, and was not tried.
+  On virtual time, one payment among 100 such wallets takes 18 s, and 11 s with no backlog (`light::returning_uplink`, an expected failure).
 
 ## What we got wrong
 - We first dropped the signed send once it was listed. The simulation refused that: a payee must keep what she accepts. It then found a claimed payment that was confirmed after compaction had dropped its send.

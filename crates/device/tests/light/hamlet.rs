@@ -28,7 +28,7 @@ struct Sale {
     is_visit: bool,
 }
 
-fn join_by_radio(mesh: &mut Mesh, a: usize, b: usize) -> bool {
+pub(super) fn join_by_radio(mesh: &mut Mesh, a: usize, b: usize) -> bool {
     if a == b || mesh.links().iter().any(|ends| ends.contains(&a) && ends.contains(&b)) {
         return false;
     }

@@ -47,6 +47,7 @@ mod restored_balance;
 mod restored_stall;
 mod retries;
 mod returned_claims;
+mod returning_uplink;
 mod roles;
 mod routes;
 mod shortcuts;
