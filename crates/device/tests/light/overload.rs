@@ -202,3 +202,18 @@ fn nothing_is_flooded_and_little_expedited_while_a_lost_distance_slowly_counts_t
     let (flooded, expedited) = counts.get();
     assert!(flooded == 0 && expedited < 15 * sends.len(), "{flooded} flooded, {expedited} expedited");
 }
+
+#[test]
+#[should_panic(expected = "messages from each wallet")]
+fn a_lost_uplink_costs_each_wallet_few_messages() {
+    let mut mesh = village();
+    mesh.join(GATEWAY, WALLETS.start);
+    mesh.wait(60);
+    let sent = Rc::new(Cell::new(0));
+    let counter = sent.clone();
+    mesh.on_send = Box::new(move |_, _, _, _| counter.set(counter.get() + 1));
+    mesh.cut(LEDGER, GATEWAY);
+    mesh.wait(10);
+    let each = sent.get() / WALLETS.len();
+    assert!(each < 50, "{each} messages from each wallet");
+}
