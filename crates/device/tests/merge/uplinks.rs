@@ -181,6 +181,28 @@ fn an_uplink_that_looks_level_and_never_lasts_still_has_its_periodic_session() {
 }
 
 #[test]
+fn gateways_that_have_linked_together_do_not_have_their_periodic_sessions_together() {
+    let (mut mesh, frames) = (Mesh::new(&[Some(&*SHARED); 9]), Rc::new(Cell::new(0)));
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    let counter = frames.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Session(session::Message::Frame(..)))));
+        vec![message]
+    });
+    (1..9).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    let mut busy_seconds = Vec::new();
+    mesh.until(|mesh| {
+        if frames.take() > 0 && mesh.now.as_secs() > 60 {
+            busy_seconds.push(mesh.now.as_secs());
+        }
+        mesh.now.as_secs() >= 620
+    });
+    let span = busy_seconds.last().unwrap() - busy_seconds[0];
+    assert!(span > 40, "all sessions fell within {span} s");
+}
+
+#[test]
 fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
     let mut mesh = Mesh::new(&[Some(&SHARED.trade(0..400, 10_000)); 5]);
     mesh.make_ledger(LEDGER);

@@ -19,6 +19,7 @@ pub(super) struct Trigger {
     finality: FinalityWatch,
     /// When both ends have the same reason, this one waits, so that they seldom start at once.
     yields: bool,
+    period: Duration,
     /// We are catching up with the peer in bulk, until an answer is small enough to come in one message.
     pub pause_gossip: bool,
     /// There is reason to think that it lacks something of ours, or we of its.
@@ -70,8 +71,13 @@ struct FinalityWatch {
 }
 
 impl Trigger {
-    /// `roles` are ours and the peer's. `blocks` is the length of our log.
-    pub fn new(peer: Peer, roles: (Role, Role), yields: bool, blocks: u32) -> Self {
+    /// `roles` are ours and the peer's. `blocks` is the length of our log. `draw` is the same at both ends.
+    pub fn new(peer: Peer, roles: (Role, Role), yields: bool, blocks: u32, draw: u8) -> Self {
+        // All gateways link at once when a ledger starts. Their sessions must not come at once ten minutes later.
+        let mut period = Timer::PeriodicSession.period();
+        if roles != (Role::Mesh, Role::Mesh) {
+            period -= period / 6 * u32::from(draw) / 256;
+        }
         Self {
             link: match roles {
                 (Role::Mesh, Role::Ledger) => LinkKind::ToLedger,
@@ -82,6 +88,7 @@ impl Trigger {
             finality: FinalityWatch { from: blocks, since: None, is_overdue: false },
             changed_at: Duration::ZERO,
             yields,
+            period,
             pause_gossip: true,
             is_owed: true,
             is_left_to_feed: false,
@@ -138,7 +145,7 @@ impl Trigger {
         let has_reason = self.pause_gossip
             || theirs.caught_up && !cx.health.caught_up
             || !theirs.pause_gossip && (self.is_owed || differs)
-            || self.started_at.is_some_and(|at| cx.clock.expired(Timer::PeriodicSession, at));
+            || self.started_at.is_some_and(|at| cx.clock.reached(at + self.period));
         if !has_reason || !self.has_backed_off(cx, self.failures) {
             self.due_since = None;
             return false;
