@@ -200,3 +200,10 @@ fn a_node_that_has_missed_a_new_ledger_key_does_not_hang_up() {
 fn a_wallet_whose_income_is_on_no_disk_answers_look_ups() {
     replay_open(90780622, "has not found");
 }
+
+/// The answer crossed the restart of its link for a new ledger key. There is no directed test.
+#[test]
+fn a_full_node_does_not_sign_over_a_block_that_was_reported_as_its_link_restarted() {
+    replay(91014303);
+    replay(1701012841);
+}
