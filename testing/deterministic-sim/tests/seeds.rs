@@ -207,3 +207,9 @@ fn a_full_node_does_not_sign_over_a_block_that_was_reported_as_its_link_restarte
     replay(91014303);
     replay(1701012841);
 }
+
+/// The payment was forgotten, listed again with no claim, and then read back so. There is no directed test.
+#[test]
+fn a_forgotten_payment_is_not_claimed_again_after_a_restart() {
+    replay(1700784078);
+}

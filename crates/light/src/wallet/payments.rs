@@ -587,7 +587,7 @@ impl Payments {
 
         let mut records: Vec<Record> =
             changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
-        self.forget_oldest(&holdings.held, config.light_history);
+        records.extend(self.forget_oldest(&holdings.held, config.light_history));
         if gap != self.memory.gap {
             records.push(Record::Gap(self.memory.gap));
         }
@@ -888,9 +888,11 @@ impl Payments {
 
     /// It forgets many at once, since the owner's whole history is then looked at again. Payments that brought her nothing
     /// go first, or a payer could wipe her history for free.
-    fn forget_oldest(&mut self, held: &PartialLattice, most: usize) {
+    ///
+    /// The log must say what was forgotten. If such a payment is listed again, a start reads only the new entry, with no claim.
+    fn forget_oldest(&mut self, held: &PartialLattice, most: usize) -> Option<Record> {
         if self.forgettable.len() <= most {
-            return;
+            return None;
         }
         let excess = self.forgettable.len() - (most - most / 8);
         // The newest entry stays, since a restart numbers the next payment from it, and no number may be used twice.
@@ -898,6 +900,7 @@ impl Payments {
         oldest.sort_by_key(|number| self.by_number(*number).map(|(_, entry)| entry.claim.is_some()));
         oldest.truncate(excess);
         let own_root = held.leaves(&self.owner).next().map_or(0, |proof| proof.number);
+        let mut forgotten = Vec::new();
         for number in oldest {
             self.forgettable.remove(&number);
             let send = self.by_number.remove(&number).expect("a forgettable entry is numbered");
@@ -909,12 +912,17 @@ impl Payments {
             if entry.claim.is_none() {
                 self.memory.forget_rejection(send);
             }
-            self.memory.note_old_claims(&[(send.account, send.seq)]);
+            forgotten.push((send.account, send.seq));
             self.unlisted.remove(&entry.number);
             self.unseen.remove(&send);
             self.settled_incomes.remove(&send);
             self.is_reset = true;
         }
+        if forgotten.is_empty() {
+            return None;
+        }
+        self.memory.note_old_claims(&forgotten);
+        Some(Record::OldClaims(forgotten))
     }
 }
 
