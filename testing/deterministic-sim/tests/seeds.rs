@@ -213,3 +213,15 @@ fn a_full_node_does_not_sign_over_a_block_that_was_reported_as_its_link_restarte
 fn a_forgotten_payment_is_not_claimed_again_after_a_restart() {
     replay(1700784078);
 }
+
+/// B30: just after an equivocation, a neighbour names an owner's forgotten block with no proof. She leaves, and forks.
+#[test]
+fn an_answer_after_an_equivocation_stops_an_old_disk() {
+    replay_open(2002017223, "though an answer had told it of that block");
+}
+
+/// B30: this was not traced.
+#[test]
+fn the_agency_repays_a_debt_of_an_account_that_was_closed_to_it() {
+    replay_open(2305843009219711397, "for a closed account");
+}
