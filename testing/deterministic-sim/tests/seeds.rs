@@ -151,17 +151,17 @@ fn the_seeds_that_once_misled_the_checks_keep_the_promises() {
         .for_each(replay);
 }
 
-/// B26: in a line of 25 or 29 with a lying relay, a light wallet's settled balance is still behind after 300 s.
+/// B26: in a line of 25 or 29 with a lying relay, a light wallet is still behind after 300 s.
 #[test]
 fn a_long_line_with_a_lying_relay_settles_in_five_minutes() {
-    replay_open(5449078041564, "long after the faults ended");
-    replay_open(1200000040, "long after the faults ended");
+    replay_open(5449078041564, "has not caught up");
+    replay_open(1200000040, "has balances (1449, 1383), and the ledger says (1449, 1449)");
 }
 
 /// B26: in a slow line of 27 with no liar, a wallet is still fetching leaves after 300 s.
 #[test]
 fn a_long_slow_line_settles_in_five_minutes() {
-    replay_open(91005322, "long after the faults ended");
+    replay_open(91005322, "as lost (provisional, moving 0), and it is lost (final, moving 0)");
 }
 
 /// A stand-in had forgotten a final payment, and its lattice had that as provisional. There is no directed test.
@@ -223,5 +223,5 @@ fn an_answer_after_an_equivocation_stops_an_old_disk() {
 /// B30: this was not traced.
 #[test]
 fn the_agency_repays_a_debt_of_an_account_that_was_closed_to_it() {
-    replay_open(2305843009219711397, "for a closed account");
+    replay_open(2305843009219711397, "for a closed account, and has not repaid");
 }

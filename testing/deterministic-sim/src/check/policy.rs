@@ -199,7 +199,8 @@ impl World {
             return Ok(());
         }
         // A send cannot be anchored without those before it, and one may have begun to wait since the order (seed 91000505).
-        if self.oracle.ordered.iter().any(|named| self.oracle.leads_to(id, named)) {
+        let needs_it = |named: &BlockId| named == id || !self.oracle.is_dead(named) && self.oracle.leads_to(id, named);
+        if self.oracle.ordered.iter().any(needs_it) {
             self.coverage.note(Event::ForcedByAgency);
             return Ok(());
         }
