@@ -50,7 +50,11 @@ Slices by age brought their first checkpoints after 52 s, but the sample needed 
 
 One bundle fits the reader's limit because a checkpoint is now reckoned at 128 bytes and not 288, and an anchored segment is not charged for a proof. The old estimate had also left out
 8 bytes for each anchored block, which are now 4 and counted. By calculation it fits with 3% to spare, so a fourth day still takes two bundles. The price is that most flips are proved about 100 s later.
-After those runs the reader was also made to free the bodies before the checkpoints go in. [The final figures](final-figures.md) have the result on a quiet machine.
+The other price is heap, which is now over the 500 MB that we allow a phone. We guessed that freeing the bodies before the checkpoints go in would cure that.
+It only moved the peak to the last block, at 558 MB. [The final figures](final-figures.md) have the time on a quiet machine.
+
+A bundle that fitted before has the same bytes. Eight of `unlike.py`'s economies, at a fiftieth with one side anchored, ran once before and after on the loaded machine, and every dump passed.
+The link carried between 6% less and 1% more, but for `five`, where it carried 10% more and took 18 s for 14. `forks` and `chain` took 2 and 1 s longer. We put that down to the load, and did not repeat it. `grants` has only one side.
 
 What is left above the floor:
 - Counting 259,000 checkpoints comes after the last byte, on one thread. Its profile is flat, and mostly look-ups in the store. A search for segments was a tenth of it, and is gone.
