@@ -4,7 +4,7 @@ These are for `halves` at full size, on the standard link. [The final figures](f
 
 | Aim | Met | Designs that were measured |
 |---|---|---|
-| Every doomed payment is warned of in 10 s: as forged, relayed, or with a gateway | Yes | [Disputes first](disputes.md). [Fork points after the last frame](slices.md#warnings-within-10-s-a-second-attempt-which-failed) was worse. |
+| Every doomed payment is warned of in 10 s: as forged, relayed, or with a gateway | In 8 runs of 10 | [Disputes first](disputes.md). [Fork points after the last frame](slices.md#warnings-within-10-s-a-second-attempt-which-failed) was worse. |
 | Flips are proved in 60 s, unless only an aggregate proves them | Yes | [Fork points with no cap](disputes.md) |
 | The same if one valley had a gateway | **No** | [Fewer ledger signatures, and slices by age](anchored-valley.md): 388 and 360 s |
 | A stall's undisputed payment takes 1 s | Yes | [Disputes first](disputes.md) |

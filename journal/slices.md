@@ -54,7 +54,7 @@ The stall's two dumps were equal, but their check ran out of time, as did that o
 | One contact of 40 s, on two cores | 6.9 s | | | | | 0-3, 11-22. It brought 970 fork points. |
 | `everyone.py`: the bridge, and the last phone | 37 s | 37 s | 327 and 345 s | 6.30 | 185 MB | |
 
-So the late warnings had been the loaded machine's. The link is full for 302 of the 320 s, and only fewer bytes can reach the aim.
+So the late warnings had been mostly the loaded machine's. The link is full for 302 of the 320 s, and only fewer bytes can reach the aim.
 
 Two more designs ran at full size on a loaded machine (seed 40417, one direction). Both are reverted.
 

@@ -145,7 +145,6 @@ bench/economy.py forks t.csv --scale 0.2 --seed 582402 && bench/merge.py $K t.cs
 bench/economy.py ridge t.csv --scale 0.3 --seed 582407 && bench/busy.py $K t.csv plain kill-a kill-b takeover stranger
 bench/compare.py kestrel=$K baseline=out/baseline/$K negentropy=target/release/examples/negentropy \
     --on trickle:0.01 ridge:0.001 ridge:0.01 halves:0.005 --seed 582301 --repeats 3  # about 17 minutes
-bench/compare.py --plot journal/time-to-agree.csv > docs/time-to-agree.svg
 ```
 
 ## The summary at 98076c4
@@ -167,4 +166,4 @@ The misses: negentropy is quicker at ten blocks. A start with 5 million blocks t
 cores, and 3.1 s with eight on eight, against an aim of 2 s. When a phone dies half way, a neighbour that takes over
 costs 1.12 times the bytes, against an aim of 1.10, and a phone that never met it costs 1.63 times.
 
-![Time to agree against the size of the difference](../docs/time-to-agree.svg)
+[The final figures](final-figures.md) have the chart.
