@@ -1,6 +1,7 @@
 # The promises, checked an eleventh time
 
-This check followed the round's last fixes. Every run used the build of 7abafaa8, real processes and a fresh random seed, against [the list](../docs/promise-list.md). No Rust was read, except the names of tests.
+The figures here are for the build of 7abafaa8. A few fixes came later, and e25bcf7f had [only four runs](#four-runs-on-e25bcf7f), of which two failed.
+Every run used real processes and a fresh random seed, against [the list](../docs/promise-list.md). No Rust was read, except the names of tests.
 Scripts judged the records. Which of their reports are real, known or mistaken is model-labelled.
 
 There were 27 runs, and **8 failed.** The 13 that `bench/history.py` recorded had 320,385 calls, 556 faults and 26,113 saved payments, of which about 16,600 only made long chains.
@@ -18,13 +19,13 @@ The 14 of `kestrel sim` saved 35,640, and all passed. No saved payment vanished,
 | 7 | P116 | An heir could not spend for 180 s (342410837). The closed phone was the only relay between her and the ledger, and nobody hears a closed key. A copy of her disk, linked to a copy of the gateway, spent both balances in 7 s. | The test was wrong. Closing a phone does cut off whoever has no other road. |
 
 ## Changes to the judge
-**Nobody else has reviewed these.** All 13 records were judged again with them.
+**They have had no full independent review,** though a reader's remark narrowed the third excuse. All records were judged with them.
 
 It allows three things more, each from `wallet.md`:
 - A full node may accept `unchecked` if it holds a later root alone. Its own status, just before or after, must show that root and no route to the ledger. No steady path may lead there, and no steady neighbour may have more checkpoints.
   Of the tenth check's 48 such answers, three still fail.
 - A confirmed payment may be accepted `unchecked` only if the agency pays it.
-- A wallet's `shown` balance may lack what it still counts against its limit and for no other reason, if that much was confirmed and a gateway can have spoken since. This was added after finding 2.
+- A wallet's `shown` balance may lack what it still counts against its limit and for no other reason, if that much was confirmed on this disk, has counted so ever since, and a gateway can have spoken meanwhile. This was added after finding 2.
 
 It is stricter in these:
 - P23 binds `shown`, and so does P3 in the end.
@@ -47,7 +48,8 @@ For finding 7, `closings.py` links the stolen phone's neighbours if it is their 
 
 ## Not exercised
 - **No relay or certified node lied.** The program has no such mode, and only the Rust tests do that. One run's links spoiled 3% of the packets and replayed 5% (637114508).
-- **No power was cut here.** Others do that on many machines, and [their journal](whole-valley.md) has what they found.
+- **No power was cut here.** Others did that on many machines, on an earlier build. [They report](whole-valley.md) that `kestrel sim power-cuts` kept every promise,
+  and that a whole catchment lost no saved payment, though most of its phones could not sign 120 s after they had started.
 - Nor was PostgreSQL, an upgrade, or a mesh of over 54 processes.
 - The Rust tests, browser tests and regression cases that the list names were matched by their names, and not run or read. One may cover only a part of its promise.
 
@@ -84,6 +86,19 @@ In `aid` the agency's node is in a cut-off village. It makes as many sends as th
 | 566409496 | sim | `lost-sender` | 201 |  | none |
 | 931507631 | aid | `--mesh lG,llllllll --cheats 0 --faults kill,old,alone,cut --gap 2 --rate 3 --seconds 140 3200` | 3,835 | 8 s | **failed:** P24 (finding 1), P31 |
 | 296323206 | sim | `forgetful` | 571 |  | none |
+
+## Four runs on e25bcf7f
+None lost a saved payment or changed a final verdict.
+
+| Seed | Driver | Flags | Saved | Violations |
+|---|---|---|---|---|
+| 325617302 | sim | `light-disks` | 693 | none |
+| 971018324 | stock | `--mesh lGl,lFll,lfl,lG --also ledger-snapshot,notary,damage --seconds 80` | 695 | none |
+| 951658229 | aid | `--mesh lG,llllllll --cheats 0 --faults kill,old,alone,cut --gap 2 --rate 3 --seconds 120 3200` | 3,769 | **failed:** P160 |
+| 449979540 | conf | `--mesh lG,llfFlll --cheats 2 --faults kill,pause,cut,old,empty,after-saved,replay,double-spend,village --also heap,compact-kill --gap 3 --rate 8 --seconds 100` | 3,698 | **failed:** the driver's own P34 |
+
+- In 951658229 a cut-off wallet showed four of her own sends as applied, with no node's word, just after a grant that the agency's signature had confirmed. She may spend such money, so the new check is probably too strict. It was left so. Twelve grants were accepted unchecked, and none was claimed twice.
+- In 449979540 a wallet showed 0.00 where she had at least 0.01, five seconds after a heal. That fits finding 2, and the stock judge allows it. **43 confirmations of honest payments were withdrawn** in that run.
 
 ## Where each promise comes from
 These are the documents as they were when each promise was listed.
