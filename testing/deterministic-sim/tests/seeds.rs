@@ -225,3 +225,9 @@ fn an_answer_after_an_equivocation_stops_an_old_disk() {
 fn the_agency_repays_a_debt_of_an_account_that_was_closed_to_it() {
     replay_open(2305843009219711397, "for a closed account, and has not repaid");
 }
+
+/// B30: several of this owner's sends were forced. It was not traced.
+#[test]
+fn a_solvent_owner_is_cleared_after_forced_sends() {
+    replay_open(91032558, "solvent owner");
+}
