@@ -63,7 +63,10 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [cut-off-valley](cut-off-valley.md) | What a valley of 600 phones costs while it trades with no gateway. |
 | | [whole-catchment](whole-catchment.md) | Why 6,667 phones did not join, the roofline, and each cure's gain. |
 | | [payment-path](payment-path.md) | A send is pushed along the tree to its payee's node. The tree's detours remain. |
-| | [healing](healing.md) | A backlog comes down circuits in steps. Stale routes linger on slow links. |
+| | [healing](healing.md) | A backlog comes down circuits in steps. A withdrawal names the link that broke. |
+| | [morning](morning.md) | Each relay's restart withdrew the routes behind it, and balances waited for the kiosk's circuit. |
+| | [overload](overload.md) | A device whose own timers ring late blames no neighbour. Nobody floods while a distance counts to infinity. |
+| | [whole-valley](whole-valley.md) | 40,000 phones on many machines gave no wrong final answer, but did not settle. |
 | | [moving-phones](moving-phones.md) | Routes go round phones that have moved. |
 | | [road-after-shortcuts](road-after-shortcuts.md) | What still slows the road and its long outage. |
 | | [size-of-the-light-path](size-of-the-light-path.md) | Which mechanisms the tests still need, and why the light path did not shrink. |
@@ -72,6 +75,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [disputes](disputes.md) | Verdicts first in a merge, and the price of slices by village. |
 | | [slices](slices.md) | A large bundle goes in slices, each admitted as it arrives. |
 | | [day-clock](day-clock.md) | Sends are dated by the day, and claimed in batches. |
+| | [merge-aims](merge-aims.md) | Each aim of a merge, and the designs that were measured for it. |
+| | [final-figures](final-figures.md) | This version against 4dd88e3a and the baseline. |
 | | [anchored-valley](anchored-valley.md) | Merging with a valley that had a gateway, its floor, and fewer ledger signatures. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
@@ -87,6 +92,10 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
 | | [review-of-changed-tests](review-of-changed-tests.md) | An independent reading of the tests that changed since 4dd88e3a: which are weaker, and the repair for each. |
 | | [five-seeds](five-seeds.md) | What made five seeds of the simulation fail. |
+| | [staged-scenes](staged-scenes.md) | Nine planted bugs that the simulation had missed, and a sweep of 92,700 seeds. |
+| | [fuzzing-new-decoders](fuzzing-new-decoders.md) | Which new decoders are fuzzed, and which are not. |
+| | [review-of-the-last-changes](review-of-the-last-changes.md) | Two independent readings of the tests that changed after 462b145b. |
+| | [size-of-the-manual](size-of-the-manual.md) | Two ways to shorten the documents, and why they are still long. |
 | | [try-at-confirmations](try-at-confirmations.md) | An independent tester's six finds in confirmations, batches and the upgrade, and its reading of changed tests. |
 | | [ci-in-twelve-minutes](ci-in-twelve-minutes.md) | One build, one queue, and stages side by side. Tests on virtual time give way to the others. |
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
@@ -262,6 +271,7 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [The promises, checked an eighth time](promise-check-8.md) |
 | | [The promises, checked a ninth time](promise-check-9.md) |
 | | [The promises, checked a tenth time](promise-check-10.md) |
+| | [The promises, checked an eleventh time](promise-check-11.md) |
 | | [The fixes congested the road](congestion-on-the-road.md) |
 | | [What the fixes cost in all](cost-of-the-fixes.md) |
 | | [Clearing an honest owner who has forked](standing.md) |

@@ -5,8 +5,8 @@ Signed freshness, the nearest node, renewals and notes were meant to make older 
 
 | | 4dd88e3a | Now |
 |---|---|---|
-| Lines in `src` of `light`, `device` and `wallet` | 26,718 | 36,466 |
-| Messages: for light wallets, and in all | 16, 57 | 21, 81 |
+| Lines in `src` of `light`, `device` and `wallet` | 26,718 | 37,131 |
+| Messages: for light wallets, and in all | 16, 57 | 22, 82 |
 | Timers: used by those crates, and in all | 117, 193 | 133, 211 |
 
 So all three aims are missed. Those crates also gained debts, closing, standings, notes and confirmations meanwhile.
