@@ -117,7 +117,37 @@ The claims themselves take 31 KB/s of the trunks inward.
 | For the busiest relay: statuses wait up to 3 s to share a circuit's signature. | 275 MB of messages a day fell to 247, at 1,000 phones on virtual time. |
 | The feed waits too. | 171 MB, but the median to final rose from 4.3 s to 8.2. |
 
+## Where it stands
+**A catchment of 6,667 phones does not yet work.** Both runs ended in a collapse, in which flooded queries filled the machine.
+
+Each figure is one run of `bench/catchment.py --valley --seconds 30 --idle 30 --tally`, with no `--warm`. Times are the p99 in seconds, and a miss is work not done 75 s after the load.
+The *trial* build had the repeats, the short detours, the lane and both morning cures. It lacked aid day's cures, and had the longer waits after a heal that were then dropped.
+
+| | Wanted | 6,667: trial, seed 73019, 28 cores | 6,667: 071e03bb, seed 64207 | 1,000, `--certified 0`: trial, seed 28411, 4 cores | Attempts |
+|---|---|---|---|---|---|
+| Cold join | 60 | 631 out after 141 s; median 76 | 448 out after 178 s; median 71 | 80, with 3 out | A lane for circuits; longer waits |
+| Morning | 15 | 1,150 misses, after aid day | 1,833 misses | 19.6 | Local repair; the root from the gateway |
+| Peak: saved | 1 | 2.6 | 9 payments missed | 4.2 | [Any nearest node; doubled datagrams](payment-path.md) |
+| Peak: told | 5 | 10.1 | | 9.5 | A push to the payee; short detours |
+| Peak: final | 15 | 18.1 | | 18.7 | Short detours; the lane, and an old congestion forgotten |
+| Peak: busiest road, KB/s | 6 | 5.1 | 10.4 | 6.2 | Repeats and short detours, measured together |
+| Average day: busiest relay, MB | 200 | 528 | | | Waiting statuses; a waiting feed; repeats |
+| Idle: busiest road, KB/s | 0.5 | 0.45 | | | |
+| Idle: median phone's MB a day, wake-ups a minute | 8, 100 | 5, 42 | | | |
+| Aid day | 60 | 93 misses; median 18 | not run | 17.7 | One, on virtual time: claims stay with the kiosk |
+| A cut heals | 30 | not run | 118 misses after 55 s | median 21 | [healing.md](healing.md) |
+| `move` | no miss | not run | not run | not run | [moving-phones.md](moving-phones.md) |
+| Audit | nothing wrong | not run | nothing wrong; 4,529 balances right, 2,138 unchecked | 994 right, 6 unchecked | |
+
+- The second run shared its 32 cores with one of 2,500 phones from the end of its join on, which was a mistake. The machine was then over 90% busy, so its later phases cannot tell the protocol from the processor.
+- That smaller run (seed 39551) had 68 phones out after 135 s, and missed 10 payments of an average day and every grant. Its audit found nothing wrong. So the last build has no clean figure at 2,500, and a regression is not ruled out.
+- The second run's join already had 110 flooded messages from each phone. In the first they were not among the seven commonest kinds. The map, the longer run or the dropped waits may be why.
+- With `--certified 0` three orders were refused in the cut, for a balance of 0. On the same map again, every such order was a cheat's, whose other phone had spent all. The benchmark now allows that.
+- `power` took a p99 of 13 to 21 s in four runs of 200 or 300 phones. An earlier run of 200 had 61 out after 62 s. It was probably short of processor time, but we kept no logs.
+
 ## What remains
+- Floods turn a full road into a full machine. They should be cured first.
+- A village with no certified node fetches 2 KB for each phone over a road, even if it has a full node of its own.
 - The nearest certified node could answer head queries on the ledger's word, at 33 bytes a wallet on the trunk. That changes who prevents a fork, and was not built.
 - Routes count links, so the second link of a road is nearly idle.
 - A wallet whose lost chain has several blocks still names none in its head query, so that report brings the signature again. The benchmark's accounts have one block.
