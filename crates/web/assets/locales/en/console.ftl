@@ -186,6 +186,7 @@ fault-address = That is not an address.
 fault-amount = The amount must be a number above zero, with no part of a cent.
 fault-ambiguous-amount = The amount could mean two things. Write it with no thousands separator, with at most two decimals under “amount”, and as a bare whole number under “cents”.
 fault-currency = Its currency is not that of line { $line }.
+fault-foreign-currency = Its currency is not the one in the books. Nothing is converted.
 fault-total = This total is not the sum of the rows above it. A row may be missing or wrong.
 fault-above-header = It stands above the row that names the columns. Move that row to the top.
 fault-own-address = That is the agency’s own address.
@@ -278,7 +279,7 @@ save-voucher = Save as a file
 
 problem-catching-up = This node must catch up with the ledger or a peer first. Try again in a few seconds.
 problem-bad-key = That is not a whole public key. Copy all of it again.
-problem-no-header = Save the file as CSV, with a row near the top that names the columns: “address”, and “amount” or “cents”.
+problem-no-header = Save the file as CSV, with a row near the top that names the columns: “address”, and “amount” or “cents”. Only a currency may follow that word.
 problem-no-name = Give it a name.
 problem-long-name = That name is too long.
 problem-similar-name = That name looks like an earlier one. Look at the list first.

@@ -186,6 +186,7 @@ fault-address = Ce n’est pas une adresse.
 fault-amount = Le montant doit être un nombre supérieur à zéro, sans fraction de centime.
 fault-ambiguous-amount = Le montant a deux sens possibles. Écrivez-le sans séparateur de milliers, avec deux décimales au plus sous « montant », et en nombre entier sous « cents ».
 fault-currency = Sa monnaie n’est pas celle de la ligne { $line }.
+fault-foreign-currency = Sa devise n’est pas celle des registres. Rien n’est converti.
 fault-total = Ce total n’est pas la somme des lignes au-dessus. Une ligne manque peut-être, ou est fausse.
 fault-above-header = Elle est au-dessus de la ligne qui nomme les colonnes. Placez cette dernière tout en haut.
 fault-own-address = C’est l’adresse de l’agence elle-même.
@@ -278,7 +279,7 @@ save-voucher = Enregistrer dans un fichier
 
 problem-catching-up = Ce nœud doit d’abord se mettre à jour auprès du grand livre ou d’un pair. Réessayez dans quelques secondes.
 problem-bad-key = Ce n’est pas une clé publique entière. Recopiez-la en entier.
-problem-no-header = Enregistrez le fichier en CSV, avec en haut une ligne qui nomme les colonnes : « adresse », et « montant » ou « cents ».
+problem-no-header = Enregistrez le fichier en CSV, avec en haut une ligne qui nomme les colonnes : « adresse », et « montant » ou « cents ». Seule une devise peut suivre ce mot.
 problem-no-name = Donnez-lui un nom.
 problem-long-name = Ce nom est trop long.
 problem-similar-name = Ce nom ressemble à un nom antérieur. Regardez d’abord la liste.
