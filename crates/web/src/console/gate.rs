@@ -52,7 +52,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         }
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
-        (_, "export/range") => Needs::Nothing,
+        (_, "export/range" | "books/backup") => Needs::Nothing,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
         (_, "staff/password" | "proposals/{id}") => Needs::Viewer,
@@ -74,12 +74,9 @@ pub(super) async fn check(
     if needs == Needs::Nothing {
         return Ok(next.run(request).await);
     }
-    let has_staff = match console.office.books(|books, _| Ok(!books.staff()?.is_empty())).await {
-        // Damaged books may have had staff, so all that can be done is to restore them.
-        Err(_) if path.as_str() == "/v1/books/restore" && console.office.is_damaged().await? => false,
-        has_staff => has_staff?,
-    };
-    if !has_staff {
+    // Damaged books may not say who the staff are, or take no line in their log.
+    let mends_books = path.as_str() == "/v1/books/restore" && console.office.is_damaged().await?;
+    if mends_books || console.office.books(|books, _| Ok(books.staff()?.is_empty())).await? {
         return Ok(next.run(request).await);
     }
     if needs == Needs::NoStaff {

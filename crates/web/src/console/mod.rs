@@ -99,7 +99,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(rounds::report))
         .routes(routes!(rounds::statement))
         .routes(routes!(books::settings, books::change_settings))
-        .routes(routes!(books::back_up))
+        .routes(routes!(books::back_up, books::replace_backup))
         .routes(routes!(books::restore))
         .routes(routes!(closings::list, closings::close))
         .routes(routes!(closings::one))

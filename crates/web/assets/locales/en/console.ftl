@@ -451,6 +451,7 @@ currency-code = Its code
 currency-means = Three letters, such as KES. Reports name it, and nothing is converted.
 problem-bad-currency = A currency’s code has three letters.
 problem-bad-file = That file is incomplete, has been changed, or is of another kind or agency.
+problem-empty-backup = That backup is empty, and the books are not. Choose another.
 problem-books-damaged = The books are damaged. Restore a backup on the Reports page. No money is lost.
 problem-long-text = Each text must be one line of at most 200 characters.
 problem-quota-used = This kiosk has used up its quota. Ask the agency to renew its certificate.

@@ -451,6 +451,7 @@ currency-code = Son code
 currency-means = Trois lettres, comme XOF. Les rapports l’indiquent, et rien n’est converti.
 problem-bad-currency = Le code d’une monnaie a trois lettres.
 problem-bad-file = Ce fichier est incomplet, a été modifié, ou est d’un autre type ou d’une autre agence.
+problem-empty-backup = Cette sauvegarde est vide, mais pas les registres. Choisissez-en une autre.
 problem-books-damaged = Les livres sont endommagés. Restaurez une sauvegarde sur la page Rapports. Aucun argent n’est perdu.
 problem-long-text = Chaque texte doit tenir sur une ligne de 200 caractères au plus.
 problem-quota-used = Ce kiosque a épuisé son quota. Demandez à l’agence de renouveler son certificat.
