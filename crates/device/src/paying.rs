@@ -11,7 +11,7 @@ use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
-use kestrel_wallet::note::RequestName;
+use kestrel_wallet::note::{RequestName, Sale};
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Repayment, View};
 
@@ -117,6 +117,10 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
+        let sale = request.map(|request| Sale { payee: order.to, request });
+        if let Some(sale) = &sale {
+            self.sale_paid(sale).allow(order.amount)?;
+        }
         if self.is_owner_closed() {
             return Err(Refusal::Closed);
         }
@@ -142,6 +146,9 @@ impl<D: Disk> Device<D> {
             let account = self.account.as_mut().expect("only an owner proposes");
             let warning = LogEntry::UncheckedPayee(order.request);
             account.write(self.role.network(), warning).map_err(|_| Refusal::StorageFull)?;
+        }
+        if let Some(sale) = sale {
+            self.log_sale(sale, &entry, order.amount)?;
         }
         let id = self.sign(entry)?;
         if let Some(wallet) = self.role.wallet_mut() {

@@ -57,7 +57,7 @@ pub use kestrel_link::{Alarm, Clock, PeerAddress, Radio, RadioId, Socket, System
 pub use kestrel_wallet::history::{Advice, Direction, Stage};
 pub use kestrel_wallet::note::{BadNote, RequestName, Words};
 pub use kestrel_wallet::provenance::Origin;
-pub use kestrel_wallet::{Check, Identity, Refusal, Unsaved};
+pub use kestrel_wallet::{Check, Identity, Refusal, SalePaid, Unsaved};
 pub use peers::{PeerError, Peers};
 pub use restore::fetch_voucher;
 pub use start::{Config, Recovered, Running, StartError};

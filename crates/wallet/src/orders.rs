@@ -53,6 +53,17 @@ pub enum Refusal {
          was for; nothing was paid now"
     )]
     MaybePaid(BlockId),
+    /// The owner has paid the order's request in full. This is her last payment towards it.
+    #[error("this wallet has already paid that request, in {0}; nothing was paid now")]
+    RequestPaid(BlockId),
+    /// The order is for more than is left of its request.
+    #[error("that is more than the {left} cents that are left to pay of that request; nothing was paid now")]
+    OverRequest {
+        /// In cents.
+        left: u64,
+        /// The owner's last payment towards it.
+        earlier: Option<BlockId>,
+    },
     /// The send would be `waiting`, and nobody could say for how long.
     #[error("an earlier payment from this account is waiting for its money to arrive, and so would this one")]
     Waiting,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Network};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Meter, Peer, Timer};
-use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
+use kestrel_wallet::note::{Note, NoteReceipt, RequestName, Sale, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
 
 use self::book::{Delivery, NoteBook};
@@ -77,6 +77,13 @@ impl<F: File> Notes<F> {
 
     pub fn answers_to(&self, request: RequestName) -> Vec<BlockId> {
         self.book.sends_where(|entry| entry.answered == Some(request))
+    }
+
+    /// The owner's sends whose notes name a sale.
+    pub fn sends_for(&self, sale: &Sale) -> Vec<BlockId> {
+        let names_it =
+            |note: &Note| (note.send.account, note.payee, note.request) == (self.owner, sale.payee, Some(sale.request));
+        self.book.sends_where(|entry| entry.signed.as_ref().is_some_and(|signed| names_it(&signed.note)))
     }
 
     pub fn set_answered(&mut self, send: BlockId, request: RequestName) {

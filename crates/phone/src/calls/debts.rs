@@ -5,7 +5,6 @@ use kestrel_lattice::{Address, BlockId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::pay::describe_paid;
 use crate::text::text;
 use crate::{Error, Payment, Phone, await_witness};
 
@@ -48,7 +47,7 @@ impl Phone {
         let saved = self.handle.saved();
         let id = self.pin.permit()?.use_for(self.reviewed(move |device| device.repay(&rejected))).await??;
         await_witness(saved, id).await;
-        self.handle.with(move |device| describe_paid(device, &id)).await?
+        self.describe_signed(id).await
     }
 
     /// Records that a lost payment was no purchase of its own, or was not the owner's, so that it is no longer listed.
