@@ -305,6 +305,9 @@ impl<D: Disk> Device<D> {
         owner.review_history(&*self.role.view(), listing, is_durable);
         if is_complete {
             self.note_readiness_for_requests();
+            if self.review_unpaid_sales() {
+                return false;
+            }
         }
         is_complete
     }
@@ -408,6 +411,7 @@ impl<D: Disk> Device<D> {
         self.notice_pause();
         self.poll_head_query();
         self.claim();
+        self.repay_unpaid_sale();
         self.poll_waits();
         self.repeat_lost_payments();
         self.poll_requests();

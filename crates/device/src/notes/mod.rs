@@ -6,6 +6,7 @@
 
 mod book;
 mod relay;
+mod returned;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use kestrel_wallet::sealed_note::SealedNote;
 
 use self::book::{Delivery, NoteBook};
 use self::relay::RelayedNotes;
+use self::returned::Returning;
 use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
 
 /// These take about six minutes.
@@ -37,6 +39,7 @@ pub(crate) struct Notes<F> {
     /// The notes to answer with a receipt once they are durable, and the ways that they came by.
     unanswered: Vec<(Peer, Option<NoteTag>, BlockId)>,
     relayed: RelayedNotes,
+    returning: Vec<Returning>,
     budgets: Meter,
 }
 
@@ -60,6 +63,7 @@ impl<F: File> Notes<F> {
             outgoing: VecDeque::new(),
             unanswered: Vec::new(),
             relayed: RelayedNotes::default(),
+            returning: Vec::new(),
             budgets: Meter::new(BURST, Timer::NoteRefill.period()),
         };
         undelivered.into_iter().for_each(|send| notes.queue(send));
@@ -105,6 +109,7 @@ impl<F: File> Notes<F> {
             return;
         }
         match message {
+            NoteMessage::Note(signed) if signed.note.send.account == self.owner => self.keep_returned(network, signed),
             NoteMessage::Note(signed) => self.keep(network, peer, None, *signed),
             NoteMessage::Receipt(receipt) => self.take_receipt(&receipt),
             NoteMessage::Relayed(tag, step) => self.hear_relayed(cx, network, peer, tag, step),
@@ -145,6 +150,7 @@ impl<F: File> Notes<F> {
         for outgoing in &mut self.outgoing {
             outgoing.poll(cx, network, &mut self.book);
         }
+        self.poll_returning(cx);
         let committed = self.book.commit(&mut cx.disk, is_held);
         cx.note_sync(committed);
         for (peer, tag, send) in std::mem::take(&mut self.unanswered) {

@@ -1,6 +1,6 @@
 //! What a light wallet concludes about debts, as of one moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::debts::lost::{self, After, Assessment, Loser, Promise, Role};
 use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Liability, LiabilityKind, Owing, is_forfeit_payout};
@@ -64,6 +64,13 @@ impl<'a> DebtSums<'a> {
             held_back = held_back.saturating_sub(signed.saturating_sub(stated.signed));
         }
         list.retain(|debt| debt.due + debt.optional > 0);
+        let short = self.payments.sent_from(0).filter(|(_, entry)| entry.judgement.verdict == Verdict::Unfunded);
+        let payable = BTreeSet::from_iter(list.iter().map(|debt| debt.send));
+        for Listed { id, price: (to, face), .. } in short.filter_map(|(id, _)| self.listed(id)) {
+            if !payable.contains(&id) && self.owing(&id).owed > 0 {
+                list.push(Liability::unpayable(id, to, face));
+            }
+        }
         Liabilities { list, held_back: if held_back > 0 { held_back.min(self.unrepaid_shortfalls()) } else { 0 } }
     }
 
