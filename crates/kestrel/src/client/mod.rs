@@ -210,8 +210,7 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         "request": order.to.name.map(|name| name.to_string()),
         "words": order.note,
     });
-    let send =
-        || api.send_with_pin(|| api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
+    let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
     let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),

@@ -170,7 +170,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
-        kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))
+        kestrel_web::page("console").merge(kestrel_web::console::site(handle, None, &config, 0))
     };
     Ok(kestrel_ledger::run(&config, database, settings, roster, console)?)
 }

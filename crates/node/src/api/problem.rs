@@ -36,7 +36,8 @@ pub struct Problem {
     /// With `maybe-paid`, the id of the payment that this one may be a retry of. With `request-paid` and `over-request`,
     /// that of the last payment towards the request.
     #[serde(skip_serializing_if = "Option::is_none")]
-    earlier: Option<String>,
+    #[schema(value_type = Option<String>)]
+    earlier: Option<Box<str>>,
     /// Set if this order's key has signed a payment, though the device cannot say how that stands. Retry with that key.
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
@@ -44,6 +45,10 @@ pub struct Problem {
     /// With `over-request`, the cents that are left.
     #[serde(skip_serializing_if = "Option::is_none")]
     number: Option<u64>,
+    /// With `pin-needed`, the name of this order for `POST /v1/wallet/unlock`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    order: Option<Box<str>>,
 }
 
 impl Problem {
@@ -58,6 +63,7 @@ impl Problem {
             earlier: None,
             signed: None,
             number: None,
+            order: None,
         }
     }
 
@@ -132,7 +138,7 @@ impl From<Refusal> for Problem {
             Refusal::OverRequest { left, earlier } => (earlier, Some(left)),
             _ => (None, None),
         };
-        Self { earlier: earlier.map(|id| id.to_string()), number, ..Self::new(status, refusal).code(code) }
+        Self { earlier: earlier.map(|id| id.to_string().into()), number, ..Self::new(status, refusal).code(code) }
     }
 }
 
@@ -140,7 +146,7 @@ impl From<PinRefusal> for Problem {
     fn from(refusal: PinRefusal) -> Self {
         let forbidden = Self::new(StatusCode::FORBIDDEN, refusal);
         match refusal {
-            PinRefusal::Needed => forbidden.code("pin-needed"),
+            PinRefusal::Needed(order) => Self { order: Some(order.to_string().into()), ..forbidden.code("pin-needed") },
             PinRefusal::Wrong => forbidden.code("wrong-pin"),
             PinRefusal::Wait(seconds) => forbidden.code("pin-wait").number(seconds),
             PinRefusal::WrongPhrase => forbidden.code("wrong-phrase"),

@@ -111,7 +111,8 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
-        let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
+        let choose_copy = |key| limit_copy::choose(key, config.guard.as_deref(), &data, identity.address());
+        let limit_copy = config.key_file.as_deref().map(choose_copy).transpose()?;
         let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
         let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
         let mut recovered = Recovered::open(Config {

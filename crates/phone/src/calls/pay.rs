@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use crate::awake::{self, Stopwatch};
 use crate::text::{optional_text, text};
-use crate::{Clock, Error, Phone, SystemClock, await_witness};
+use crate::{Clock, Error, LockedOrder, Phone, SystemClock, await_witness};
 
 /// A call waits this long for a light wallet to get another device's answer,
 pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
@@ -97,10 +97,10 @@ impl Phone {
         if order.request.is_some() && order.to == self.owner {
             return Err(Error::OwnRequest);
         }
-        let mut permit = match self.pin.permit() {
-            Ok(permit) => permit,
+        let locked = LockedOrder::new("pay", &(order.key, order.to, order.amount, order.request));
+        let Some(mut permit) = self.pin.try_permit(locked) else {
             // A retry signs nothing.
-            Err(needed) => return self.find_order(order).await?.ok_or(needed.into()),
+            return self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked).into());
         };
         let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
         let (earlier, order) = (order.distinct_from, self.dated(order));
