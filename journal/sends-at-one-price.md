@@ -25,6 +25,9 @@ Each was replayed at a973a480 with a dump of the ledger's blocks.
 | 91032558 | A stuck send of one cent from before the fork had a later loser's price. That is the first row above. |
 | 2305843009219711397, 2305843009219721882, 2305843009300000072 | The plan was right, but above the agency's reserve: 2115 against 1374, 1445 against 900, and 1000 against 605. The command refuses such a run, and the simulated officer never minted. |
 
+The simulation's checks took a lost send to oneself for a purchase, and failed once that was no debt. They now skip it. Then 170 ordinary seeds and 112 with an agency passed.
+The model's own fuzzer fails seeds 32, 65 and 165 of its first 300. They fail at a973a480 too, where it closes an account to a closed heir.
+
 ## Costs
 These were not measured. A statement can have 32 more entries. A stall with a lost sale reads its incomes once more in each review of its history.
 

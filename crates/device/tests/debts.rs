@@ -276,6 +276,34 @@ fn two_sales_at_one_price_stay_a_loss_until_the_payer_s_wallet_repays_unasked() 
     }
 }
 
+/// With no request, nothing tells the second purchase from a retry, so the payer is only asked.
+#[test]
+#[should_panic(expected = "two purchases were paid once")]
+fn two_purchases_at_one_price_with_no_request_are_both_paid_unasked() {
+    let mut mesh = Mesh::new("LGFFF");
+    buy_in_hamlet(&mut mesh, PRICE);
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    let order = mesh.order(STALL, PRICE);
+    let second = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &second));
+    hamlet_comes_to_town(&mut mesh);
+    mesh.join(PAYER, STALL);
+    mesh.wait(60);
+    assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two purchases were paid once");
+}
+
+/// The payer's wallet never gets its notes back.
+#[test]
+#[should_panic(expected = "the payer is not flagged")]
+fn a_payer_who_leaves_one_of_two_sales_unpaid_is_in_arrears() {
+    let mut mesh = Mesh::new("LGFFF");
+    let lost = sell_on_both_branches(&mut mesh, "oil");
+    assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
+    mesh.cut_off(PAYER);
+    mesh.wait(60);
+    assert_eq!(arrears(&mesh, PAYER), PRICE, "the payer is not flagged");
+}
+
 #[test]
 fn a_loss_is_owed_again_when_its_provisional_repayment_loses() {
     for left in [0, 1000] {
