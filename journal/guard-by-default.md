@@ -19,7 +19,11 @@ A wait is better than a rejected payment.
 
 **Other costs.** One more sync for each flush that signs, and at most one for each checkpoint while a client is asking.
 
-**What remains.** A guard that goes back with the disk shows nothing. A light wallet whose backup already had the state root, and lacked only the proof under it, is not noticed either.
+**A wrong first version** chose the folder, let go of its lock, and opened it later. Of two nodes that started together on one key file, one then exited. The node now keeps the first folder that opens.
+
+**What remains.** An independent reading, with no run, left these leads: a change of role or a new ledger key ends the wait for finality, only one of the two folders is read,
+and the rigs delete the guard on plain restarts too, so older cases cannot show a needless wait.
+ A guard that goes back with the disk shows nothing. A light wallet whose backup already had the state root, and lacked only the proof under it, is not noticed either.
 The library's hosts must still call `Recovered::open_guard`.
 
 **Tests.** `default_guard_keeps_a_wiped_wallets_saved_payment`, `default_guard_keeps_an_old_full_phones_saved_payment`, `restored_agency_loses_no_grant`, and `device/tests/guard.rs`.

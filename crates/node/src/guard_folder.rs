@@ -3,42 +3,52 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kestrel_store::Folder;
-use rustix::fs::{Access, access};
+use kestrel_phone::Recovered;
 
 use crate::files::{self, BadFile};
+use crate::{Error, Options};
 
 const SUFFIX: &str = ".guard";
 
-/// The folder that the operator has named, or else the first of `KEY.guard` and `DATA.guard` that this process can have.
+/// Opens the guard in the folder that the operator has named, or else in the first default one that works.
 ///
 /// The key's folder may be read-only, and a second node may be running on the same key file.
-pub fn choose(named: Option<PathBuf>, key_file: &Path, data: &Path) -> Result<Option<PathBuf>, BadFile> {
-    let data = files::at(data, || resolved(data))?;
-    if let Some(named) = named {
-        return files::at(&named, || {
-            if resolved(&named)?.starts_with(&data) {
-                let why = "--guard must be outside the data folder, or a restore would put it back too";
-                return Err(io::Error::other(why));
-            }
-            Ok(Some(named.clone()))
-        });
+pub(crate) fn open(recovered: &mut Recovered, options: &Options) -> Result<(), Error> {
+    if let Some(named) = &options.guard {
+        require_outside(named, &options.data)?;
+        return Ok(recovered.open_guard(named)?);
     }
-    let mut beside_data = data.clone().into_os_string();
-    beside_data.push(SUFFIX);
-    let places = [files::beside_key(key_file, SUFFIX)?, beside_data.into()];
-    let chosen = places.into_iter().find(|place| !place.starts_with(&data) && is_usable(place));
-    if chosen.is_none() {
-        tracing::warn!(
-            "nothing can be written beside the key or the data folder, so a restored data folder may go unnoticed: \
-             name a folder with --guard"
-        );
+    let (Some(key_file), Some(_)) = (&options.key_file, recovered.device().owner()) else { return Ok(()) };
+    for folder in default_folders(key_file, &options.data)? {
+        if recovered.open_guard(&folder).is_ok() {
+            return Ok(());
+        }
     }
-    Ok(chosen)
+    tracing::warn!(
+        "nothing can be written beside the key or the data folder, so a restored data folder may go unnoticed: name a \
+         folder with --guard"
+    );
+    Ok(())
 }
 
-fn is_usable(folder: &Path) -> bool {
-    Folder::create(folder).is_ok() && access(folder, Access::WRITE_OK).is_ok()
+fn default_folders(key_file: &Path, data: &Path) -> Result<Vec<PathBuf>, BadFile> {
+    let data = files::at(data, || resolved(data))?;
+    let mut beside_data = data.clone().into_os_string();
+    beside_data.push(SUFFIX);
+    let mut folders = vec![files::beside_key(key_file, SUFFIX)?, beside_data.into()];
+    folders.retain(|folder| !folder.starts_with(&data));
+    Ok(folders)
+}
+
+fn require_outside(guard: &Path, data: &Path) -> Result<(), BadFile> {
+    files::at(guard, || {
+        if resolved(guard)?.starts_with(resolved(data)?) {
+            return Err(io::Error::other(
+                "--guard must be outside the data folder, or a restore would put it back too",
+            ));
+        }
+        Ok(())
+    })
 }
 
 /// The canonical form of a path whose last parts may not exist yet.
@@ -61,17 +71,14 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let at = |name: &str| scratch.path().canonicalize().unwrap().join(name);
         fs::write(at("me.key"), "").unwrap();
-        assert_eq!(choose(None, &at("me.key"), &at("data")).unwrap(), Some(at("me.key.guard")));
-
-        let _running = Folder::lock(&at("me.key.guard")).unwrap();
-        assert_eq!(choose(None, &at("me.key"), &at("data/")).unwrap(), Some(at("data.guard")));
+        assert_eq!(default_folders(&at("me.key"), &at("data/")).unwrap(), [at("me.key.guard"), at("data.guard")]);
 
         fs::create_dir(at("data")).unwrap();
         fs::write(at("data/me.key"), "").unwrap();
-        assert_eq!(choose(None, &at("data/me.key"), &at("data")).unwrap(), Some(at("data.guard")));
+        assert_eq!(default_folders(&at("data/me.key"), &at("data")).unwrap(), [at("data.guard")]);
 
         std::os::unix::fs::symlink(at("data"), at("alias")).unwrap();
-        assert!(choose(Some(at("alias/guard")), &at("me.key"), &at("data")).is_err());
-        assert_eq!(choose(Some(at("other")), &at("me.key"), &at("data")).unwrap(), Some(at("other")));
+        assert!(require_outside(&at("alias/guard"), &at("data")).is_err());
+        assert!(require_outside(&at("other"), &at("data")).is_ok());
     }
 }

@@ -31,7 +31,7 @@ pub struct Options {
     pub certificate: Option<NodeCertificate>,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
-    /// A folder for [`Recovered::open_guard`].
+    /// A folder for [`Recovered::open_guard`]. The default is beside the key file.
     pub guard: Option<PathBuf>,
     /// The UDP address for links.
     pub listen: SocketAddr,
@@ -125,9 +125,7 @@ impl Node {
             ..Config::new(network, identity, data)
         })?;
         check(recovered.device()).map_err(Error::Refused)?;
-        if let Some(folder) = &config.guard {
-            recovered.open_guard(folder)?;
-        }
+        crate::guard_folder::open(&mut recovered, config)?;
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 
