@@ -15,6 +15,9 @@ Each row is one run. `bench/narrow.py` puts ten villages of 20 phones behind one
 | A | 2000 | `--seed 1 --rate 0.4 --rest 20 --limit 300 --seconds 60 --phases power,watch` | Recovered. All could sign after 84 s, and all 220 balances were right. |
 | B | 2000 | `--seed 1 --rate 0.4 --rest 0 --limit 60 --seconds 100 --phases watch,squeeze,watch,watch` | **Not recovered** 320 s after a minute on a tenth of the roads' rate. Before that minute no payment of 37 was missed, and after it 13 of 30 and then 34 of 50. |
 | C | 1000 | `--seed 1 --rate 0.1 --rest 20 --limit 360 --phases power` | **42 phones could not sign after 360 s,** though nobody paid after the cut. We stopped it in its audit. |
+| D | 2000 | `--seed 1 --rate 0.4 --rest 0 --limit 60 --seconds 100 --phases watch,watch,watch,watch` | The control for B. No payment of 143 was missed, and all 220 balances were right. |
+
+A repeat of C with seed 2 failed to start, through a mistake of ours. So neither collapse has been repeated.
 
 ### C: a power cut, and then no load at all
 Messages are those that the average phone sent in the 20 s before. They are counted when handed to a link, on all links and not only roads.
