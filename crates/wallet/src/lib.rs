@@ -21,6 +21,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod claims;
+mod finality_wait;
 pub mod full;
 pub mod history;
 mod identity;

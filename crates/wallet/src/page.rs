@@ -210,6 +210,7 @@ impl<'a> Page<'a> {
             Advice::Accept if !is_counted && !state.status.is_final => (trace, Advice::Wait),
             // The disk may be an old one, from before this payment was rejected.
             Advice::Accept if !self.owner.has_met_peer() && !state.status.is_final => (trace, Advice::Wait),
+            Advice::Accept if self.owner.expects_finality(send) && !state.status.is_final => (trace, Advice::Wait),
             advice => (trace, advice),
         }
     }

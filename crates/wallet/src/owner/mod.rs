@@ -284,6 +284,16 @@ impl Owner {
         relied_on.saturating_sub(loss.moved)
     }
 
+    /// Tells her whether the ledger is in reach. Call it before each [`Owner::poll`].
+    pub fn follow_ledger(&mut self, clock: &kestrel_sync::Clock, is_in_reach: bool) {
+        self.claims.finality_waits.poll(clock, is_in_reach);
+    }
+
+    /// Whether this payment is new, and the ledger may well decide it within seconds.
+    pub(crate) fn expects_finality(&self, send: &BlockId) -> bool {
+        self.claims.finality_waits.is_running(send)
+    }
+
     /// Whether she is about to claim this send.
     pub(crate) fn is_due(&self, send: &BlockId) -> bool {
         self.claims.is_due(send) && !self.has_accepted(send)
