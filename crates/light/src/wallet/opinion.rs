@@ -104,8 +104,10 @@ impl LightWallet {
         let is_over = |since: &Option<Duration>| since.is_some_and(|at| clock.has_listened(Timer::LongestCheck, at));
         let over = self.delays.since.iter().filter(|(_, since)| is_over(since)).map(|(send, _)| *send);
         for send in Vec::from_iter(over) {
-            // That node ends the wait by itself, unless it goes out of reach.
-            if self.opinion(&send) != Some(Opinion::AwaitsBacklog) || self.reach.proved.is_none() {
+            // A node in reach that awaits a backlog gets as long as its own owner gives it.
+            let awaits_backlog = self.opinion(&send) == Some(Opinion::AwaitsBacklog) && self.reach.proved.is_some();
+            let since = self.delays.since[&send];
+            if !awaits_backlog || since.is_some_and(|at| clock.has_listened(Timer::ClaimedCheckpoints, at)) {
                 self.delays.since.insert(send, None);
                 self.revision += 1;
             }
