@@ -7,6 +7,7 @@ use kestrel_lattice::{
     Verdict,
 };
 
+use crate::closings::ClosingBook;
 use crate::gather::{Kept, gather};
 use crate::signatures::Signatures;
 use crate::{Database, DatabaseError};
@@ -166,14 +167,27 @@ pub fn record_checkpoints(
     key: &SecretKey,
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
+    record_checkpoints_with(merged, key, database, &ClosingBook::default())
+}
+
+/// The same, and the last entry records the decisions that the ledger has inherited.
+pub fn record_checkpoints_with(
+    merged: &Lattice<impl BlockStore>,
+    key: &SecretKey,
+    database: &mut dyn Database,
+    inherited: &ClosingBook,
+) -> Result<(), DatabaseError> {
     let (mut history, mut kept) = (PostingHistory::default(), Kept::new());
     let mut signatures = Signatures::default();
     database.append_all(&mut std::iter::from_fn(|| {
         let next = history.next(merged)?;
         let postings = history.postings(merged, &next);
-        let (content, keeps) =
+        let (mut content, keeps) =
             gather(merged, next.clone(), &postings, |account| history.height(account), &kept, &signatures);
         kept.extend(keeps);
+        if next.number == merged.last_checkpoint().0 {
+            content.trailer.decisions.closings = inherited.record(next.number);
+        }
         history.pass(merged, &next);
         let entry = content.sign(merged.network(), key);
         signatures.note_written(merged, &entry);

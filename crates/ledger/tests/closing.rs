@@ -12,9 +12,12 @@ const HEIR: u64 = 2;
 const STALL: u64 = 3;
 const MINUTE: u32 = 30_000_000;
 
-fn order(fixture: &Fixture, account: u64, heir: u64, last_checkpoint: u64) -> (Address, ClosingOrder) {
+fn order(fixture: &Fixture, account: u64, heir: u64, last_checkpoint: u64) -> ClosingInstruction {
     let (account, heir) = (fixture.address(account), fixture.address(heir));
-    (account, ClosingOrder::sign(&fixture.network, &fixture.key(0), account, heir, last_checkpoint))
+    ClosingInstruction::without_terms(
+        account,
+        ClosingOrder::sign(&fixture.network, &fixture.key(0), account, heir, last_checkpoint),
+    )
 }
 
 /// A ledger on which accounts 0 to 4 are open, and the owner has 500 settled cents.
@@ -155,7 +158,7 @@ fn a_restart_neither_renews_the_quota_nor_forgets_the_orders_that_wait_for_it() 
 #[test]
 fn an_order_that_was_altered_in_the_database_is_dropped() {
     let mut office = Office::new();
-    let (account, genuine) = order(&office.fixture, OWNER, HEIR, 1000);
+    let ClosingInstruction { account, order: genuine, .. } = order(&office.fixture, OWNER, HEIR, 1000);
     let altered = Note::Closing(account, ClosingOrder { heir: office.fixture.address(STALL), ..genuine });
     office.database.write_notes(&[(altered, Some(0))].into()).unwrap();
     office.restart(1, MINUTE);

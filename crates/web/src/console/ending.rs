@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use kestrel_agency::ending::{balances_report, closing_balances, recallable};
 use kestrel_lattice::Address;
-use kestrel_node::Device;
 use kestrel_node::api::Problem;
+use kestrel_node::{ClosingState, Device};
 use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,8 +16,7 @@ use utoipa::ToSchema;
 use super::exports::{CSV, may_export};
 use super::{Console, now, refuse};
 
-/// As many as the ledger closes in a day, unless its operator has allowed more. An order that waited for days could close an
-/// account that has come into use.
+/// As many as the ledger closes in a day, unless its operator has allowed more.
 const MOST_AT_ONCE: usize = 200;
 
 #[derive(Deserialize, ToSchema)]
@@ -74,7 +73,8 @@ pub(super) async fn check(
 
 /// Close unused accounts to the agency, which gets their grants back
 ///
-/// The body is the `next` of a check. An account that has been used or paid since is left out.
+/// The body is the `next` of a check. An account that has been used or paid since is left out, and the ledger
+/// checks that again when it closes.
 #[utoipa::path(post, path = "/v1/recalls", operation_id = "recall", responses(
     (status = 200, description = "These are ordered: see `GET /v1/closings`", body = Recall),
     (status = 422, description = "Earlier orders wait for the ledger, or these are too many"),
@@ -88,12 +88,16 @@ pub(super) async fn recall(
     let (before, agency) = (wanted.before, console.agency);
     let wanted = wanted.accounts.iter().map(|it| it.parse()).collect::<Result<Vec<Address>, _>>()?;
     let ordered = console.handle.with(move |device| {
-        if device.halt().is_some() || device.unconfirmed_closings().count() + wanted.len() > MOST_AT_ONCE {
+        let is_over = |state: &ClosingState| matches!(state, ClosingState::Lapsed | ClosingState::InUse);
+        let waiting = device.ordered_closings().values().filter(|(_, state)| !is_over(state)).count();
+        if device.halt().is_some() || waiting + wanted.len() > MOST_AT_ONCE {
             return Err(refuse("the ledger must be in reach, and first carry out the orders that wait", "orders-wait"));
         }
         let mut ordered = Recall { before, accounts: Vec::new(), cents: 0 };
         for (account, cents) in unordered(device, before)?.into_iter().filter(|(account, _)| wanted.contains(account)) {
-            device.order_closing(account, agency).map_err(super::closings::problem)?;
+            device
+                .order_closing(account, agency, super::closings::terms(Some(cents)))
+                .map_err(super::closings::problem)?;
             ordered.accounts.push(account.to_string());
             ordered.cents = ordered.cents.saturating_add(cents);
         }

@@ -233,6 +233,7 @@ closing-closed = Closed
 closing-sent = Not closed yet. The ledger has the order.
 closing-no-uplink = Not closed yet. The order goes when this node has a link to the ledger.
 closing-over-quota = Not closed yet. The ledger’s daily quota is used up, and only its operator can raise it.
+closing-in-use = Not closed. The account has been used or paid since the recall, so it keeps its money.
 closing-lapsed = Not closed. The order has lapsed, or its heir was closed. Give it again.
 problem-own-account = The agency’s own account cannot be closed.
 problem-already-closed = That account is closed already, with another heir.

@@ -233,6 +233,7 @@ closing-closed = Fermé
 closing-sent = Pas encore fermé. Le grand livre a l’ordre.
 closing-no-uplink = Pas encore fermé. L’ordre partira quand ce nœud sera relié au grand livre.
 closing-over-quota = Pas encore fermé. Le quota quotidien du grand livre est épuisé, et seul son opérateur peut l’augmenter.
+closing-in-use = Non fermé. Le compte a été utilisé ou payé depuis le rappel, et garde donc son argent.
 closing-lapsed = Non fermé. L’ordre a expiré, ou son héritier a été fermé. Donnez-le de nouveau.
 problem-own-account = Le compte de l’agence ne peut pas être fermé.
 problem-already-closed = Ce compte est déjà fermé, avec un autre héritier.
