@@ -15,3 +15,8 @@
 **Cause.** It printed the table of postings, which has no checksum. **Fix.** It prints the postings of the signed entries, and fails at an entry that is damaged.
 
 **Test.** `postings_prints_a_damaged_sum`. **Cost.** One signature check for each checkpoint and one hash for each block, which was not measured.
+
+## The shortened backup
+**Found by** a second test of the operator's tools. `backup --through 2` replaced a backup of 5 checkpoints, whose last entry had rotted, by one of 2.
+
+**Cause.** Only the notes were salvaged from the rotten copy. **Fix.** The new copy reaches at least its last number. **Test.** `ranged_backup_shortens_a_rotten_one`. It costs nothing.
