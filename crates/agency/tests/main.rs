@@ -2,7 +2,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
-mod backups;
 mod books;
 mod cash_out;
 mod compensation;

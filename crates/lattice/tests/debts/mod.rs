@@ -2,4 +2,3 @@
 
 mod agreement;
 mod cases;
-mod one_price;

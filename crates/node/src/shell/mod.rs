@@ -31,7 +31,7 @@ pub struct Options {
     pub certificate: Option<NodeCertificate>,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
-    /// A folder for [`Recovered::open_guard`]. The default is beside the key file.
+    /// A folder for [`Recovered::open_guard`].
     pub guard: Option<PathBuf>,
     /// The UDP address for links.
     pub listen: SocketAddr,
@@ -111,8 +111,7 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
-        let choose_copy = |key| limit_copy::choose(key, config.guard.as_deref(), &data, identity.address());
-        let limit_copy = config.key_file.as_deref().map(choose_copy).transpose()?;
+        let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
         let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
         let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
         let mut recovered = Recovered::open(Config {
@@ -125,7 +124,9 @@ impl Node {
             ..Config::new(network, identity, data)
         })?;
         check(recovered.device()).map_err(Error::Refused)?;
-        crate::guard_folder::open(&mut recovered, config)?;
+        if let Some(folder) = &config.guard {
+            recovered.open_guard(folder)?;
+        }
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 

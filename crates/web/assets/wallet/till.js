@@ -27,19 +27,8 @@ const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount
 /** @param {?(number | string)} amount */
 export function beginSale(amount) {
   const key = randomKey();
-  serve(key);
+  sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: recall("shown", []) }));
   location.replace(to("till", { amount, key }));
-}
-
-/** @returns {?{key: string, shownBefore: string[]}} */
-const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
-
-/**
- * Makes an unpaid request this tab's current sale.
- * @param {string} key
- */
-function serve(key) {
-  if (currentSale()?.key !== key) sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: recall("shown", []) }));
 }
 
 export const endSale = () => sessionStorage.removeItem("sale");
@@ -51,7 +40,8 @@ export const endSale = () => sessionStorage.removeItem("sale");
  * @param {Payment[]} payments
  */
 function isEarlier(key, payments) {
-  const current = currentSale();
+  /** @type {?{key: string, shownBefore: string[]}} */
+  const current = JSON.parse(sessionStorage.getItem("sale") ?? "null");
   return current?.key !== key || payments.some(({ id }) => current.shownBefore.includes(id));
 }
 
@@ -77,7 +67,6 @@ export function till(request, { watch, left }) {
     const { paid, advice, arrivals } = await fetchSale(request);
     if (left.aborted) return;
     if (advice) return location.replace(to("sale", { amount, key }));
-    serve(key);
     const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id));
     show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo));
     const mayBePaid = unseen.some((arrival) => !amount || arrival.amount === Number(amount));
