@@ -126,6 +126,10 @@ export class Node {
   /** Starts it, and does not wait. */
   spawn(peers) {
     const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
+    // The worst restore takes the guard back with the data folder.
+    for (const beside of [this.command.match(/--key (\S+)/)[1], this.data]) {
+      rmSync(join(this.rig.dir, `${beside}.guard`), { recursive: true, force: true, maxRetries: 3 });
+    }
     this.process = this.rig.spawn(`${this.command} --data ${this.data} --listen ${this.at} --api ${this.at}${dial}`);
   }
 

@@ -5,40 +5,8 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AT_ONCE, PHONE, Rig, codeOn, sees, shot, tap, until } from "./rig.js";
-
-const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
-const GRANTS = [1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`);
-const NARROW = { ...PHONE, viewport: { width: 320, height: 640 } };
-const LIGHT = { side: null, flags: ["--light"] };
-
-const headline = async (page) => (await page.locator(".banner h2").allInnerTexts()).join();
-
-/** A resident and a stall that have no link, with a gateway between them. */
-async function market(t, kind = {}) {
-  const rig = new Rig(t);
-  rig.forge(GRANTS, [1, 2, 3], [3]);
-  const gateway = await rig.phone(3, { peers: [await rig.ledger()] });
-  const stall = await rig.phone(2, { ...kind, peers: [gateway] });
-  const resident = await rig.phone(1, { ...kind, peers: [gateway] });
-  await Promise.all([stall.ready(), resident.ready()]);
-  await until(async () => (await resident.call("wallet")).money.balance === 5000);
-  return { rig, gateway, stall, resident, till: await rig.open(stall.link, NARROW) };
-}
-
-/** Returns the text of the code. */
-async function ask(till, amount) {
-  await tap(till, /Get paid|Next customer/);
-  await till.getByLabel("How much?").fill(amount);
-  await tap(till, "Show my code");
-  return codeOn(till);
-}
-
-async function paste(purse, code) {
-  await tap(purse, /^Pay$/);
-  await purse.getByLabel("Or paste a code").fill(code);
-  await tap(purse, "Next");
-}
+import { GRANTS, LIGHT, NARROW, ask, headline, market, paste } from "./market.js";
+import { AT_ONCE, Rig, sees, shot, tap, until } from "./rig.js";
 
 /** Takes a picture in Arabic and one in English, each once the selector has appeared. */
 async function shots(page, name, selector) {

@@ -150,6 +150,7 @@ class Phone(rig.Node):
         with open(f"{self.data}.log", "a") as log:
             # It inherits that SIGXFSZ is ignored, so a limit on the size of its files is a full disk to it.
             env = {**os.environ, **(env or {})}
+            rig.lose_guard(command)
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, restore_signals=False)
         rig.wait_for(lambda: self.status() or self.process.poll() is not None, 60, "start")
         said = Path(f"{self.data}.log").read_text().strip()

@@ -134,5 +134,27 @@ def agency_backup_while_the_ledger_is_away(binary, trigger):
         )
 
 
+@case
+def restored_agency_loses_no_grant(binary, trigger):
+    """Only the agency's data folder is put back, while the ledger is away. The node has no flag for its guard."""
+    with running(binary, "A-F r-F q-G") as mesh:
+        agency, r, q = mesh["A r q"]
+        agency.keeps_guard = True
+        assert not mesh.run("mint", 100_000, "--name", "appeal", "--data", agency.data).returncode
+        settled(agency)
+        time.sleep(5)
+        mesh.cut("A-F")
+        agency.back_up()
+        q.see_final(agency.pay(q, 5000))
+        mesh.cut("A-L")
+        agency.restart("old" if trigger else None)
+        mesh.heal("A-F")
+        status, _ = agency.order(r, 4000, "June", seconds=40)
+        assert trigger or status == 201, "a plain restart must not stop offline grants"
+        mesh.heal()
+        end = r.see_final(agency.pay(r, 4000, "June"))
+        return end["moved"] == 4000, f"while cut off the grant gets {status}, and it ends {end['verdict']}"
+
+
 if __name__ == "__main__":
     main()

@@ -151,9 +151,10 @@ def fork_shown(mesh, payer, first):
         return f"the honest payer is a cheat, and her saved payment is {view['verdict']} and final"
 
 
-def witness_out_of_reach(binary, trigger, payer, witness, disk):
+def witness_out_of_reach(binary, trigger, payer, witness, disk, keeps_guard=False):
     with running(binary, f"{payer}-G {payer}-{witness} {witness}-G") as mesh:
         gateway, a, w = mesh[f"G {payer} {witness}"]
+        a.keeps_guard = keeps_guard
         a.back_up()
         rig.wait_for(lambda: (view := a.status()) and view["may_sign"] and view["peers"] == 2, START_S, "links")
         mesh.cut(f"{payer}-G {witness}-G")
@@ -179,6 +180,18 @@ def wiped_wallet_loses_saved_payment(binary, trigger):
 def old_full_phone_loses_saved_payment(binary, trigger):
     """P2, P16. The same with full phones and an old disk."""
     return witness_out_of_reach(binary, trigger, "fa", "fw", "old")
+
+
+@case
+def default_guard_keeps_a_wiped_wallets_saved_payment(binary, trigger):
+    """P2, P16. Only the data folder is lost, and the node has no flag for its guard."""
+    return witness_out_of_reach(binary, trigger, "a", "w", "empty", keeps_guard=True)
+
+
+@case
+def default_guard_keeps_an_old_full_phones_saved_payment(binary, trigger):
+    """P2, P16. The same with full phones and an old data folder."""
+    return witness_out_of_reach(binary, trigger, "fa", "fw", "old", keeps_guard=True)
 
 
 def restored_by_stale_node(binary, trigger, payer, stale, disk):

@@ -86,6 +86,7 @@ class Programme:
             words += ["--ledger", self.at("ledger")]
         if near:
             words += ["--peer", self.at(near)]
+        rig.lose_guard(words, self.dir)
         with open(self.dir / f"{name}.log", "a") as log:
             process = subprocess.Popen(words, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.processes[name] = process

@@ -32,7 +32,7 @@ pub struct Terms {
 pub struct Case {
     /// The account.
     pub account: Address,
-    /// What the ledger has forwarded from it to the agency.
+    /// What the ledger has forwarded from it to the agency, or through heirs, less what those heirs' own debts take.
     pub inherited: u64,
     /// How much more the agency pays for it without an approval.
     pub cap: u64,
@@ -69,14 +69,23 @@ impl Plan {
         let mut plan = Self { budget, ..Self::default() };
         let is_chosen = |account: &Address| terms.account.is_none_or(|chosen| chosen == *account);
         let closed = BTreeMap::from_iter(lattice.closed_accounts().map(|account| (lattice.address(account), account)));
+        // An account's own debts come first. What is then left of its money pays those of the accounts that were closed to it.
+        let (mut closed, mut unspent) = (Vec::from_iter(closed), BTreeMap::new());
+        closed.sort_by_cached_key(|(_, account)| debts.heirs(*account).len());
         for (address, account) in closed {
-            let estate = Estate::of(lattice, &debts, account, caps.get(&address).copied().unwrap_or(0));
+            let mut estate = Estate::of(&debts, account, caps.get(&address).copied().unwrap_or(0));
+            let due = estate.due(lattice, &debts, &terms.approved);
+            if debts.has_passed_to_agency(account) {
+                let last = debts.heirs(account).into_iter().rev().nth(1).unwrap_or(account);
+                let left = unspent.entry(last).or_insert_with(|| lattice.forwarded(last));
+                estate.inherited = *left;
+                *left = left.saturating_sub(sum(due.iter().map(|debt| debt.cents).chain([estate.paid])));
+            }
             let own_money = estate.inherited.saturating_sub(estate.paid);
             plan.spent = plan.spent.saturating_add(estate.paid.saturating_sub(estate.inherited));
             if !is_chosen(&address) {
                 continue;
             }
-            let due = estate.due(lattice, &debts, &terms.approved);
             let repayments = estate.repayments(&due, |debt| terms.approved.contains(&lattice.id(debt.send)));
             let [due, payable] = [&due, &repayments].map(|debts| sum(debts.iter().map(|debt| debt.cents)));
             plan.cost = plan.cost.saturating_add(payable.saturating_sub(own_money));
@@ -121,13 +130,10 @@ struct Estate {
 }
 
 impl Estate {
-    fn of<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>, account: Acct, cap: u64) -> Self {
+    fn of<S: BlockStore>(debts: &Debts<S>, account: Acct, cap: u64) -> Self {
         let paid_by_payee = totals_by_payee(&debts.paid_by_agency(account));
-        let is_heir =
-            lattice.heir(account).is_some_and(|heir| lattice.address(heir) == lattice.network().agency_address());
-        let inherited = if is_heir { lattice.forwarded(account) } else { 0 };
         let other_heir = debts.heirs(account).pop().filter(|_| !debts.has_passed_to_agency(account));
-        Self { account, other_heir, inherited, cap, paid: sum(paid_by_payee.values().copied()), paid_by_payee }
+        Self { account, other_heir, inherited: 0, cap, paid: sum(paid_by_payee.values().copied()), paid_by_payee }
     }
 
     /// The debts that the agency may pay. If somebody else is the heir, those are only the approved ones.

@@ -63,7 +63,7 @@ fn household(details: &str) -> Details {
     Details { name, id_number, phone, place, members: 3, ..Details::default() }
 }
 
-fn refusal<T>(result: Result<T, Error>) -> &'static str {
+pub fn refusal<T>(result: Result<T, Error>) -> &'static str {
     if let Err(Error::Refused(code, _)) = result { code } else { "" }
 }
 

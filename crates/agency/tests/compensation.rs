@@ -250,6 +250,22 @@ fn a_thiefs_purchase_is_paid_only_by_an_approval_and_only_once() {
 }
 
 #[test]
+fn money_that_is_inherited_through_an_heir_pays_her_debts_and_then_the_first_account_s() {
+    let (heir, stall) = (3, 4);
+    let mut town = Town::new(&[1, 0, 50, 0, 0, 0]);
+    let before = [town.heads[CHEAT], town.heads[heir]];
+    town.close(CHEAT, heir);
+    town.close(heir, AGENCY);
+    run_wallets(&mut town, &[]);
+    [town.heads[CHEAT], town.heads[heir]] = before;
+    town.pay(CHEAT, stall, 45);
+    town.pay(heir, 5, 10);
+    assert_eq!(compensate(&mut town, &[]), 10 + 41 + 1, "all that came, and the first account's cap");
+    assert_eq!(balances(&town, [stall, 5]), [42, 10]);
+    assert_eq!(plan(&town, &Terms::default()).spent, 1);
+}
+
+#[test]
 fn an_heir_who_pays_while_the_agency_approves_does_not_pay_the_stall_twice() {
     let mut town = Town::new(&[100, 0, 0]);
     let purchase = town.pay(1, 3, 60);

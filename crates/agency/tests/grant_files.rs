@@ -16,7 +16,7 @@ fn fill(text: &str) -> String {
 }
 
 fn read(text: &str) -> Result<GrantFile, BadFile> {
-    GrantFile::read(&NETWORK, "May", fill(text).as_bytes())
+    GrantFile::read(&NETWORK, "May", "", fill(text).as_bytes())
 }
 
 fn faults(text: &str) -> Vec<(u64, Fault)> {
@@ -38,7 +38,8 @@ fn amount(title: &str, cells: &[&str]) -> Result<u64, Fault> {
 }
 
 fn assert_three_grants(bytes: &[u8]) {
-    let file = GrantFile::read(&NETWORK, "May", bytes).unwrap_or_else(|why| panic!("{why}: {}", bytes.escape_ascii()));
+    let file =
+        GrantFile::read(&NETWORK, "May", "", bytes).unwrap_or_else(|why| panic!("{why}: {}", bytes.escape_ascii()));
     let grants = Vec::from_iter(file.grants.iter().map(|grant| (grant.to.0[0], grant.amount.cents())));
     assert_eq!((grants, file.faults), (vec![(1, 5000), (2, 125_000), (3, 7550)], vec![]), "{}", bytes.escape_ascii());
 }
@@ -208,8 +209,9 @@ fn what_looks_like_a_mistake_gets_a_warning() {
 
 #[test]
 fn a_grants_key_depends_on_programme_payee_and_reference_alone() {
-    let key =
-        |programme, text| GrantFile::read(&NETWORK, programme, fill(text).as_bytes()).unwrap().grants[0].keys.current;
+    let key = |programme, text| {
+        GrantFile::read(&NETWORK, programme, "", fill(text).as_bytes()).unwrap().grants[0].keys.current
+    };
     let may = key("May rice", "address,cents\n{A},5");
     assert_eq!(may, key(" may  Rice", "amount;address;reference\n\n9;{A}; "));
     assert_ne!(may, key("June rice", "address,cents\n{A},5"));
@@ -225,7 +227,7 @@ fn no_list_of_an_export_is_read_as_grants() {
         &kestrel_agency::losses_csv(&[]),
         &kestrel_agency::forfeits_csv(&[]),
     ] {
-        assert_eq!(GrantFile::read(&NETWORK, "losses", header.as_bytes()).err(), Some(BadFile::Losses), "{header}");
+        assert_eq!(GrantFile::read(&NETWORK, "losses", "", header.as_bytes()).err(), Some(BadFile::Losses), "{header}");
     }
 }
 
@@ -238,4 +240,41 @@ fn a_file_with_two_different_headers_is_refused() {
         }
     }
     assert_three_grants(fill("address,amount\n{A},50\n\naddress,amount\n{B},1250\n{C},75.50").as_bytes());
+}
+
+#[test]
+fn no_word_or_sign_of_a_title_is_dropped_unread() {
+    for title in ["Montant (cts)", "MONTANT CTS", "Amount (¢)", "amount_usd_cents", "Monto en céntimos"] {
+        assert_eq!(amount(title, &["5000"]), Ok(5000), "{title}");
+    }
+    for title in ["Amount (KES)", "amount_usd", "USD amount", "Montant (€)", "Amount (US$)", "Amount (KSh)", "Amount*"]
+    {
+        assert_eq!(amount(title, &["50"]), Ok(5000), "{title}");
+    }
+    for title in ["Amount (fee)", "amount_old", "Monto en mil", "AMOUNT TAX", "Amount (all)", "Amount %", "المبلغ ٪"]
+    {
+        assert_eq!(read(&format!("address;{title}\n{{A}};5")).err(), Some(BadFile::NoHeader), "{title}");
+    }
+    for cell in ["5000 CTS", "5 MIL"] {
+        assert_eq!(amount("amount", &[cell]), Err(Fault::AmbiguousAmount), "{cell}");
+    }
+    assert_eq!(faults("address,amount,currency\n{A},5000,US cents"), [(2, Fault::AmbiguousAmount)]);
+}
+
+#[test]
+fn the_books_the_title_and_each_row_must_name_one_currency() {
+    assert_eq!(faults("May\naddress,Amount (KES)\n{A},20 USD\n{B},50\n{C},KSH 5"), [(3, Fault::Currency(2))]);
+    assert_eq!(faults("address,Amount (USD)\n{A},$20\n{B},US$5\n{C},5 €"), [(4, Fault::Currency(1))]);
+    assert_eq!(faults("address,Amount (€),currency\n{A},20,EUR\n{B},5,USD"), [(3, Fault::Currency(1))]);
+    assert_eq!(faults("address,amount,currency\n{A},20 USD,KES"), [(2, Fault::Currency(2))]);
+    let in_books = |own, text| GrantFile::read(&NETWORK, "May", own, fill(text).as_bytes()).unwrap().faults;
+    assert_eq!(in_books("KES", "address,Amount (USD)\n{A},20"), [(2, Fault::ForeignCurrency)]);
+    assert_eq!(in_books("KVT", "address,Amount (KVT)\n{A},20 KVT"), []);
+}
+
+#[test]
+fn a_reference_that_a_spreadsheet_keeps_as_text_is_the_same_reference() {
+    let keys = |reference| read(&format!("address,cents,ref\n{{A}},5,{reference}")).unwrap().grants.remove(0).keys;
+    assert_eq!(keys("'00101").current, keys("00101").current);
+    assert_ne!(keys("101").current, keys("00101").current);
 }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
+mod backups;
 mod books;
 mod cash_out;
 mod compensation;

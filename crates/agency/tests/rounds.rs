@@ -51,7 +51,7 @@ impl Agency {
         for (number, head) in self.town.heads.iter().enumerate() {
             text = text.replace(&format!("{{{number}}}"), &head.account.to_string());
         }
-        let mut file = GrantFile::read(&self.town.fixture.network, programme, text.as_bytes()).unwrap();
+        let mut file = GrantFile::read(&self.town.fixture.network, programme, "", text.as_bytes()).unwrap();
         file.grants.sort_by_key(|grant| grant.to);
         let (programme, confirmed) = (Name::new(Kind::Programme, programme), confirmed.parse().unwrap());
         let payees = file.grants.iter().map(|grant| (grant.to, grant.line)).collect();

@@ -75,6 +75,12 @@ impl EarlierFinality {
         self.is_old_disk && !self.has_overruled
     }
 
+    /// The guard shows that the owner has been told of what this checkpoint settled, and the disk lacks that.
+    pub fn await_checkpoint(&mut self, number: u64) {
+        self.is_old_disk = true;
+        self.inherited_root = self.inherited_root.max(number);
+    }
+
     /// From now on it waits only as any other disk would.
     fn forget_old_disk(&mut self) {
         (self.is_old_disk, self.awaits_root, self.certified_root, self.inherited_root) = (false, None, 0, 0);

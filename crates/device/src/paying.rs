@@ -11,7 +11,7 @@ use kestrel_proof::Judgement;
 use kestrel_store::{Disk, File, WalletLog};
 use kestrel_sync::Timer;
 use kestrel_wallet::names::NameIndex;
-use kestrel_wallet::note::RequestName;
+use kestrel_wallet::note::{RequestName, Sale};
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Repayment, View};
 
@@ -117,6 +117,10 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
+        let sale = request.map(|request| Sale { payee: order.to, request });
+        if let Some(sale) = &sale {
+            self.sale_paid(sale).allow(order.amount)?;
+        }
         if self.is_owner_closed() {
             return Err(Refusal::Closed);
         }
@@ -142,6 +146,9 @@ impl<D: Disk> Device<D> {
             let account = self.account.as_mut().expect("only an owner proposes");
             let warning = LogEntry::UncheckedPayee(order.request);
             account.write(self.role.network(), warning).map_err(|_| Refusal::StorageFull)?;
+        }
+        if let Some(sale) = sale {
+            self.log_sale(sale, &entry, order.amount)?;
         }
         let id = self.sign(entry)?;
         if let Some(wallet) = self.role.wallet_mut() {
@@ -298,6 +305,9 @@ impl<D: Disk> Device<D> {
         owner.review_history(&*self.role.view(), listing, is_durable);
         if is_complete {
             self.note_readiness_for_requests();
+            if self.review_unpaid_sales() {
+                return false;
+            }
         }
         is_complete
     }
@@ -401,6 +411,7 @@ impl<D: Disk> Device<D> {
         self.notice_pause();
         self.poll_head_query();
         self.claim();
+        self.repay_unpaid_sale();
         self.poll_waits();
         self.repeat_lost_payments();
         self.poll_requests();

@@ -5,6 +5,7 @@ use kestrel_lattice::debts::{Debts, LiabilityKind, Owing};
 use kestrel_lattice::{BlockId, Keyring, Verdict};
 use kestrel_light::{Message as Light, Report};
 use kestrel_store::{Disk, File, MemoryDisk, UPGRADE_MARKER};
+use kestrel_wallet::note::{Note, RequestName};
 use kestrel_wallet::page::{Limit, Row};
 use kestrel_wallet::{Order, Refusal};
 
@@ -228,6 +229,109 @@ fn a_retry_cancels_its_lost_original_unless_the_payer_says_that_there_were_two_p
         assert_eq!(tap(&mut mesh, PAYER, &lost), Err(Refusal::NothingOwed));
         mesh.wait(30);
         assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE);
+    }
+}
+
+/// The payer orders a payment for a request that the stall has opened, and signs its note.
+fn pay_sale(mesh: &mut Mesh, key: &str, later: u32) -> BlockId {
+    let (request, order) = (Some(RequestName::of_key(key.as_bytes())), mesh.order(STALL, PRICE));
+    let send = mesh.submit(PAYER, &Order { minute: order.minute + later, ..order }).unwrap();
+    mesh[PAYER].send_note(Note { send, payee: order.to, request, time: 0, words: Default::default() });
+    send
+}
+
+/// The stall's till counts a lost payment for the request "rice", and its rival for the request `second`. Returns the first.
+fn sell_on_both_branches(mesh: &mut Mesh, second: &str) -> BlockId {
+    let names = ["rice", second].map(|key| RequestName::of_key(key.as_bytes()));
+    mesh.join(PAYER, STALL);
+    mesh.wait(10);
+    rows(mesh, STALL);
+    names.into_iter().for_each(|name| _ = mesh[STALL].open_request(name));
+    let lost = pay_sale(mesh, "rice", 0);
+    mesh.wait(10);
+    rows(mesh, STALL);
+    assert!(mesh[STALL].answer_request(names[0], &lost));
+
+    restore_in_town(mesh, MemoryDisk::default());
+    let rival = pay_sale(mesh, second, 1);
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &rival));
+    hamlet_comes_to_town(mesh);
+    rows(mesh, STALL);
+    assert!(mesh[STALL].answer_request(names[1], &rival));
+    lost
+}
+
+#[test]
+fn two_sales_at_one_price_stay_a_loss_until_the_payer_s_wallet_repays_unasked() {
+    for (kinds, (second, unpaid)) in KINDS.into_iter().flat_map(|it| [(it, ("oil", PRICE)), (it, ("rice", 0))]) {
+        let mut mesh = Mesh::new(kinds);
+        let lost = sell_on_both_branches(&mut mesh, second);
+        assert_eq!(owing(&mut mesh, STALL, &lost).owed, unpaid, "{kinds} {second}");
+        assert_eq!(mesh[STALL].owner().unwrap().history().money().at_risk, unpaid);
+
+        mesh.join(PAYER, STALL);
+        mesh.wait(60);
+        assert_eq!(settled(&mesh)[1], BALANCE + PRICE + unpaid, "{kinds} {second}");
+        assert_eq!(owing(&mut mesh, STALL, &lost), Owing { owed: 0, due: 0, repaid: PRICE }, "{kinds} {second}");
+    }
+}
+
+/// With no request, nothing tells the second purchase from a retry, so the payer is only asked.
+#[test]
+#[should_panic(expected = "two purchases were paid once")]
+fn two_purchases_at_one_price_with_no_request_are_both_paid_unasked() {
+    let mut mesh = Mesh::new("LGFFF");
+    buy_in_hamlet(&mut mesh, PRICE);
+    restore_in_town(&mut mesh, MemoryDisk::default());
+    let order = mesh.order(STALL, PRICE);
+    let second = mesh.submit(PAYER, &Order { minute: order.minute + 1, ..order }).unwrap();
+    mesh.within(30, |mesh| mesh.is_final(PAYER, &second));
+    hamlet_comes_to_town(&mut mesh);
+    mesh.join(PAYER, STALL);
+    mesh.wait(60);
+    assert_eq!(settled(&mesh)[1], BALANCE + 2 * PRICE, "two purchases were paid once");
+}
+
+/// The payer's wallet never gets its notes back.
+#[test]
+#[should_panic(expected = "the payer is not flagged")]
+fn a_payer_who_leaves_one_of_two_sales_unpaid_is_in_arrears() {
+    let mut mesh = Mesh::new("LGFFF");
+    let lost = sell_on_both_branches(&mut mesh, "oil");
+    assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE);
+    mesh.cut_off(PAYER);
+    mesh.wait(60);
+    assert_eq!(arrears(&mesh, PAYER), PRICE, "the payer is not flagged");
+}
+
+#[test]
+fn a_loss_is_owed_again_when_its_provisional_repayment_loses() {
+    for left in [0, 1000] {
+        let mut mesh = Mesh::new("LGFFF");
+        let (_, lost) = fork(&mut mesh, 1);
+        mesh.cut_off(PAYER);
+        mesh.join(PAYER, STALL);
+        mesh.wait(60);
+        assert_eq!(owing(&mut mesh, STALL, &lost).repaid, PRICE);
+
+        restore_in_town(&mut mesh, MemoryDisk::default());
+        pay_for_good(&mut mesh, PAYER, GATEWAY, BALANCE - 1 - left);
+        hamlet_comes_to_town(&mut mesh);
+        assert_eq!(owing(&mut mesh, STALL, &lost).owed, PRICE - left);
+        assert_eq!(mesh[STALL].owner().unwrap().history().money().lost, PRICE - left);
+    }
+}
+
+#[test]
+fn an_order_like_a_short_send_that_is_still_owed_needs_confirming() {
+    for kinds in KINDS {
+        let mut mesh = Mesh::new(kinds);
+        let short = bounce(&mut mesh);
+        pay_for_good(&mut mesh, SUPPLIER, STALL, 2 * BALANCE);
+        mesh.wait(30);
+        let order = mesh.order(SUPPLIER, BALANCE + PRICE);
+        assert_eq!(mesh.submit(STALL, &order), Err(Refusal::MaybePaid(short)), "{kinds}");
+        mesh.within(30, |mesh| mesh[STALL].pay_distinct(&order, Some(short)).is_ok());
     }
 }
 

@@ -56,3 +56,51 @@ fn a_torn_guard_stops_nobody() {
     let (mesh, _) = restore_with_guard("LGll", |bytes| bytes[9] ^= 1);
     assert!(mesh[PAYER].may_sign());
 }
+
+/// The payer's backup has her payment as provisional. She is then shown it as final, and starts again beside a cut-off stall.
+fn restart_after_finality(kinds: &str, is_restored: bool) -> (Mesh, BlockId) {
+    let (mut mesh, guard) = (Mesh::new(kinds), MemoryDisk::default());
+    mesh[PAYER].open_guard(guard.clone()).unwrap();
+    mesh.join(PAYER, STALL);
+    let send = mesh.pay(PAYER, STALL, 700);
+    mesh.within(5, |mesh| mesh.verdict(STALL, &send).is_some());
+    mesh.cut(PAYER, STALL);
+    let mut disk = mesh.backup(PAYER);
+
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(60, |mesh| mesh.is_final(PAYER, &send));
+    assert!(mesh[PAYER].keep_final());
+    mesh.cut(GATEWAY, PAYER);
+    if !is_restored {
+        disk = mesh.backup(PAYER);
+        disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+    }
+    mesh.start_from(PAYER, disk);
+    mesh[PAYER].open_guard(guard).unwrap();
+    mesh.join(PAYER, STALL);
+    mesh.within(200, |mesh| mesh[PAYER].may_sign());
+    (mesh, send)
+}
+
+#[test]
+fn a_restored_wallet_does_not_show_as_provisional_what_it_has_shown_as_final() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mut mesh, send) = restart_after_finality(kinds, true);
+        mesh.wait(300);
+        assert!(!mesh.is_final(PAYER, &send) && !mesh[PAYER].may_show_provisional(&send), "{kinds}");
+        assert!(mesh[PAYER].can_give_up_income(), "{kinds}");
+        let next = mesh.pay(PAYER, STALL, 1);
+        assert!(mesh[PAYER].may_show_provisional(&next), "{kinds}: offline trade goes on");
+
+        mesh.join(GATEWAY, PAYER);
+        mesh.within(60, |mesh| mesh.is_final(PAYER, &send) && mesh[PAYER].has_compared());
+    }
+}
+
+#[test]
+fn a_power_cut_is_not_taken_for_a_restore() {
+    for kinds in ["LGll", "LGFF"] {
+        let (mesh, send) = restart_after_finality(kinds, false);
+        assert!(mesh.is_final(PAYER, &send) && mesh[PAYER].has_compared(), "{kinds}");
+    }
+}

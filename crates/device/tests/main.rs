@@ -14,6 +14,7 @@ mod notes;
 mod own_chain;
 mod rig;
 mod roots;
+mod sales;
 mod state_roots;
 mod stolen_ledger_key;
 mod wallet_log;

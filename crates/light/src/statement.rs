@@ -16,6 +16,7 @@ use crate::Item;
 
 /// Each list has the most urgent so many. Others take their places as those are paid.
 const MOST_LISTED: usize = 32;
+const MOST_OWING: usize = 2 * MOST_LISTED;
 /// So many of an account's latest provisional blocks are searched for rejected claims, and so many of those are listed.
 const SEARCHED_BLOCKS: usize = 1 << 16;
 const MOST_REJECTED_CLAIMS: usize = 4096;
@@ -32,7 +33,8 @@ pub struct Statement {
     /// See [`Debts::held_back`].
     pub held_back: u64,
     /// How far the rejected sends in her anchored chain have been made good: her own, and those that she has claimed.
-    #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
+    /// Then the same for `rejected`.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_OWING>")]
     pub owing: Vec<(BlockId, Owing)>,
     /// The latest final payments to her that have moved nothing, and that she has not claimed. No leaf lists those.
     #[serde(deserialize_with = "at_most::<_, _, MOST_LISTED>")]
@@ -76,6 +78,9 @@ impl Statement {
         let rejected = prover.rejected_blocks(account).filter_map(send_of);
         let mut owing = Vec::from_iter(rejected.map(|send| (send, debts.owing(send))));
         owing.sort_by_key(|(send, _)| Reverse(*send));
+        owing.truncate(MOST_OWING - MOST_LISTED);
+        let rejected_incomes = Vec::from_iter(rejected_incomes.take(MOST_LISTED));
+        owing.extend(rejected_incomes.iter().map(|send| (*send, debts.owing(*send))));
 
         let statement = Self {
             lost_branches: lost_branches(lattice, account),
@@ -83,8 +88,8 @@ impl Statement {
             held_back: debts.held_back(account),
             rejected_claims,
             claims: Vec::new(),
-            rejected: rejected_incomes.take(MOST_LISTED).map(|send| lattice.id(send)).collect(),
-            owing: owing.into_iter().take(MOST_LISTED).map(|(send, owing)| (lattice.id(send), owing)).collect(),
+            rejected: rejected_incomes.into_iter().map(|send| lattice.id(send)).collect(),
+            owing: owing.into_iter().map(|(send, owing)| (lattice.id(send), owing)).collect(),
         };
         prover.count_steps(debts.reads() as usize);
         statement

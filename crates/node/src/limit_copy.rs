@@ -2,10 +2,29 @@
 
 use std::path::{Path, PathBuf};
 
+use kestrel_phone::{Address, can_keep_limit_copy};
+
 use crate::files::{self, BadFile};
 
-/// The copy's name.
-pub(crate) fn path(key_file: &Path) -> Result<PathBuf, BadFile> {
+/// Where a node keeps the copy: beside the key, or if it cannot write there, in the guard's folder or beside the data folder.
+pub(crate) fn choose(key_file: &Path, guard: Option<&Path>, data: &Path, owner: Address) -> Result<PathBuf, BadFile> {
+    let beside_key = path(key_file)?;
+    if can_keep_limit_copy(&beside_key) {
+        return Ok(beside_key);
+    }
+    let name = format!("limit-{owner}");
+    let mut beside_data = files::at(data, || std::path::absolute(data))?.components().as_path().as_os_str().to_owned();
+    beside_data.push(format!(".{name}"));
+    let mut places = guard.map(|guard| guard.join(&name)).into_iter().chain([beside_data.into()]);
+    let Some(copy) = places.find(|copy| can_keep_limit_copy(copy)) else { return Ok(beside_key) };
+    // The key may have been restored, or have had a lower limit, before it was installed there.
+    if !copy.exists() && !data.join(name).exists() && beside_key.exists() {
+        files::at(&copy, || kestrel_phone::mark_limit_unknown(&copy))?;
+    }
+    Ok(copy)
+}
+
+fn path(key_file: &Path) -> Result<PathBuf, BadFile> {
     files::beside_key(key_file, ".limit")
 }
 

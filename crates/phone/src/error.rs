@@ -29,6 +29,9 @@ pub enum Error {
     /// The order is paid, and its payment meets [`Error::NotCaughtUp`]. Ask again with the same key.
     #[error("this key has signed a payment, but this device must catch up before it can say how that stands")]
     PaidButNotCaughtUp,
+    /// The order is paid, and the device has stopped since. Ask again with the same key.
+    #[error("this key has signed a payment, but the node is shutting down and cannot say how that stands")]
+    PaidButStopped,
     /// The owner's decision could not be written.
     #[error(transparent)]
     NotWritten(io::Error),

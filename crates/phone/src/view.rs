@@ -339,11 +339,8 @@ impl<'a> View<'a> {
             return Err(Error::NotCaughtUp);
         }
         let (trace, advice) = advice.unzip();
-        // A full node has a check only while it is behind, or if a lost disk may have accepted the payment.
-        let checked = trace.filter(|trace| {
-            self.device.owners_wallet().is_some()
-                || matches!(trace.check, Check::Pending | Check::Unchecked | Check::MaybeClaimed)
-        });
+        // A full node has a check only if it has not passed.
+        let checked = trace.filter(|trace| self.device.owners_wallet().is_some() || trace.check != Check::Passed);
         let unchecked = checked.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Ok(HistoryEntry {

@@ -72,15 +72,26 @@ async fn a_pin_allows_one_payment_and_guessing_it_is_slow() -> Result<()> {
     assert_eq!(refusal(set("12a4").await), Some(PinRefusal::Malformed));
     set("2468").await?;
     assert_eq!(refusal(set("1111").await), Some(PinRefusal::Wrong));
-    assert_eq!(refusal(phone.pay(order("first", 100)).await), Some(PinRefusal::Needed));
 
-    // A refused order leaves the wallet unlocked, a paid one locks it, and a retry needs no PIN.
+    // An unlock that a refused order has left unspent allows no other order.
     assert_eq!(unlock(phone, "2468").await, None);
     assert!(matches!(phone.pay(order("too much", 9999)).await, Err(Error::Refused(_))));
+    let Some(PinRefusal::Needed(locked)) = refusal(phone.pay(order("first", 100)).await) else { panic!("no PIN") };
+
+    // It allows the order that it names, once. A retry needs no PIN.
+    phone.unlock_order("2468".into(), locked).await?;
+    for other in [order("second", 100), order("first", 101)] {
+        assert!(matches!(refusal(phone.pay(other).await), Some(PinRefusal::Needed(_))));
+    }
     let first = pay(phone, "first", payee, 100).await?;
     assert_eq!(phone.pay(order("first", 100)).await?.id, first);
-    assert_eq!(refusal(phone.pay(order("second", 100)).await), Some(PinRefusal::Needed));
-    assert_eq!(refusal(phone.repay(first).await), Some(PinRefusal::Needed));
+    assert!(matches!(refusal(phone.pay(order("second", 100)).await), Some(PinRefusal::Needed(_))));
+    assert!(matches!(refusal(phone.repay(first).await), Some(PinRefusal::Needed(_))));
+
+    phone.set_limit(0).await?;
+    assert!(matches!(refusal(phone.set_limit(1).await), Some(PinRefusal::Needed(_))));
+    assert_eq!(unlock(phone, "2468").await, None);
+    phone.set_limit(1).await?;
     await_balance(phone, 4900).await?;
 
     assert_eq!(unlock(phone, "2468").await, None);

@@ -9,9 +9,10 @@
 //! - A `Chain` entry for a lost chain is synced before the role's log is written. One that ends a wait is written only after
 //!   that log is synced.
 
-use kestrel_lattice::{Address, Block, BlockId, Hash, Signed, Verdict};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Hash, Signed, Verdict};
 use serde::{Deserialize, Serialize};
 
+use crate::note::Sale;
 use crate::{ChainState, Payment};
 
 /// One entry of the wallet log.
@@ -53,6 +54,10 @@ pub enum LogEntry {
     Declined(BlockId),
     /// She counts this send's money as hers, and will sign its receive with the rest of its batch.
     Batched(BlockId),
+    /// She has read a request that asks for this amount.
+    Asked(Sale, Amount),
+    /// This send pays so much towards a sale. It goes before the send's entry, and counts only with that.
+    ForSale(Sale, BlockId, Amount),
 }
 
 /// A payment that the owner has claimed, and that is rejected for good.

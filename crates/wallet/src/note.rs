@@ -23,7 +23,7 @@ pub enum BadNote {
 }
 
 /// Tells one of a payee's requests from the others. Its QR code has it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestName([u8; 8]);
 
 impl RequestName {
@@ -46,6 +46,15 @@ impl FromStr for RequestName {
     fn from_str(text: &str) -> Result<Self, BadNote> {
         hex::FromHex::from_hex(text).map(Self).map_err(|_| BadNote::RequestName)
     }
+}
+
+/// One sale: a request of one payee's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sale {
+    /// Who asks to be paid.
+    pub payee: Address,
+    /// The request's name.
+    pub request: RequestName,
 }
 
 /// The payer's own words. They have no control character, so they cannot steer a terminal or pass for another line.

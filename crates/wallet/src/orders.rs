@@ -48,11 +48,23 @@ pub enum Refusal {
     #[error("this idempotency key was used for a different payment")]
     KeyReused,
     /// The key is unknown, but may be that of this earlier payment, which was made from a disk that is since lost.
+    /// Or that payment is short, and will be made good.
     #[error(
-        "this wallet has paid that payee this amount before, in {0}, and has no record of which request that \
-         was for; nothing was paid now"
+        "this wallet has paid that payee this amount before, in {0}, and this order may repeat that \
+         one. A rejected payment is repaid without a new order; nothing was paid now"
     )]
     MaybePaid(BlockId),
+    /// The owner has paid the order's request in full. This is her last payment towards it.
+    #[error("this wallet has already paid that request, in {0}; nothing was paid now")]
+    RequestPaid(BlockId),
+    /// The order is for more than is left of its request.
+    #[error("that is more than the {left} cents that are left to pay of that request; nothing was paid now")]
+    OverRequest {
+        /// In cents.
+        left: u64,
+        /// The owner's last payment towards it.
+        earlier: Option<BlockId>,
+    },
     /// The send would be `waiting`, and nobody could say for how long.
     #[error("an earlier payment from this account is waiting for its money to arrive, and so would this one")]
     Waiting,

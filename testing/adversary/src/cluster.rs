@@ -168,6 +168,7 @@ impl Cluster {
         let mut line = format!("{limit} exec \"$0\" {role} --network network.json --key keys/{name}.key --data {name}");
         line += &format!(" --listen {address} --api {address} {flags}");
         line.extend(dials.iter().map(|to| format!(" --{} {}", if *to == 0 { "ledger" } else { "peer" }, place(*to))));
+        lose_guard(&net, line.split_whitespace());
         let log = fs::File::create(data.with_extension("log")).unwrap();
         let mut command = Command::new("sh");
         command
@@ -187,6 +188,16 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         print_logs_on_failure(&self.folder());
+    }
+}
+
+/// Deletes the default guard of the node that these arguments start, as the worst restore would. A guard would hide every
+/// other defence against an old disk.
+pub fn lose_guard<'a>(folder: &Path, arguments: impl Iterator<Item = &'a str>) {
+    for pair in Vec::from_iter(arguments).windows(2) {
+        if let ["--key" | "--data", path] = pair {
+            _ = fs::remove_dir_all(folder.join(format!("{path}.guard")));
+        }
     }
 }
 

@@ -107,7 +107,10 @@ impl World {
             Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {
                 self.coverage.note(Event::MaybePaid);
-                if !self.hosts[host].forgotten.contains(&id.hash) {
+                let device = &self.hosts[host].process().device;
+                let is_short = device.payment(&id).is_some_and(|it| it.verdict == kestrel_lattice::Verdict::Unfunded);
+                let is_owed = is_short && device.debt_of(&id).0.owed > 0;
+                if !is_owed && !self.hosts[host].forgotten.contains(&id.hash) {
                     self.hosts[host].process().observed.named_without_key.push(id);
                 }
             }

@@ -1,21 +1,39 @@
 //! A copy of the books that the agency has signed, and that only its key opens.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufReader, Read, Seek, Write};
 use std::path::Path;
 
 use kestrel_lattice::{Domain, Network, SecretKey, Signature};
+use tempfile::NamedTempFile;
 
 use super::sealing::{self, UNREADABLE};
-use super::{Books, FILE, Result};
+use super::{Books, Error, FILE, Result, files};
 
 const MAGIC: &[u8] = b"kestrel books 1\n";
 const KIND: &str = "books";
+/// What the books never delete or change. Books that lack one of these rows of a backup do not descend from it.
+const LASTING_ROWS: &[(&str, &str)] = &[
+    ("address", "households"),
+    ("address", "enrolments"),
+    ("address", "kiosks"),
+    ("kind, name", "names"),
+    ("series, file_hash", "rounds"),
+    ("name", "settings"),
+    ("number, tag", "paid_batches"),
+    ("name", "staff"),
+    ("id, time, who", "log"),
+];
+const HAS_MORE: Error = Error::Refused(
+    "backup-has-more",
+    "the earlier backup has records that these books lack, so it is kept: restore it, or back up to another folder",
+);
 
 impl Books {
     /// A backup as of one moment, in a file with no name in `folder`. Other work on the books goes on meanwhile.
     pub fn back_up(&self, network: &Network, agency: &SecretKey, folder: &Path) -> Result<File> {
-        let plain = tempfile::Builder::new().prefix(".draft-").tempfile_in(folder)?;
+        self.check()?;
+        let plain = files::draft(folder)?;
         self.db.execute("VACUUM INTO ?", [plain.path().to_string_lossy()])?;
         let mut backup = tempfile::tempfile_in(folder)?;
         backup.write_all(MAGIC)?;
@@ -27,41 +45,56 @@ impl Books {
         Ok(backup)
     }
 
-    /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `office-before-TIME.sqlite`.
-    pub fn restore(network: &Network, agency: &SecretKey, mut backup: &File, folder: &Path, time: u64) -> Result<()> {
-        let (mut signature, mut magic) = (Signature::default(), [0; MAGIC.len()]);
-        let signed_bytes = backup.metadata()?.len().checked_sub(signature.0.len() as u64).ok_or(UNREADABLE)?;
-        backup.rewind()?;
-        let subject = sealing::subject(network, backup.take(signed_bytes))?;
-        backup.read_exact(&mut signature.0)?;
-        if !network.agency().signed(Domain::Books, &subject, &signature) {
-            return Err(UNREADABLE);
-        }
-        backup.rewind()?;
-        let mut signed = BufReader::new(backup.take(signed_bytes));
-        signed.read_exact(&mut magic)?;
-        if magic != MAGIC {
-            return Err(UNREADABLE);
-        }
-        let draft = tempfile::Builder::new().prefix(".draft-").tempfile_in(folder)?;
-        sealing::open(network, agency, KIND, signed, draft.as_file())?;
-        draft.as_file().sync_all()?;
-        // This migrates it, or shows that it cannot be used.
-        Self::open(draft.path())?.db.pragma_update(None, "journal_mode", "WAL")?;
+    /// Refuses unless these books have all that an earlier backup has, so that a new backup may replace it.
+    pub fn check_supersedes(&self, network: &Network, agency: &SecretKey, earlier: &File, folder: &Path) -> Result<()> {
+        let earlier = unpack(network, agency, earlier, folder)?;
+        self.db.execute("ATTACH ? AS earlier", [earlier.path().to_string_lossy()])?;
+        let has_more = self
+            .has_any(|key, table| format!("SELECT {key} FROM earlier.{table} EXCEPT SELECT {key} FROM main.{table}"));
+        self.db.execute("DETACH earlier", [])?;
+        if has_more? { Err(HAS_MORE) } else { Ok(()) }
+    }
 
-        let is_free = |name: &String| !folder.join(name).exists();
-        let earlier = (time..).map(|time| format!("office-before-{time}.sqlite")).find(is_free).unwrap_or_default();
-        // With a link first, a crash leaves either the earlier books or the new ones in place.
-        if folder.join(FILE).exists() {
-            fs::hard_link(folder.join(FILE), folder.join(&earlier))?;
+    /// Replaces the books in `folder`, which nobody may have open. The earlier ones are kept as `office-before-TIME.sqlite`.
+    pub fn restore(network: &Network, agency: &SecretKey, backup: &File, folder: &Path, time: u64) -> Result<()> {
+        let (draft, path) = (unpack(network, agency, backup, folder)?, folder.join(FILE));
+        let has_rows = |path: &Path| Self::open(path)?.has_any(|_, table| format!("SELECT 1 FROM {table}"));
+        let are_sound = || Self::open(&path).and_then(|books| books.check()).is_ok();
+        if !has_rows(draft.path())? && are_sound() && has_rows(&path)? {
+            return Err(Error::Refused("empty-backup", "that backup is empty, and the books are not: choose another"));
         }
-        for suffix in ["-wal", "-shm"] {
-            let journal = folder.join(format!("{FILE}{suffix}"));
-            if journal.exists() {
-                fs::rename(journal, folder.join(format!("{earlier}{suffix}")))?;
+        files::install(draft, &path, time)
+    }
+
+    /// Whether a query, made from the key and the table of any of [`LASTING_ROWS`], finds a row.
+    fn has_any(&self, query: impl Fn(&str, &str) -> String) -> Result<bool> {
+        for (key, table) in LASTING_ROWS {
+            if self.db.prepare(&query(key, table))?.exists([])? {
+                return Ok(true);
             }
         }
-        draft.persist(folder.join(FILE)).map_err(|failed| failed.error)?;
-        Ok(File::open(folder)?.sync_all()?)
+        Ok(false)
     }
+}
+
+/// The books in a backup, checked and migrated, as a draft in `folder`.
+fn unpack(network: &Network, agency: &SecretKey, mut backup: &File, folder: &Path) -> Result<NamedTempFile> {
+    let (mut signature, mut magic) = (Signature::default(), [0; MAGIC.len()]);
+    let signed_bytes = backup.metadata()?.len().checked_sub(signature.0.len() as u64).ok_or(UNREADABLE)?;
+    backup.rewind()?;
+    let subject = sealing::subject(network, backup.take(signed_bytes))?;
+    backup.read_exact(&mut signature.0)?;
+    if !network.agency().signed(Domain::Books, &subject, &signature) {
+        return Err(UNREADABLE);
+    }
+    backup.rewind()?;
+    let mut signed = BufReader::new(backup.take(signed_bytes));
+    signed.read_exact(&mut magic)?;
+    if magic != MAGIC {
+        return Err(UNREADABLE);
+    }
+    let draft = files::draft(folder)?;
+    sealing::open(network, agency, KIND, signed, draft.as_file())?;
+    Books::open(draft.path())?.db.pragma_update(None, "journal_mode", "WAL")?;
+    Ok(draft)
 }

@@ -11,12 +11,14 @@
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
 //! | `staff`, `proposals` | who may do what, what waits for a second person, and who did what |
+//! | `files` | putting new books in the place of others, safely |
 //! | `backup`, `sealing` | copies and lists that only the agency's key opens |
 
 mod backup;
 mod bank;
 mod desk;
 mod details;
+mod files;
 mod households;
 mod kiosks;
 mod proposals;
@@ -24,8 +26,8 @@ mod rounds;
 mod sealing;
 mod staff;
 
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -33,6 +35,7 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
 
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::Details;
+pub use self::files::remove_drafts;
 pub use self::households::{GrantScale, Household, Imported, Status, Tally};
 pub use self::kiosks::Kiosk;
 pub use self::proposals::{Call, LogLine, Proposal};
@@ -49,6 +52,8 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/3-staff.sql"),
     include_str!("schema/4-bank-accounts.sql"),
 ];
+/// In bytes.
+const SMALLEST_PAGE: u64 = 512;
 /// A write waits this long for another to end. Reads never wait.
 const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 
@@ -79,6 +84,10 @@ pub enum Error {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::{FromSqlConversionFailure, InvalidColumnType, Utf8Error};
+        if matches!(error, FromSqlConversionFailure(..) | InvalidColumnType(..) | Utf8Error(..)) {
+            return Self::Damaged;
+        }
         match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::Damaged,
             _ => Self::Database(error),
@@ -91,17 +100,46 @@ type Result<T> = std::result::Result<T, Error>;
 impl Books {
     /// Opens the books in this file, which it creates or migrates if need be.
     pub fn open(path: &Path) -> Result<Self> {
-        // Closing a descriptor would drop this process's locks on the file, so one that exists is left to SQLite.
-        match fs::File::options().write(true).create_new(true).mode(0o600).open(path) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
-            _ => {}
+        if !path.try_exists()? {
+            Self::create(path)?;
         }
+        // SQLite would take a file that has lost all its pages for new books, which have no staff.
+        if fs::metadata(path)?.len() < SMALLEST_PAGE {
+            return Err(Error::Damaged);
+        }
+        Self::connect(path)
+    }
+
+    /// New books get their name only once they are whole.
+    fn create(path: &Path) -> Result<()> {
+        static CREATING: Mutex<()> = Mutex::new(());
+        let _creating = CREATING.lock().unwrap_or_else(PoisonError::into_inner);
+        if path.try_exists()? {
+            return Ok(());
+        }
+        let draft = files::draft(files::folder_of(path))?;
+        drop(Self::connect(draft.path())?);
+        files::install(draft, path, 0)
+    }
+
+    fn connect(path: &Path) -> Result<Self> {
         let mut db = Connection::open(path)?;
         db.busy_timeout(WAIT_FOR_WRITER)?;
         db.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536")?;
         db.set_transaction_behavior(TransactionBehavior::Immediate);
         migrate(&mut db, MIGRATIONS)?;
         Ok(Self { db })
+    }
+
+    /// Reads every page, and fails with [`Error::Damaged`] if one is.
+    pub fn check(&self) -> Result<()> {
+        let verdict: String = self.db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        if verdict != "ok" {
+            return Err(Error::Damaged);
+        }
+        // SQLite does not notice a changed byte within a text.
+        self.staff()?;
+        self.held_back().map(drop)
     }
 
     /// The code of the currency that reports name, such as `KES`. It is empty until it is set.

@@ -6,8 +6,8 @@
 use kestrel_lattice::Amount;
 
 use super::Fault;
+use super::currency::SIGNS;
 
-const CURRENCY_SIGNS: &str = "$£¥€֏؋৳៛฿₡₦₨₩₪₫₭₮₱₴₵₸₹₺₽₾﷼";
 /// The zero of each script's digits: Arabic, Persian, Devanagari, Bengali, Tamil, Thai, Lao, Burmese, Khmer and full width.
 const ZEROS: [u32; 10] = [0x660, 0x6f0, 0x966, 0x9e6, 0xbe6, 0xe50, 0xed0, 0x1040, 0x17e0, 0xff10];
 /// Floating point leaves 75.49999999999999 for 75.50. An error below one part in so many of a cent is ignored.
@@ -49,7 +49,7 @@ pub(super) struct Notation {
 impl<'a> Figure<'a> {
     /// None if the cell is no number in either notation.
     pub fn parse(cell: &'a str) -> Option<Self> {
-        let is_label = |next: char| next.is_ascii_alphabetic() || next.is_whitespace() || CURRENCY_SIGNS.contains(next);
+        let is_label = |next: char| next.is_ascii_alphabetic() || next.is_whitespace() || SIGNS.contains(next);
         let (before, rest) = cell.split_at(cell.len() - cell.trim_start_matches(is_label).len());
         let (number, after) = rest.split_at(rest.trim_end_matches(is_label).len());
         let currency = match (before.trim(), after.trim()) {
@@ -160,7 +160,7 @@ impl Notation {
 fn is_currency(label: &str) -> bool {
     let is_capitals =
         |letters: &str, count| letters.len() == count && letters.bytes().all(|byte| byte.is_ascii_uppercase());
-    match label.strip_suffix(|last| CURRENCY_SIGNS.contains(last)) {
+    match label.strip_suffix(|last| SIGNS.contains(last)) {
         Some(country) => country.is_empty() || is_capitals(country, 2),
         None => is_capitals(label, 3),
     }

@@ -2,9 +2,10 @@
 
 use csv::StringRecord;
 
-use super::BadFile;
 use super::amounts::Unit;
+use super::names::is_invisible;
 use super::sheet::{self, Row, Sheet};
+use super::{BadFile, currency};
 
 const PAYEE_WORDS: &[&str] = &[
     "address",
@@ -25,10 +26,14 @@ const PAYEE_WORDS: &[&str] = &[
     "المحفظة",
     "الحساب",
 ];
-const CENT_WORDS: &[&str] = &["cents", "centimes", "centavos"];
+const CENT_WORDS: &[&str] = &["cents", "cent", "cts", "centimes", "centavos", "céntimos", "centimos", "¢"];
 const AMOUNT_WORDS: &[&str] = &["amount", "value", "montant", "monto", "importe", "مبلغ", "المبلغ"];
 /// These may stand beside such a word. Any other may change its meaning, as in "amount paid" or "amount in thousands".
 const FILLER_WORDS: &[&str] = &["in", "en", "of", "to", "pay", "due", "grant", "cash", "transfer", "payment"];
+/// In a title these are ordinary words, as in "amount (all)", unless the books have one as their currency.
+const WORDS_LIKE_CODES: &[&str] = &["all", "top", "try", "cup"];
+/// These only separate the words of a title. Any other sign, such as `%` or `¢`, counts as a word.
+const PUNCTUATION: &str = "()[]{}<>_-–—.,:;*#/\\|'\"‘’“”«»（）：،";
 /// Without spaces, in order of preference. 121 has `referenceId`, and the Stellar Disbursement Platform has `paymentID`.
 /// A plain `id` is often just the row's number, and would hide duplicates.
 const REFERENCE_TITLES: &[&str] = &[
@@ -52,10 +57,18 @@ pub(super) struct Columns {
     pub payee: usize,
     pub amount: usize,
     pub unit: Unit,
+    /// The currencies that the title of the amounts names.
+    pub title_currencies: Vec<String>,
     pub reference: Option<usize>,
     pub currency: Option<usize>,
     /// Those that are not read, although their titles speak of money.
     pub other_amounts: Vec<usize>,
+}
+
+/// What the title of a column of amounts says.
+struct AmountTitle {
+    unit: Unit,
+    currencies: Vec<String>,
 }
 
 impl Columns {
@@ -70,9 +83,11 @@ impl Columns {
         prefer(&mut payees, |at| titles[at] == ["address"]);
         let payee = only(header, &payees)?.ok_or(BadFile::NoHeader)?;
 
-        let mut amounts = all(&|title| unit(title).is_some());
+        let read_title = |at: usize| AmountTitle::read(&header[at], sheet.own_currency);
+        let mut amounts = Vec::from_iter((0..titles.len()).filter(|at| read_title(*at).is_some()));
         prefer(&mut amounts, |at| titles[at] == ["cents"]);
         let amount = only(header, &amounts)?.ok_or(BadFile::NoHeader)?;
+        let AmountTitle { unit, currencies } = read_title(amount).ok_or(BadFile::NoHeader)?;
         let mut other_amounts = all(&|title| has_any(title, AMOUNT_WORDS) || has_any(title, CENT_WORDS));
         other_amounts.retain(|at| *at != amount);
 
@@ -81,7 +96,8 @@ impl Columns {
         Ok(Self {
             payee,
             amount,
-            unit: unit(&titles[amount]).ok_or(BadFile::NoHeader)?,
+            unit,
+            title_currencies: currencies,
             reference: only(header, &references)?,
             currency: titles.iter().position(|title| CURRENCY_TITLES.contains(&title.concat().as_str())),
             other_amounts,
@@ -89,16 +105,18 @@ impl Columns {
     }
 
     /// Whether a row reads as titles, so that the rows below it may have another unit or another order of columns.
-    pub fn are_retitled_by(&self, row: &Row) -> bool {
+    pub fn are_retitled_by(&self, row: &Row, own_currency: &str) -> bool {
         let (payee, amount) = (words(row.cell(self.payee)), words(row.cell(self.amount)));
-        is_header(&row.cells) || unit(&amount).is_some() || (is_payee(&payee) && !amount.is_empty())
+        is_header(&row.cells, own_currency)
+            || AmountTitle::read(row.cell(self.amount), own_currency).is_some()
+            || (is_payee(&payee) && !amount.is_empty())
     }
 }
 
 /// Whether a row names a column of payees and one of amounts.
-pub(super) fn is_header(row: &StringRecord) -> bool {
-    let titles = Vec::from_iter(row.iter().map(words));
-    let is_grants = titles.iter().any(|title| is_payee(title)) && titles.iter().any(|title| unit(title).is_some());
+pub(super) fn is_header(row: &StringRecord, own_currency: &str) -> bool {
+    let has_amounts = row.iter().any(|title| AmountTitle::read(title, own_currency).is_some());
+    let is_grants = has_amounts && row.iter().any(|title| is_payee(&words(title)));
     is_grants || is_from_export(row)
 }
 
@@ -130,24 +148,35 @@ fn is_payee(title: &[String]) -> bool {
     has_any(title, PAYEE_WORDS)
 }
 
-/// What a column counts, if its title says that it is the amount to pay. The title may end in a currency's code.
-fn unit(title: &[String]) -> Option<Unit> {
-    let is_code = |word: &String| word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_alphabetic());
-    let title = match title {
-        [rest @ .., last] if is_code(last) => rest,
-        _ => title,
-    };
-    let is_known =
-        |word: &String| [CENT_WORDS, AMOUNT_WORDS, FILLER_WORDS].iter().any(|it| it.contains(&word.as_str()));
-    if !title.iter().all(is_known) {
-        None
-    } else if has_any(title, CENT_WORDS) {
-        Some(Unit::Cents)
-    } else if has_any(title, AMOUNT_WORDS) {
-        Some(Unit::Whole)
-    } else {
-        None
+impl AmountTitle {
+    /// None unless the title says that its column is the amount to pay, and every word and sign in it is understood.
+    fn read(title: &str, own_currency: &str) -> Option<Self> {
+        let is_sign = |next: char| {
+            !(next.is_alphanumeric() || next.is_whitespace() || is_invisible(next) || PUNCTUATION.contains(next))
+        };
+        // `words` would split these in two.
+        let title = title.replace("US$", " USD ").replace("KSh", " KES ");
+        let (mut is_amount, mut is_cents, mut currencies) = (false, false, Vec::new());
+        for word in words(&title).iter().map(String::as_str).chain(title.matches(is_sign)) {
+            let is_ordinary = WORDS_LIKE_CODES.contains(&word) && !word.eq_ignore_ascii_case(own_currency);
+            if CENT_WORDS.contains(&word) {
+                is_cents = true;
+            } else if AMOUNT_WORDS.contains(&word) {
+                is_amount = true;
+            } else if currency::is_known(word, own_currency) && !is_ordinary {
+                currencies.push(word.to_owned());
+            } else if !FILLER_WORDS.contains(&word) {
+                return None;
+            }
+        }
+        let unit = if is_cents { Unit::Cents } else { Unit::Whole };
+        if is_amount || is_cents { Some(Self { unit, currencies }) } else { None }
     }
+}
+
+/// Whether a cell has a word for cents.
+pub(super) fn speaks_of_cents(cell: &str) -> bool {
+    cell.contains('¢') || has_any(&words(cell), CENT_WORDS)
 }
 
 /// Keeps the candidates that pass the test, unless none does.

@@ -28,6 +28,9 @@ pub enum Fault {
     /// That earlier line names another currency.
     #[error("its currency is not that of line {0}")]
     Currency(u64),
+    /// The books have another currency.
+    #[error("its currency is not the one in the books, and nothing is converted")]
+    ForeignCurrency,
     /// It is a total row, and does not add up.
     #[error("this total is not the sum of the rows above it, so a row may be missing or wrong")]
     Total,
@@ -108,6 +111,7 @@ impl Fault {
             Self::Amount => "amount",
             Self::AmbiguousAmount => "ambiguous-amount",
             Self::Currency(_) => "currency",
+            Self::ForeignCurrency => "foreign-currency",
             Self::Total => "total",
             Self::AboveHeader => "above-header",
             Self::OwnAddress => "own-address",
@@ -135,7 +139,7 @@ pub enum BadFile {
     /// None of its first lines names the columns.
     #[error(
         "the file must be saved as CSV or text, and one of its first {} lines must name the columns: `address`, and \
-         `amount` or `cents`",
+         `amount` or `cents`. A title such as `amount (fee)` is not read, since only a currency may follow",
         super::sheet::MOST_TITLE_LINES
     )]
     NoHeader,

@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, Amount, Hash, Network};
 use super::amounts::{Figure, Notation, Unit};
 use super::columns::{self, Columns};
 use super::sheet::{self, Row, Sheet};
-use super::{BadFile, Concern, Fault, Grant, Kind, Name, Warnings};
+use super::{BadFile, Concern, Fault, Grant, Kind, Name, Warnings, currency};
 
 const TOTAL_WORDS: &[&str] = &[
     "total",
@@ -53,11 +53,11 @@ pub struct Layout {
 }
 
 impl GrantFile {
-    /// Reads a file for this programme.
-    pub fn read(network: &Network, programme: &str, file: &[u8]) -> Result<Self, BadFile> {
+    /// Reads a file for this programme. `own_currency` is the code in the books, or nothing.
+    pub fn read(network: &Network, programme: &str, own_currency: &str, file: &[u8]) -> Result<Self, BadFile> {
         // A byte-order mark selects UTF-16. In an older encoding only the letters outside ASCII are lost.
         let (text, ..) = encoding_rs::UTF_8.decode(file);
-        let sheet = Sheet::find(&text)?;
+        let sheet = Sheet::find(&text, own_currency)?;
         if columns::is_from_export(&sheet.header) {
             return Err(BadFile::Losses);
         }
@@ -99,7 +99,7 @@ struct OfficeReader<'a> {
     notation: Notation,
     programme: Name,
     agency: Address,
-    /// The first currency that a row names, with its line.
+    /// The first currency that the file names, with its line.
     currency: Option<(String, u64)>,
     total: Sum,
     /// Of the rows since the last total row.
@@ -152,7 +152,8 @@ impl<'a> OfficeReader<'a> {
                 }
                 self.subtotal = Sum::default();
                 is_outside_table = true;
-            } else if !may_have_payee && figure.is_none() && self.columns.are_retitled_by(&row) {
+            } else if !may_have_payee && figure.is_none() && self.columns.are_retitled_by(&row, self.sheet.own_currency)
+            {
                 return Err(BadFile::DifferentHeader(row.line));
             } else if !may_have_payee && figure.is_none() && (is_outside_table || row.cells.len() == 1) {
                 rows.file.warnings.add(Concern::Note, Some(row.line));
@@ -181,10 +182,14 @@ impl<'a> OfficeReader<'a> {
         if to == self.agency {
             return Err(Fault::OwnAddress);
         }
-        let beside_amount = figure.map_or("", |figure| figure.currency);
-        self.check_currency(self.columns.currency.map_or(beside_amount, |column| row.cell(column)), row.line)?;
-        let reference = self.columns.reference.map_or("", |column| row.cells[column].trim_ascii());
-        Ok(Grant::new(&self.programme, row.line, to, amount, reference))
+        self.check_currencies(row, figure.map_or("", |figure| figure.currency))?;
+        let as_saved = self.columns.reference.map_or("", |column| row.cells[column].trim_ascii());
+        let mut grant = Grant::new(&self.programme, row.line, to, amount, sheet::clean(as_saved));
+        if grant.reference != as_saved {
+            // Earlier versions took the `'` with which a spreadsheet keeps `'00101` as text for a part of the reference.
+            grant.keys.earlier.extend(self.programme.keys(&to, as_saved).all());
+        }
+        Ok(grant)
     }
 
     /// Empty cells at the end of the header or of a row do no harm, unless they come from an amount such as `12,50`.
@@ -222,12 +227,27 @@ impl<'a> OfficeReader<'a> {
         if is_bare_sum { Some(true) } else { None }
     }
 
-    fn check_currency(&mut self, currency: &str, line: u64) -> Result<(), Fault> {
-        if currency.is_empty() {
-            return Ok(());
+    /// The books, the title, the column of currencies and the label beside the amount must all name one currency.
+    fn check_currencies(&mut self, row: &Row, beside_amount: &str) -> Result<(), Fault> {
+        let (own, in_column) = (self.sheet.own_currency, self.columns.currency.map_or("", |column| row.cell(column)));
+        let has_other_word = !beside_amount.is_empty() && !currency::is_known(beside_amount, own);
+        if has_other_word || (self.columns.unit == Unit::Whole && columns::speaks_of_cents(in_column)) {
+            return Err(Fault::AmbiguousAmount);
         }
-        let (first, first_line) = self.currency.get_or_insert_with(|| (currency.to_owned(), line));
-        if first.eq_ignore_ascii_case(currency) { Ok(()) } else { Err(Fault::Currency(*first_line)) }
+        let in_title = self.columns.title_currencies.iter().map(|label| (label.as_str(), self.sheet.header_line()));
+        for (label, line) in in_title.chain([(in_column, row.line), (beside_amount, row.line)]) {
+            if label.is_empty() {
+                continue;
+            }
+            let (first, first_line) = self.currency.get_or_insert_with(|| (label.to_owned(), line));
+            if !currency::agree(first, label) {
+                return Err(Fault::Currency(*first_line));
+            }
+            if !own.is_empty() && currency::is_known(label, own) && !currency::agree(own, label) {
+                return Err(Fault::ForeignCurrency);
+            }
+        }
+        Ok(())
     }
 
     fn finish(self, file: &mut GrantFile) {

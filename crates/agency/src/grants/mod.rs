@@ -5,6 +5,7 @@
 //! | `sheet` | finds the table in the file, and gives its rows with their line numbers |
 //! | `columns` | decides which columns hold the payee, the amount and the reference |
 //! | `amounts` | reads numbers as people write them, and refuses those that could mean two things |
+//! | `currency` | tells a currency from any other short word, and one currency from another |
 //! | `file` | turns the rows into grants and faults |
 //! | `warnings` | notices what can be paid, but looks like a mistake |
 //! | `names` | derives the names on the chain and the idempotency keys from a programme's name |
@@ -13,6 +14,7 @@
 
 mod amounts;
 mod columns;
+mod currency;
 mod fault;
 mod file;
 mod names;

@@ -17,6 +17,8 @@ pub(super) struct Sheet<'a> {
     header_start: usize,
     pub separator: u8,
     pub header: StringRecord,
+    /// The code of the currency in the books, or nothing.
+    pub own_currency: &'a str,
 }
 
 /// A row below the header.
@@ -32,15 +34,15 @@ pub(super) struct Row {
 
 impl<'a> Sheet<'a> {
     /// The header is the first line that names the columns, with any separator. That settles the separator too.
-    pub fn find(text: &'a str) -> Result<Self, BadFile> {
+    pub fn find(text: &'a str, own_currency: &'a str) -> Result<Self, BadFile> {
         let window = &text[..text.floor_char_boundary(HEADER_WINDOW)];
         let starts = std::iter::once(0).chain(line_ends(window));
         for header_start in starts.take(MOST_TITLE_LINES) {
             for separator in SEPARATORS {
                 if let Some(Ok(header)) = reader(&window[header_start..], separator).records().next()
-                    && columns::is_header(&header)
+                    && columns::is_header(&header, own_currency)
                 {
-                    let sheet = Self { text, header_start, separator, header };
+                    let sheet = Self { text, header_start, separator, header, own_currency };
                     if sheet.header_and_rows().next().is_some_and(|header| !header.has_open_quote) {
                         return Ok(sheet);
                     }
@@ -60,6 +62,10 @@ impl<'a> Sheet<'a> {
         })
     }
 
+    pub fn header_line(&self) -> u64 {
+        1 + line_ends(&self.text[..self.header_start]).count() as u64
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         self.header_and_rows().skip(1)
     }
@@ -67,7 +73,7 @@ impl<'a> Sheet<'a> {
     fn header_and_rows(&self) -> impl Iterator<Item = Row> {
         let table = &self.text[self.header_start..];
         let mut reader = reader(table, self.separator);
-        let mut line = 1 + line_ends(&self.text[..self.header_start]).count() as u64;
+        let mut line = self.header_line();
         let (mut cells, mut last_end) = (StringRecord::new(), 0);
         std::iter::from_fn(move || {
             if !reader.read_record(&mut cells).expect("text in memory, with any number of columns, always reads") {

@@ -6,7 +6,8 @@
 //!
 //! A signed state root proves that checkpoints are missing, but a walker may have brought it, so alone it stops no trade.
 //! That somebody can supply them is hearsay, which gets a bounded wait. Only catching up renews that. But a real backlog can take
-//! hours, so the time in which a download goes at a useful rate is given back.
+//! hours, so the time in which a download goes at a useful rate is given back. When a wait ends without the blocks, the payments
+//! that it held up stay in doubt.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub(super) struct LagWatch {
     pub lag: Lag,
     /// Its last checkpoint at the last review.
     counted: u64,
+    /// Whether a large bundle has come whole since the last review, or the checkpoint of its newest state root.
+    pub has_blocks: bool,
     /// The number of a state root whose checkpoint does not count yet, and since when it has held that.
     awaited: Option<(u64, Duration)>,
     /// The wait for a bundle that is arriving while a signed root is ahead.
@@ -125,11 +128,10 @@ impl<D: Disk> Full<D> {
     pub(super) fn review_lag(&mut self, cx: &Context<D>) {
         // After an equivocation no checkpoint counts, and every payment is risky in any case.
         if self.ledger.is_some() || self.lattice.equivocation().is_some() {
-            self.lattice.await_backlog(false);
             if self.lattice.review_disputes() {
-                self.lattice.forget_disputes();
+                self.lattice.close_disputes();
             }
-            return self.lag_watch.lag.update(false, None, false);
+            return self.lag_watch.lag.update(false, None, false, false);
         }
         let (clock, counted) = (&cx.clock, self.lattice.last_checkpoint().0);
         let signed = self.roots.newest().map_or(0, |root| root.number);
@@ -139,6 +141,7 @@ impl<D: Disk> Full<D> {
         let is_offered = is_offered || signed > counted && cx.router.reach(clock).is_changing;
         let is_described = is_merging && self.is_backlog_described(cx);
         let watch = &mut self.lag_watch;
+        watch.has_blocks |= counted > watch.counted && counted >= signed;
         watch.follow(clock, counted, signed);
         watch.relinking.poll(clock, watch.lag.waits_from.is_some());
         let is_offered = is_offered || watch.relinking.is_running(clock);
@@ -157,22 +160,29 @@ impl<D: Disk> Full<D> {
             let earned = watch.progress.earn(clock.now(), bytes, cx.config.least_backlog_rate);
             watch.download.give_back(earned);
             watch.disputes.give_back(earned);
-            if is_described {
-                watch.hearsay.give_back(earned);
-            }
+            watch.hearsay.give_back(earned);
+        }
+        let has_caught_up = std::mem::take(&mut watch.has_blocks) && !is_merging && !is_overdue;
+        if has_caught_up {
+            self.lattice.forget_backlog();
         }
         let has_disputes = self.lattice.review_disputes();
-        if !watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints) && has_disputes {
-            self.lattice.forget_disputes();
+        let awaits_disputes = watch.disputes.poll(clock, has_disputes, Timer::ClaimedCheckpoints);
+        if has_disputes && !awaits_disputes {
+            if watch.lag.awaits_disputes { self.lattice.close_disputes() } else { self.lattice.ignore_new_disputes() }
         }
         let awaits_download = watch.download.poll(clock, is_downloading, Timer::ClaimedCheckpoints);
         let awaits_hearsay = watch.hearsay.poll(clock, has_hearsay, Timer::Hearsay);
         let mut waits_from = None;
         if awaits_download || awaits_hearsay {
             waits_from = watch.lag.waits_from.or(Some(Ref(self.lattice.len())));
+        } else {
+            watch.lag.give_up(Ref(self.lattice.len()));
         }
-        self.lattice.await_backlog(waits_from.is_some());
-        watch.lag.update(is_overdue || has_backlog, waits_from, is_described);
+        if has_caught_up {
+            watch.lag.resolve();
+        }
+        watch.lag.update(is_overdue || has_backlog, waits_from, is_described, awaits_disputes);
     }
 
     fn peers_ahead(&self, cx: &Context<D>) -> impl Iterator<Item = Peer> {

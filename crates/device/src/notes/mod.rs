@@ -6,6 +6,7 @@
 
 mod book;
 mod relay;
+mod returned;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,11 +14,12 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Network};
 use kestrel_store::{Disk, Error, File};
 use kestrel_sync::{Meter, Peer, Timer};
-use kestrel_wallet::note::{Note, NoteReceipt, RequestName, SignedNote};
+use kestrel_wallet::note::{Note, NoteReceipt, RequestName, Sale, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
 
 use self::book::{Delivery, NoteBook};
 use self::relay::RelayedNotes;
+use self::returned::Returning;
 use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
 
 /// These take about six minutes.
@@ -37,6 +39,7 @@ pub(crate) struct Notes<F> {
     /// The notes to answer with a receipt once they are durable, and the ways that they came by.
     unanswered: Vec<(Peer, Option<NoteTag>, BlockId)>,
     relayed: RelayedNotes,
+    returning: Vec<Returning>,
     budgets: Meter,
 }
 
@@ -60,6 +63,7 @@ impl<F: File> Notes<F> {
             outgoing: VecDeque::new(),
             unanswered: Vec::new(),
             relayed: RelayedNotes::default(),
+            returning: Vec::new(),
             budgets: Meter::new(BURST, Timer::NoteRefill.period()),
         };
         undelivered.into_iter().for_each(|send| notes.queue(send));
@@ -77,6 +81,13 @@ impl<F: File> Notes<F> {
 
     pub fn answers_to(&self, request: RequestName) -> Vec<BlockId> {
         self.book.sends_where(|entry| entry.answered == Some(request))
+    }
+
+    /// The owner's sends whose notes name a sale.
+    pub fn sends_for(&self, sale: &Sale) -> Vec<BlockId> {
+        let names_it =
+            |note: &Note| (note.send.account, note.payee, note.request) == (self.owner, sale.payee, Some(sale.request));
+        self.book.sends_where(|entry| entry.signed.as_ref().is_some_and(|signed| names_it(&signed.note)))
     }
 
     pub fn set_answered(&mut self, send: BlockId, request: RequestName) {
@@ -98,6 +109,7 @@ impl<F: File> Notes<F> {
             return;
         }
         match message {
+            NoteMessage::Note(signed) if signed.note.send.account == self.owner => self.keep_returned(network, signed),
             NoteMessage::Note(signed) => self.keep(network, peer, None, *signed),
             NoteMessage::Receipt(receipt) => self.take_receipt(&receipt),
             NoteMessage::Relayed(tag, step) => self.hear_relayed(cx, network, peer, tag, step),
@@ -138,6 +150,7 @@ impl<F: File> Notes<F> {
         for outgoing in &mut self.outgoing {
             outgoing.poll(cx, network, &mut self.book);
         }
+        self.poll_returning(cx);
         let committed = self.book.commit(&mut cx.disk, is_held);
         cx.note_sync(committed);
         for (peer, tag, send) in std::mem::take(&mut self.unanswered) {

@@ -213,8 +213,34 @@ fn nor_does_one_whose_backlog_has_no_checkpoint() {
     let mut mesh = village_with_unanchored_backlog();
     begin_download(&mut mesh);
     let send = mesh.pay(PAYER, NODE, 49);
-    mesh.throughout(100, |mesh| !is_accepted(mesh, NODE, &send));
-    mesh.within(30, |mesh| is_accepted(mesh, NODE, &send));
+    mesh.throughout(300, |mesh| !is_accepted(mesh, NODE, &send));
+}
+
+#[test]
+fn a_broken_link_ends_no_dispute_and_a_dispute_that_runs_out_is_risky() {
+    let mut mesh = village_with_unanchored_backlog();
+    begin_download(&mut mesh);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.wait(2);
+    mesh.cut_off(TOWN);
+    mesh.throughout(120, |mesh| advice(mesh, NODE, &send) == Some(Advice::Wait));
+    mesh.wait(Timer::ClaimedCheckpoints.period().as_secs());
+    assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Risky));
+    assert!(!mesh.is_claimed(NODE, &send));
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn a_full_node_s_restart_ends_no_dispute() {
+    let mut mesh = village_with_unanchored_backlog();
+    begin_download(&mut mesh);
+    let send = mesh.pay(PAYER, NODE, 49);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.cut_off(TOWN);
+    mesh.cut_power(NODE);
+    mesh.join(NODE, PAYER);
+    mesh.wait(200);
+    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
 #[test]
@@ -286,9 +312,7 @@ fn a_bundle_that_never_ends_gets_a_bounded_wait() {
     assert!(accepts_during_endless_download(|_| {}));
 }
 
-/// The stall cannot tell this from the last test.
 #[test]
-#[should_panic(expected = "spent money is accepted")]
 fn spent_money_is_not_accepted_after_half_an_hour_in_which_no_piece_of_the_backlog_has_come() {
     assert!(!accepts_during_endless_download(spend_all), "spent money is accepted");
 }
@@ -367,6 +391,17 @@ fn a_stand_in_does_not_accept_spent_money_unchecked_while_the_backlog_arrives() 
         mesh.throughout(200, |mesh| !is_accepted(mesh, NODE, &send) && !mesh.is_claimed(NODE, &send));
         assert_eq!(advice(&mut mesh, NODE, &send), Some(Advice::Refuse));
     }
+}
+
+#[test]
+#[should_panic(expected = "spent money is accepted")]
+fn a_stand_in_does_not_accept_spent_money_once_the_link_to_the_backlog_has_broken() {
+    let mut mesh = village_with_stand_in(spend_all);
+    let send = pay_stand_in(&mut mesh);
+    mesh.wait(60);
+    mesh.cut_off(TOWN);
+    mesh.wait(150);
+    assert!(!is_accepted(&mut mesh, NODE, &send), "spent money is accepted");
 }
 
 #[test]

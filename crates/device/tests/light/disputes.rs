@@ -196,11 +196,13 @@ fn a_false_list_makes_a_stall_wait_once_however_often_it_is_repeated() {
         mesh.wait(60);
         match advice(&mut mesh, LIGHT_STALL, &send) {
             Some(Advice::Wait) => waited += Duration::from_mins(1),
-            other => assert_eq!(other, Some(Advice::Accept)),
+            other => assert_eq!(other, Some(Advice::Risky)),
         }
         assert!(mesh.is_applied(NODE, &send));
     }
     assert!(!waited.is_zero() && waited <= Timer::ClaimedCheckpoints.period(), "{waited:?}");
+    let later = mesh.pay(PAYER, LIGHT_STALL, 49);
+    mesh.within(2, |mesh| is_accepted(mesh, LIGHT_STALL, &later));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `kestrel backup` and `kestrel restore`, for the books of the agency's running node.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,6 +12,8 @@ use crate::client::api::Api;
 use crate::spinner::busy;
 
 const BACKUP: &str = "books.backup";
+/// The last backup stays until this one is whole.
+const DRAFT: &str = ".books.draft";
 const LONGEST: Duration = Duration::from_secs(3600);
 
 /// Whether a backup's folder is of the books, and not of a ledger.
@@ -26,15 +29,25 @@ pub fn is_agency(data: &Path) -> bool {
 pub fn back_up(data: &Path, to: &Path) -> Result<()> {
     let api = Api::of(data)?;
     fs::create_dir_all(to).with_context(|| to.display().to_string())?;
-    // The last backup stays until this one is whole.
-    let mut draft = tempfile::NamedTempFile::new_in(to)?;
-    busy("copying the books", || {
-        Ok(api.open(api.request(Method::GET, "books/backup").timeout(LONGEST))?.copy_to(&mut draft)?)
-    })?;
-    draft.as_file().sync_all()?;
-    draft.persist(to.join(BACKUP))?;
-    kestrel_phone::atomic_file::sync_parent(&to.join(BACKUP))?;
-    println!("The agency's books are in {}. Only its key opens them.", to.join(BACKUP).display());
+    let folder = File::open(to)?;
+    folder.try_lock().with_context(|| format!("another backup to {} is under way", to.display()))?;
+    let path = to.join(BACKUP);
+    let request = if fs::metadata(&path).is_ok_and(|earlier| earlier.len() == 0) || !path.try_exists()? {
+        api.request(Method::GET, "books/backup")
+    } else {
+        // Only the node can open it, and tell whether it has anything that the books lack.
+        api.request(Method::POST, "books/backup").body(File::open(&path)?)
+    };
+    let draft = busy("copying the books", || {
+        let mut answer = api.open(request.timeout(LONGEST))?;
+        let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(to.join(DRAFT))?;
+        answer.copy_to(&mut draft)?;
+        Ok(draft)
+    });
+    draft.with_context(|| format!("nothing was written to {}", path.display()))?.sync_all()?;
+    fs::rename(to.join(DRAFT), &path)?;
+    folder.sync_all()?;
+    println!("The agency's books are in {}. Only its key opens them.", path.display());
     Ok(())
 }
 

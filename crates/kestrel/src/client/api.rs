@@ -56,20 +56,21 @@ impl Api {
         self.open(request)?.json().ok().with_context(|| self.silence())
     }
 
-    /// [`Api::send`] for a call that pays. If the wallet needs its PIN, a terminal is asked for that.
-    pub fn send_with_pin(&self, request: impl Fn() -> RequestBuilder) -> Result<Value> {
-        match self.send(request()) {
-            Err(error) if code(&error) == Some("pin-needed") && std::io::stdin().is_terminal() => {
-                let pin = serde_json::json!({ "pin": rpassword::prompt_password("PIN: ")? });
-                self.open(self.request(Method::POST, "wallet/unlock").json(&pin))?;
-                self.send(request())
+    /// Makes a call whose answer is to be read as it comes. If it needs the wallet's PIN, a terminal is asked for that.
+    pub fn open(&self, request: RequestBuilder) -> Result<Response> {
+        let again = request.try_clone();
+        match (self.open_once(request), again) {
+            (Err(error), Some(again)) if code(&error) == Some("pin-needed") && std::io::stdin().is_terminal() => {
+                let order = error.downcast_ref().map(|Problem(problem)| &problem["order"]);
+                let unlock = serde_json::json!({ "pin": rpassword::prompt_password("PIN: ")?, "order": order });
+                self.open_once(self.request(Method::POST, "wallet/unlock").json(&unlock))?;
+                self.open_once(again)
             }
-            answer => answer,
+            (answer, _) => answer,
         }
     }
 
-    /// Makes a call whose answer is to be read as it comes.
-    pub fn open(&self, request: RequestBuilder) -> Result<Response> {
+    fn open_once(&self, request: RequestBuilder) -> Result<Response> {
         let answer = request.send().ok().with_context(|| self.silence())?;
         if answer.status().is_success() {
             return Ok(answer);

@@ -31,7 +31,7 @@ pub fn show(node: &Target) -> Result<()> {
 
 pub fn repay(Repay { id, decline, yes, node }: &Repay) -> Result<()> {
     let post = |api: &Api, action: &str| {
-        let send = || api.send_with_pin(|| api.request(Method::POST, &format!("debts/{id}/{action}")));
+        let send = || api.send(api.request(Method::POST, &format!("debts/{id}/{action}")));
         api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send)
     };
     if *decline {

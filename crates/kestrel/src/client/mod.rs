@@ -101,7 +101,7 @@ pub struct Target {
 pub struct Pay {
     /// An address, or the text of a request's QR code
     to: Request,
-    /// How much, in whole cents: 1250 pays 12.50. A request may say so itself
+    /// How much, in whole cents: 1250 pays 12.50. A request may say so itself, and less then pays a part of it
     #[arg(value_parser = cents)]
     cents: Option<Amount>,
     /// One line of at most 100 characters for the payee
@@ -189,15 +189,17 @@ impl Target {
 fn pay(api: &Api, order: &Pay) -> Result<Value> {
     let asked = order.to.amount;
     let amount = order.cents.or(asked).context("say how much, in cents: `kestrel pay ADDRESS 1250` pays 12.50")?;
-    ensure!(asked.is_none_or(|asked| asked == amount), "the request asks for another amount: give the address alone");
+    let is_part = order.to.name.is_some() && asked.is_some_and(|asked| amount < asked);
+    ensure!(
+        is_part || asked.is_none_or(|asked| asked == amount),
+        "the request asks for another amount: give the address alone"
+    );
     let to = order.to.to.to_string();
     if !order.yes && std::io::stdin().is_terminal() {
         confirm(api, &to, amount)?;
     }
-    if order.to.has_voucher() {
-        // That only spares the order a look-up, and the order says better what is wrong.
-        _ = api.send(api.request(Method::POST, "request/read").json(&json!({ "text": order.to.to_string() })));
-    }
+    // That gives the wallet the request's voucher and amount. If it fails, the order says better what is wrong.
+    _ = api.send(api.request(Method::POST, "request/read").json(&json!({ "text": order.to.to_string() })));
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let header = HeaderValue::from_bytes(key.as_bytes()).ok().filter(|_| !key.trim().is_empty());
     let header = header.context("the idempotency key must be one line of text, and not blank; nothing was paid")?;
@@ -208,8 +210,7 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         "request": order.to.name.map(|name| name.to_string()),
         "words": order.note,
     });
-    let send =
-        || api.send_with_pin(|| api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
+    let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
     let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),

@@ -17,7 +17,6 @@ use kestrel_store::Folder;
 
 use crate::node::DeviceArgs;
 
-const PAGE: u32 = 50_000;
 /// A ledger that starts while the database has no primary waits this long for one.
 const FAILOVER_WITHIN: Duration = Duration::from_secs(60);
 
@@ -171,7 +170,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
-        kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))
+        kestrel_web::page("console").merge(kestrel_web::console::site(handle, None, &config, 0))
     };
     Ok(kestrel_ledger::run(&config, database, settings, roster, console)?)
 }
@@ -227,10 +226,10 @@ pub fn postings(place: &Place) -> Result<()> {
     let mut database = read(place.data.as_deref(), place.database.as_deref())?;
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "{}", Posting::HEADER)?;
-    let mut printed = 0;
-    while let page @ [_, ..] = &database.postings(printed, PAGE)?[..] {
-        page.iter().try_for_each(|posting| writeln!(out, "{posting}"))?;
-        printed += page.len() as u64;
+    // The ledger has signed the entries, while damage to the table of postings would go unnoticed.
+    for number in 1..=database.tip()?.number {
+        let entry = database.entry(number)?;
+        entry.postings(database.network()).try_for_each(|posting| writeln!(out, "{posting}"))?;
     }
     Ok(out.flush()?)
 }

@@ -54,6 +54,8 @@ pub struct Process(pub Child);
 
 impl Process {
     pub fn start(command: &mut Command) -> Self {
+        let arguments = command.get_args().filter_map(|argument| argument.to_str()).flat_map(str::split_whitespace);
+        kestrel_adversary::cluster::lose_guard(command.get_current_dir().unwrap_or(Path::new("")), arguments);
         Self(command.spawn().unwrap())
     }
 }

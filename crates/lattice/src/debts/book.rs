@@ -6,7 +6,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::lost::{self, After, Loser, Promise, Role};
+use super::lost::{self, After, Assessment, Loser, Promise, Role};
 use super::sends::{Price, RepaymentChain, Send};
 use super::{Debts, forfeit_name, total};
 use crate::{Acct, BlockStore, Ref, Verdict};
@@ -24,6 +24,8 @@ pub(super) struct Book {
     lost_index: BTreeMap<Ref, usize>,
     /// What is owed for them, at each price that an ordinary one has.
     lost_by_price: BTreeMap<Price, u64>,
+    /// The winners that are taken for their retries.
+    retries: BTreeSet<Ref>,
     /// Whether it has too many losers to read. `lost` is then empty.
     is_over_bound: bool,
     /// Its winners that lack money, in order, each with what nothing repays of that.
@@ -43,11 +45,20 @@ pub(super) struct Book {
 pub(super) struct LostSend {
     pub send: Send,
     /// The sequence number at which its branch leaves the winners.
-    fork: u32,
+    pub fork: u32,
     /// What it lacks, less the repayments that name it. For a lost repayment, which is no debt, it is zero.
     pub unrepaid: u64,
     /// The part of that which no retry covers.
     pub owed: u64,
+    /// The winner that is taken for its retry.
+    pub retry: Option<Ref>,
+}
+
+impl LostSend {
+    /// Whether it is taken for the same order as a loser on another branch, which bears the debt for both.
+    pub fn is_duplicate(&self) -> bool {
+        self.retry.is_none() && self.unrepaid > self.owed
+    }
 }
 
 impl Book {
@@ -59,9 +70,9 @@ impl Book {
         &self.shortfalls[self.payable().len()..]
     }
 
-    /// Whether a winner may have cancelled another debt: it is a repayment, or has the price of an ordinary loser.
+    /// Whether a winner has cancelled another debt: it is a repayment, or the retry of a loser.
     pub fn is_stand_in(&self, send: &Send) -> bool {
-        send.repays().is_some() || self.lost_by_price.contains_key(&send.price()) || self.is_over_bound
+        send.repays().is_some() || self.retries.contains(&send.at) || self.is_over_bound
     }
 
     pub fn repaid(&self, send: Ref) -> u64 {
@@ -72,9 +83,8 @@ impl Book {
         self.repaid.get(&(send, signer)).copied().unwrap_or(0)
     }
 
-    /// The sequence number at which a loser's branch leaves the winners, or the latest at which it can.
-    pub fn fork_of(&self, loser: &Send) -> u32 {
-        self.lost_index.get(&loser.at).map_or(loser.seq, |index| self.lost[*index].fork)
+    pub fn loser(&self, send: Ref) -> Option<&LostSend> {
+        self.lost_index.get(&send).map(|index| &self.lost[*index])
     }
 
     /// The debt that is assigned to this very send.
@@ -82,7 +92,7 @@ impl Book {
         match self.shortfalls.binary_search_by_key(&send.seq, |(short, _)| short.seq) {
             Ok(index) if self.shortfalls[index].0.at == send.at => self.shortfalls[index].1,
             _ if self.is_over_bound => send.amount.cents().saturating_sub(self.repaid(send.at)),
-            _ => self.lost_index.get(&send.at).map_or(0, |index| self.lost[*index].owed),
+            _ => self.loser(send.at).map_or(0, |loser| loser.owed),
         }
     }
 }
@@ -178,22 +188,25 @@ impl<S: BlockStore> Debts<'_, S> {
             price: send.price(),
             seq: if send.account == account { send.seq } else { u32::MAX },
             cents: send.amount.cents(),
+            repays: send.repays().is_some(),
         }));
 
-        let (forks, owed) = (lost::forks(&losers), lost::owed(&losers, &winners));
+        let (forks, assessments) = (lost::forks(&losers), lost::assess(&losers, &winners));
         for (index, &(send, _)) in lost_sends.iter().enumerate() {
+            let Assessment { owed, retry } = assessments[index];
+            let retry = retry.and_then(|seq| lattice.winner(account, seq));
+            book.retries.extend(retry);
             let mut unrepaid = 0;
             if let Role::Ordinary(repaid) = losers[index].role {
                 unrepaid = self.lacks(&send).saturating_sub(repaid);
                 let at_price = book.lost_by_price.entry(send.price()).or_default();
-                *at_price = at_price.saturating_add(owed[index]);
+                *at_price = at_price.saturating_add(owed);
             }
-            book.lost.push(LostSend { send, fork: forks[index], unrepaid, owed: owed[index] });
+            book.lost.push(LostSend { send, fork: forks[index], unrepaid, owed, retry });
         }
     }
 
     fn add_shortfalls(&self, book: &mut Book, account: Acct, sends: &[Send]) {
-        let lost_prices = BTreeSet::from_iter(book.lost.iter().map(|loser| loser.send.price()));
         for send in sends.iter().filter(|send| self.lattice.status(send.at).verdict != Verdict::Applied) {
             let is_own = send.account == account;
             let heirs_book = if is_own { None } else { Some(self.book(send.account)) };
@@ -203,7 +216,7 @@ impl<S: BlockStore> Debts<'_, S> {
             if is_own && unrepaid > 0 {
                 book.shortfalls.push((*send, unrepaid));
             }
-            if owed > 0 && (book.is_stand_in(send) || lost_prices.contains(&send.price())) {
+            if owed > 0 && book.is_stand_in(send) {
                 let at_price = book.bounced.entry(send.price()).or_default();
                 if at_price.len() <= MOST_BOUNCED {
                     at_price.push((self.repayment_chain(*send), owed));
@@ -215,11 +228,11 @@ impl<S: BlockStore> Debts<'_, S> {
 
 /// What is still owed for one send.
 impl<S: BlockStore> Debts<'_, S> {
-    /// All that is still owed for a send that moved too little, or for a loser at its price. It may exceed the amount.
+    /// All that is still owed for the order of a send that moved too little. It may exceed the amount.
     pub(super) fn outstanding(&self, failed: &Send) -> u64 {
-        let book = self.book(failed.account);
-        let own = match book.lost_by_price.get(&failed.price()) {
-            Some(at_price) if self.has_lost(failed) => *at_price,
+        let (book, failed) = (self.book(failed.account), &self.original(failed));
+        let own = match book.loser(failed.at) {
+            Some(loser) if loser.is_duplicate() => book.lost_by_price[&failed.price()],
             _ => book.owed_for(failed),
         };
         total([own, self.bounced_for(failed), self.unpaid_forfeit(&book, failed)])

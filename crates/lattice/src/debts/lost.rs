@@ -3,8 +3,10 @@
 //! What a branch has *promised* at a price is the sum of its ordinary sends, and of its repayments of the account's other
 //! branches. At each price the account owes the most that any branch has promised, less what its winners have. So a retry
 //! cancels the loser that it looks like, and a lost repayment is no new debt.
+//!
+//! Only this module compares ordinary sends by price. It names each loser's retry, and the other modules go by that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A lost send.
 pub struct Loser<Price> {
@@ -50,6 +52,17 @@ pub struct Promise<Price> {
     pub seq: u32,
     /// Its amount.
     pub cents: u64,
+    /// Whether it is a repayment.
+    pub repays: bool,
+}
+
+/// How one loser stands.
+#[derive(Clone, Copy, Default)]
+pub struct Assessment {
+    /// The cents that are owed for it.
+    pub owed: u64,
+    /// The sequence number of the winner that is taken for its retry.
+    pub retry: Option<u32>,
 }
 
 /// For each loser, the sequence number at which its branch leaves the winners.
@@ -64,26 +77,105 @@ pub fn forks<Price>(losers: &[Loser<Price>]) -> Vec<u32> {
     forks
 }
 
-/// The cents that are owed for each loser. The losers are in order of sequence number and hash. The winners are in order
-/// too, and those before the earliest fork may be left out.
-pub fn owed<Price: Ord + Copy>(losers: &[Loser<Price>], winners: &[Promise<Price>]) -> Vec<u64> {
-    let mut unpaid = unpaid_by_price(losers, &WinnerTotals::new(winners));
-    let assign = |loser: &Loser<Price>| {
-        let (Role::Ordinary(repaid), Some(left)) = (loser.role, unpaid.get_mut(&loser.price)) else { return 0 };
-        let cents = u64::try_from(*left).unwrap_or(u64::MAX).min(loser.cents.saturating_sub(repaid));
-        *left -= u128::from(cents);
-        cents
-    };
-    losers.iter().map(assign).collect()
+/// How each loser stands. The losers are in order of sequence number and hash. The winners are in order too, and those
+/// before the earliest fork may be left out.
+pub fn assess<Price: Ord + Copy>(losers: &[Loser<Price>], winners: &[Promise<Price>]) -> Vec<Assessment> {
+    let forks = forks(losers);
+    let branches = Branches { losers, links: links(losers, &forks), forks, totals: WinnerTotals::new(winners) };
+    let owed = branches.owed();
+    let retries = branches.retries(winners, &owed);
+    owed.into_iter().zip(retries).map(|(owed, retry)| Assessment { owed, retry }).collect()
 }
 
-/// At each price, the most by which a branch's promises exceed those of the winners since its fork.
-///
-/// It walks the tree of losers depth first, so that branches which share a trunk do not each read it.
-fn unpaid_by_price<Price: Ord + Copy>(losers: &[Loser<Price>], winners: &WinnerTotals<Price>) -> BTreeMap<Price, u128> {
+struct Branches<'a, Price> {
+    losers: &'a [Loser<Price>],
+    forks: Vec<u32>,
+    links: Vec<Link>,
+    totals: WinnerTotals<Price>,
+}
+
+/// One loser among the sends at its price on its branch.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    /// The one before it.
+    previous: Option<usize>,
+    /// The loser whose order it was to pay: itself, or the one on another branch that it repays.
+    order: Option<usize>,
+    /// What the branch has promised at that price, up to and including it.
+    promised: u128,
+}
+
+impl<Price> Loser<Price> {
+    fn unrepaid(&self) -> u64 {
+        if let Role::Ordinary(repaid) = self.role { self.cents.saturating_sub(repaid) } else { 0 }
+    }
+}
+
+impl<Price: Ord + Copy> Branches<'_, Price> {
+    /// The debt at each price goes first to the orders of the branch that is owed the most.
+    fn owed(&self) -> Vec<u64> {
+        let (mut unpaid, mut tips) = (BTreeMap::<Price, u128>::new(), BTreeMap::new());
+        for (index, loser) in self.losers.iter().enumerate() {
+            let cents = self.links[index].promised.saturating_sub(self.totals.since(loser.price, self.forks[index]));
+            let most = unpaid.entry(loser.price).or_default();
+            if cents > *most {
+                *most = cents;
+                tips.insert(loser.price, index);
+            }
+        }
+        let branch = |tip| std::iter::successors(Some(tip), |index: &usize| self.links[*index].previous);
+        let first = BTreeSet::from_iter(tips.into_values().flat_map(branch).filter_map(|it| self.links[it].order));
+        let others = (0..self.losers.len()).filter(|index| !first.contains(index));
+
+        let mut owed = vec![0; self.losers.len()];
+        for index in first.iter().copied().chain(others) {
+            let loser = &self.losers[index];
+            let left = unpaid.entry(loser.price).or_default();
+            owed[index] = u64::try_from(*left).unwrap_or(u64::MAX).min(loser.unrepaid());
+            *left -= u128::from(owed[index]);
+        }
+        owed
+    }
+
+    /// The losers of a branch that are neither repaid nor owed take the ordinary winners since its fork, one each and in
+    /// order. A winner that comes after all the branch's promises were kept is a new purchase.
+    fn retries(&self, winners: &[Promise<Price>], owed: &[u64]) -> Vec<Option<u32>> {
+        let (mut ordinary, mut most_promised) = (BTreeMap::<Price, Vec<_>>::new(), BTreeMap::<_, u128>::new());
+        for winner in winners.iter().filter(|winner| !winner.repays) {
+            ordinary.entry(winner.price).or_default().push(winner);
+        }
+        for (index, loser) in self.losers.iter().enumerate() {
+            let most = most_promised.entry((loser.price, self.forks[index])).or_default();
+            *most = self.links[index].promised.max(*most);
+        }
+
+        let cancelled = |index: usize| self.losers[index].unrepaid() - owed[index];
+        let (mut retries, mut cancelled_on_branch) = (vec![None; self.losers.len()], Vec::<u64>::new());
+        for (index, loser) in self.losers.iter().enumerate() {
+            let (Link { previous, order, .. }, price, fork) = (self.links[index], loser.price, self.forks[index]);
+            let earlier = previous.map_or(0, |previous| cancelled_on_branch[previous]);
+            cancelled_on_branch.push(earlier.saturating_add(order.map_or(0, cancelled).min(loser.cents)));
+            if cancelled(index) == 0 {
+                continue;
+            }
+            let Some(alike) = ordinary.get(&price) else { continue };
+            let rivals = &alike[alike.partition_point(|winner| winner.seq < fork)..];
+            let taken = usize::try_from(earlier / alike[0].cents).unwrap_or(usize::MAX);
+            let Some(rival) = rivals.get(taken) else { continue };
+            let paid_before = self.totals.since(price, fork) - self.totals.since(price, rival.seq);
+            if paid_before < most_promised[&(price, fork)] {
+                retries[index] = Some(rival.seq);
+            }
+        }
+        retries
+    }
+}
+
+/// Walks the tree of losers depth first, so that branches which share a trunk do not each read it.
+fn links<Price: Ord + Copy>(losers: &[Loser<Price>], forks: &[u32]) -> Vec<Link> {
     enum Step {
         Enter(usize),
-        Leave(usize, u128),
+        Leave(usize),
     }
     let (mut steps, mut children) = (Vec::new(), vec![Vec::new(); losers.len()]);
     for (index, loser) in losers.iter().enumerate() {
@@ -93,34 +185,33 @@ fn unpaid_by_price<Price: Ord + Copy>(losers: &[Loser<Price>], winners: &WinnerT
         }
     }
 
-    let (forks, mut is_on_branch) = (forks(losers), vec![false; losers.len()]);
-    let (mut promised, mut unpaid) = (BTreeMap::<Price, u128>::new(), BTreeMap::<Price, u128>::new());
+    let (mut links, mut is_on_branch) = (vec![Link::default(); losers.len()], vec![false; losers.len()]);
+    let mut latest = BTreeMap::<Price, Option<usize>>::new();
     while let Some(step) = steps.pop() {
         match step {
             Step::Enter(index) => {
                 let Loser { price, cents, role, .. } = losers[index];
-                let is_promise = match role {
-                    Role::Ordinary(_) | Role::RepaysUnknown => true,
-                    Role::RepaysLoser(named) => !is_on_branch[named],
-                    Role::RepaysWinner(seq) => seq >= forks[index],
-                    Role::RepaysForeign => false,
+                let order = match role {
+                    Role::Ordinary(_) | Role::RepaysUnknown => Some(index),
+                    Role::RepaysLoser(named) if !is_on_branch[named] => Some(named),
+                    Role::RepaysWinner(seq) if seq >= forks[index] => Some(index),
+                    Role::RepaysLoser(_) | Role::RepaysWinner(_) | Role::RepaysForeign => None,
                 };
-                let cents = if is_promise { u128::from(cents) } else { 0 };
-                let by_branch = promised.entry(price).or_default();
-                *by_branch += cents;
-                let most = unpaid.entry(price).or_default();
-                *most = by_branch.saturating_sub(winners.since(price, forks[index])).max(*most);
+                let previous = latest.insert(price, Some(index)).flatten();
+                let earlier = previous.map_or(0, |previous| links[previous].promised);
+                let promised = earlier + if order.is_some() { u128::from(cents) } else { 0 };
+                links[index] = Link { previous, order, promised };
                 is_on_branch[index] = true;
-                steps.push(Step::Leave(index, cents));
+                steps.push(Step::Leave(index));
                 steps.extend(children[index].iter().copied().map(Step::Enter));
             }
-            Step::Leave(index, cents) => {
+            Step::Leave(index) => {
                 is_on_branch[index] = false;
-                *promised.entry(losers[index].price).or_default() -= cents;
+                latest.insert(losers[index].price, links[index].previous);
             }
         }
     }
-    unpaid
+    links
 }
 
 /// By price and sequence number, what the winners from there on have promised.

@@ -64,7 +64,7 @@ pub struct Owing {
     pub repaid: u64,
 }
 
-/// A send that an owner's wallet may repay now.
+/// A rejected send, and what an owner's wallet may repay of it now.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Liability {
     /// The rejected send.
@@ -109,6 +109,11 @@ pub struct Debts<'a, S> {
 }
 
 impl Liability {
+    /// A short send that is still owed, and of which the wallet can pay nothing now.
+    pub fn unpayable(send: BlockId, to: Address, face: Amount) -> Self {
+        Self { send, to, face, kind: LiabilityKind::Short, due: 0, optional: 0, signed: 0 }
+    }
+
     /// Whether its optional part is owed only if the owner says so.
     pub fn is_question(&self) -> bool {
         self.optional > 0 && matches!(self.kind, LiabilityKind::Lost | LiabilityKind::InheritedLost)
@@ -274,6 +279,13 @@ impl<'a, S: BlockStore> Debts<'a, S> {
             }
         }
         liabilities
+    }
+
+    /// An account's short sends whose payees still lack money, whether or not its wallet may repay them.
+    pub fn unsettled_short(&self, account: Acct) -> Vec<Debt> {
+        let Some(first) = self.lattice.first_short_send(account) else { return Vec::new() };
+        let short = self.winners_from(account, first).filter(|at| self.is_rejected(*at)).filter_map(|at| self.send(at));
+        short.map(|send| send.debt(self.outstanding(&send))).filter(|debt| debt.cents > 0).collect()
     }
 
     /// Whether a send must be final before its money counts: it tops up a short send, pays out a forfeit, is an heir's

@@ -157,9 +157,9 @@ impl<S: BlockStore> Debts<'_, S> {
         if self.is_settled { self.lattice.forfeited_for_good(send.at) } else { self.lattice.forfeited(send.at) }
     }
 
-    /// A send's amount, less what it has moved and forfeited, and less what is written off.
+    /// A send's amount, less what it has moved and forfeited, and less what is written off. A send to its own account lacks nothing.
     pub(super) fn lacks(&self, send: &Send) -> u64 {
-        if self.lattice.status(send.at).verdict == Verdict::Applied {
+        if send.to == send.account || self.lattice.status(send.at).verdict == Verdict::Applied {
             return 0;
         }
         let write_off = self.lattice.write_off();
@@ -178,12 +178,29 @@ impl<S: BlockStore> Debts<'_, S> {
             let name = || forfeit_name(self.lattice.network(), &self.lattice.id(failed.at));
             return winner.is_forfeit_payout() && winner.purpose == Some(Purpose::Name(name()));
         }
-        if !self.has_lost(failed) {
-            return chain[1..].iter().any(|named| named.at == failed.at);
+        let failed = self.original(failed);
+        if chain[1..].iter().any(|named| named.at == failed.at) {
+            return true;
         }
-        if winner.account == failed.account {
-            return winner.seq >= self.book(failed.account).fork_of(failed);
+        let book = self.book(failed.account);
+        let Some(loser) = book.loser(failed.at) else { return false };
+        if loser.is_duplicate() {
+            let is_since_fork = winner.account != failed.account || winner.seq >= loser.fork;
+            let repays_account = chain
+                .iter()
+                .filter_map(Send::repays)
+                .any(|named| named.account == self.lattice.address(failed.account));
+            return is_since_fork && repays_account;
         }
-        chain.iter().any(|named| named.account == failed.account)
+        chain.iter().any(|send| Some(send.at) == loser.retry)
+    }
+
+    /// The loser that a lost repayment was to repay. Any other send stands for itself.
+    pub(super) fn original(&self, send: &Send) -> Send {
+        let is_original = |named: &Send| named.account == send.account && named.price() == send.price();
+        match self.named_by(send) {
+            Some(named) if self.has_lost(send) && self.has_lost(&named) && is_original(&named) => named,
+            _ => *send,
+        }
     }
 }

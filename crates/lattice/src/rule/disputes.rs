@@ -23,8 +23,9 @@ pub struct Dispute {
 pub(super) struct Disputes {
     open: BTreeMap<Acct, Dispute>,
     backlog: Option<Backlog>,
-    /// Whether the node is waiting for that backlog.
-    is_awaited: bool,
+    /// The same once their time has run out, each with the first block that it no longer covers.
+    overdue: BTreeMap<Acct, (Dispute, Ref)>,
+    overdue_backlog: Option<(Backlog, Ref)>,
     revision: u64,
 }
 
@@ -36,6 +37,24 @@ struct Backlog {
     mark: u32,
 }
 
+impl Dispute {
+    /// One peer's word must not end another's dispute sooner.
+    fn and(self, other: &Self) -> Self {
+        Self {
+            seq: self.seq.min(other.seq),
+            has_rival: self.has_rival || other.has_rival,
+            checkpoint: self.checkpoint.max(other.checkpoint),
+        }
+    }
+}
+
+impl Backlog {
+    fn add(&mut self, other: &Self) {
+        self.is_untouched = self.is_untouched.iter().zip(&other.is_untouched).map(|(one, two)| *one && *two).collect();
+        self.mark = self.mark.min(other.mark);
+    }
+}
+
 impl<S: BlockStore> Lattice<S> {
     /// Notes a dispute, and says whether it is news.
     pub fn note_dispute(&mut self, account: Acct, mut dispute: Dispute) -> bool {
@@ -44,10 +63,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         let known = self.disputes.open.get(&account).copied().filter(|known| self.is_undecided(account, known));
         if let Some(known) = known {
-            // One peer's word must not end another's dispute sooner.
-            dispute.has_rival |= known.has_rival;
-            dispute.checkpoint = dispute.checkpoint.max(known.checkpoint);
-            dispute.seq = dispute.seq.min(known.seq);
+            dispute = dispute.and(&known);
         }
         if known != Some(dispute) {
             self.disputes.open.insert(account, dispute);
@@ -58,31 +74,31 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Notes that a peer's backlog has no block of these accounts, as of a reconciliation of the blocks below `mark`. A later
     /// block of any other account may have a rival in it.
-    pub fn note_backlog(&mut self, mut is_untouched: Vec<bool>, mut mark: u32) {
+    pub fn note_backlog(&mut self, is_untouched: Vec<bool>, mark: u32) {
+        let mut backlog = Backlog { is_untouched, mark };
         if let Some(known) = &self.disputes.backlog {
-            is_untouched = is_untouched.iter().zip(&known.is_untouched).map(|(new, old)| *new && *old).collect();
-            mark = mark.min(known.mark);
+            backlog.add(known);
         }
-        self.disputes.backlog = Some(Backlog { is_untouched, mark });
+        self.disputes.backlog = Some(backlog);
         self.revise_disputes();
     }
 
-    /// Says whether the node is waiting for that backlog. Only then does it put any send in dispute.
-    pub fn await_backlog(&mut self, is_awaited: bool) {
-        if self.disputes.is_awaited != is_awaited {
-            self.disputes.is_awaited = is_awaited;
+    /// That backlog has come.
+    pub fn forget_backlog(&mut self) {
+        if self.disputes.backlog.is_some() || self.disputes.overdue_backlog.is_some() {
+            (self.disputes.backlog, self.disputes.overdue_backlog) = (None, None);
             self.revise_disputes();
         }
     }
 
-    /// That backlog has come, or is no longer expected.
-    pub fn forget_backlog(&mut self) {
-        self.disputes.backlog = None;
-        self.revise_disputes();
-    }
-
-    /// Says whether any dispute is still undecided, and drops the others as it meets them.
+    /// Says whether any dispute or backlog can still put a new block in dispute, and drops decided disputes as it meets them.
     pub fn review_disputes(&mut self) -> bool {
+        while let Some((account, (dispute, _))) = self.disputes.overdue.first_key_value()
+            && !self.is_undecided(*account, dispute)
+        {
+            self.disputes.overdue.pop_first();
+            self.revise_disputes();
+        }
         while let Some((account, dispute)) = self.disputes.open.first_key_value() {
             if self.is_undecided(*account, dispute) {
                 return true;
@@ -90,12 +106,30 @@ impl<S: BlockStore> Lattice<S> {
             self.disputes.open.pop_first();
             self.revise_disputes();
         }
-        false
+        self.disputes.backlog.is_some()
     }
 
-    /// The disputes have had their time, and may have been lies.
-    pub fn forget_disputes(&mut self) {
+    /// The disputes have had their time, and may have been lies. The blocks that are in dispute stay so, and no later one will be.
+    pub fn close_disputes(&mut self) {
+        let end = Ref(self.len());
+        let Disputes { open, backlog, overdue, overdue_backlog, .. } = &mut self.disputes;
+        for (account, dispute) in std::mem::take(open) {
+            let dispute = overdue.get(&account).map_or(dispute, |(known, _)| dispute.and(known));
+            overdue.insert(account, (dispute, end));
+        }
+        if let Some(mut backlog) = backlog.take() {
+            if let Some((known, _)) = overdue_backlog {
+                backlog.add(known);
+            }
+            *overdue_backlog = Some((backlog, end));
+        }
+        self.revise_disputes();
+    }
+
+    /// Drops what peers have said since [`Lattice::close_disputes`], so that a liar cannot stop trade by repeating it.
+    pub fn ignore_new_disputes(&mut self) {
         self.disputes.open.clear();
+        self.disputes.backlog = None;
         self.revise_disputes();
     }
 
@@ -104,18 +138,22 @@ impl<S: BlockStore> Lattice<S> {
         if self.dispute_revision().is_none() || self.status(at).is_final || self.status(at).verdict == Verdict::Lost {
             return false;
         }
-        let (fields, Disputes { open, backlog, is_awaited, .. }) = (self.fields(at), &self.disputes);
+        let (fields, Disputes { open, backlog, overdue, overdue_backlog, .. }) = (self.fields(at), &self.disputes);
         let is_named = |dispute: &Dispute| fields.seq >= dispute.seq && self.is_undecided(fields.account, dispute);
         let is_uncompared = |backlog: &Backlog| {
             at.0 >= backlog.mark && backlog.is_untouched.get(fields.account.0 as usize) != Some(&true)
         };
-        open.get(&fields.account).is_some_and(is_named) || *is_awaited && backlog.as_ref().is_some_and(is_uncompared)
+        open.get(&fields.account).is_some_and(is_named)
+            || overdue.get(&fields.account).is_some_and(|(dispute, end)| at < *end && is_named(dispute))
+            || backlog.as_ref().is_some_and(is_uncompared)
+            || overdue_backlog.as_ref().is_some_and(|(backlog, end)| at < *end && is_uncompared(backlog))
     }
 
     /// None if no block is in dispute. Otherwise it changes whenever one that is held may have become so.
     pub fn dispute_revision(&self) -> Option<u64> {
-        let Disputes { open, backlog, is_awaited, revision } = &self.disputes;
-        if open.is_empty() && !(*is_awaited && backlog.is_some()) { None } else { Some(*revision) }
+        let Disputes { open, backlog, overdue, overdue_backlog, revision } = &self.disputes;
+        let has_none = open.is_empty() && overdue.is_empty() && backlog.is_none() && overdue_backlog.is_none();
+        if has_none { None } else { Some(*revision) }
     }
 
     /// The first send of each account that the ledger may have forced since this checkpoint, of those for which `is_shared` holds.

@@ -20,8 +20,8 @@ pub(super) struct Succession {
     /// The accounts whose `open` was anchored after their registrar's `close`, or beyond its quota.
     void_vouchers: BTreeSet<Acct>,
     beyond_quota: BTreeSet<Acct>,
-    /// For each registrar, how many anchored `open`s count against its quota.
-    enrolled: BTreeMap<Address, u32>,
+    /// For each registrar, and the quota of each of its certificates, how many anchored `open`s carry that certificate.
+    enrolled: BTreeMap<Address, BTreeMap<u32, u32>>,
 }
 
 impl<S: BlockStore> Lattice<S> {
@@ -63,10 +63,12 @@ impl<S: BlockStore> Lattice<S> {
             self.succession.void_vouchers.insert(account);
         }
         let Some((registrar, quota)) = self.quota_for(account) else { return };
-        let enrolled = self.succession.enrolled.entry(registrar).or_default();
+        let by_quota = self.succession.enrolled.entry(registrar).or_default();
         // An account beyond the quota counts too, so that a renewal cannot hide it.
-        *enrolled = enrolled.saturating_add(1);
-        if *enrolled > quota {
+        *by_quota.entry(quota).or_default() += 1;
+        // A backlog is anchored in any order, so the accounts from after a renewal may come before this one.
+        let highest_quota = by_quota.keys().copied().fold(quota, u32::max);
+        if by_quota[&quota] > quota || by_quota.values().sum::<u32>() > highest_quota {
             self.succession.void_vouchers.insert(account);
             self.succession.beyond_quota.insert(account);
         }
@@ -80,7 +82,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// How many anchored accounts count against a registrar's quota.
     pub fn anchored_by_registrar(&self, registrar: &Address) -> u32 {
-        self.succession.enrolled.get(registrar).copied().unwrap_or(0)
+        self.succession.enrolled.get(registrar).map_or(0, |by_quota| by_quota.values().sum())
     }
 
     /// The same with the accounts that are not anchored yet.

@@ -9,12 +9,12 @@ const CHEAT: usize = 1;
 const VICTIM: usize = 2;
 const STALL: usize = 3;
 
-fn owing(town: &Town, send: &BlockId) -> Owing {
+pub fn owing(town: &Town, send: &BlockId) -> Owing {
     Debts::new(&town.lattice).owing(town.at(send))
 }
 
 /// Signs a repayment of so much of the payer's first due debt, and its payee's receive.
-fn repay(town: &mut Town, payer: usize, payee: usize, cents: u64) {
+pub fn repay(town: &mut Town, payer: usize, payee: usize, cents: u64) {
     let debt = Debts::new(&town.lattice).due(town.account(payer))[0];
     let source = town.sign(payer, debt.repayment(&town.lattice, cents.try_into().unwrap(), 0));
     town.sign(payee, Body::Receive { source });

@@ -26,17 +26,19 @@ pub fn back_up_range(
     range: RangeInclusive<u64>,
     progress: &dyn Fn(u64, u64),
 ) -> Result<Tip, DatabaseError> {
+    let mut rotten_tip = 0;
     let mut backup = match open_copy(dir, database.network()) {
         Ok(backup) => backup,
         Err(error @ DatabaseError::Corrupt(_)) => {
-            let notes = salvage(database, dir)?;
+            let (notes, last) = salvage(database, dir)?;
+            rotten_tip = last;
             replace_copy(dir, error, database.network(), &notes)?
         }
         Err(error) => replace_copy(dir, error, database.network(), &Notes::new())?,
     };
     require_key(&backup, database.network(), dir)?;
     let (mut start, mut end) = span(database, &mut backup)?;
-    let last = start.number.max(*range.end()).max(1);
+    let last = start.number.max(rotten_tip).max(*range.end()).max(1);
     if last < end.number {
         end = database.entry(last)?.tip(database.network());
     }
@@ -57,9 +59,9 @@ pub fn back_up_range(
     Ok(end)
 }
 
-/// The notes of a backup whose last entry is corrupt. It is an error if `database` does not continue what is left of it.
-fn salvage(database: &mut dyn Database, dir: &Path) -> Result<Notes, DatabaseError> {
-    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok(Notes::new()) };
+/// The notes and the last number of a backup whose last entry is corrupt. It is an error if `database` does not continue what is left of it.
+fn salvage(database: &mut dyn Database, dir: &Path) -> Result<(Notes, u64), DatabaseError> {
+    let Ok(mut corrupt) = Sqlite::in_folder(dir) else { return Ok((Notes::new(), 0)) };
     require_key(&corrupt, database.network(), dir)?;
     let end = database.tip()?.number;
     // The page that has its tip may be lost, and not those before it.
@@ -73,7 +75,7 @@ fn salvage(database: &mut dyn Database, dir: &Path) -> Result<Notes, DatabaseErr
             return Err(DatabaseError::Diverged(tip.number));
         }
     }
-    Ok(corrupt.notes().unwrap_or_default())
+    Ok((corrupt.notes().unwrap_or_default(), last))
 }
 
 /// Gives a database what a backup has beyond it, and marks it as having gone back in time.

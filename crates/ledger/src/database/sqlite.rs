@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Transaction, TransactionBehavior, params};
 
 use super::notes::rewrite;
@@ -56,16 +57,19 @@ impl Sqlite {
         if !file.try_exists()? {
             return Err(DatabaseError::Missing(place()));
         }
-        let reader = Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        if !reader.table_exists(None, "network")? {
+        let has_log = Path::new(&format!("{}-wal", file.display())).try_exists()?;
+        // A read-only connection could not roll back the journal of a killed process. SQLite falls back to one on a protected disk.
+        let connection = Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+        // A database that is refused keeps its write-ahead log, for the version that wrote it.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_log)?;
+        if !connection.table_exists(None, "network")? {
             return Err(DatabaseError::Missing(place()));
         }
-        let format: u32 = reader.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(DatabaseError::Format(place(), format.max(1)));
         }
-        drop(reader);
-        let connection = Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
         connection.execute_batch(SETTINGS)?;
         let network = connection.query_row_and_then("SELECT agency, ledger, handover FROM network", [], |row| {
             decode_network(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)

@@ -79,7 +79,7 @@ impl SourceChecks {
     }
 }
 
-/// The unclaimed payments that a certified node has yet to judge. A stall is told to wait for each for a limited time.
+/// The unclaimed or disputed payments that a certified node has yet to judge. A stall is told to wait for each for a limited time.
 #[derive(Default)]
 pub(super) struct Delays {
     /// When each one's check began, or None once its time is up.
@@ -94,7 +94,8 @@ impl LightWallet {
         if self.delays.revision != self.revision {
             let mut since = BTreeMap::new();
             for (send, entry) in self.payments.open_entries() {
-                if entry.claim.is_none() && self.check_by_opinion(send, entry) == Some(Check::Delayed) {
+                let is_bounded = entry.claim.is_none() || self.checks.is_disputed(send);
+                if is_bounded && self.check_by_opinion(send, entry) == Some(Check::Delayed) {
                     let began = self.checks.pending_since(send).unwrap_or(clock.now());
                     since.insert(*send, self.delays.since.get(send).copied().unwrap_or(Some(began)));
                 }
@@ -104,8 +105,10 @@ impl LightWallet {
         let is_over = |since: &Option<Duration>| since.is_some_and(|at| clock.has_listened(Timer::LongestCheck, at));
         let over = self.delays.since.iter().filter(|(_, since)| is_over(since)).map(|(send, _)| *send);
         for send in Vec::from_iter(over) {
-            // That node ends the wait by itself, unless it goes out of reach.
-            if self.opinion(&send) != Some(Opinion::AwaitsBacklog) || self.reach.proved.is_none() {
+            // A node in reach that awaits a backlog gets as long as its own owner gives it.
+            let awaits_backlog = self.opinion(&send) == Some(Opinion::AwaitsBacklog) && self.reach.proved.is_some();
+            let since = self.delays.since[&send];
+            if !awaits_backlog || since.is_some_and(|at| clock.has_listened(Timer::ClaimedCheckpoints, at)) {
                 self.delays.since.insert(send, None);
                 self.revision += 1;
             }

@@ -289,6 +289,11 @@ impl Payments {
         Listing { payments, is_reset: std::mem::take(&mut self.is_reset), is_complete: true }
     }
 
+    /// Has the owner's history review even the final payments.
+    pub fn reset_listing(&mut self) {
+        self.is_reset = true;
+    }
+
     /// Whether she can be sure that a receive of this send would be her first.
     pub fn is_sure(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
         self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))

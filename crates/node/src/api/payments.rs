@@ -27,6 +27,7 @@ struct Request {
     /// After a 409: its `earlier`, if you know that this is a different payment.
     distinct_from: Option<String>,
     /// The name of the request that this answers, from `POST /v1/request/read`. The payee's till matches by it.
+    /// The wallet pays no more towards it than the amount that it has read. With no such amount, it pays once.
     request: Option<String>,
     /// One line of at most 100 characters for the payee. Phones that relay it can read it.
     words: Option<String>,
@@ -64,7 +65,7 @@ pub async fn pay(
         (status = 400, description = "No idempotency key, or no JSON"),
         (status = 404, description = "The key has signed nothing so far"),
         (status = 409, description = "The key is unknown, but may be the lost key of `earlier`"),
-        (status = 422, description = "It is no order, or the key has signed another"),
+        (status = 422, description = "It is no order, the key has signed another, or less is left of its request"),
         (status = 503, description = "The key is unknown or its payment is not final, and the wallet has not yet caught up"),
     ),
 )]

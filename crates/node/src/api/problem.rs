@@ -25,6 +25,7 @@ pub struct Problem {
     /// `key-reused`, `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     /// Also `looking-up` and `left-history`, for a payment that a light wallet may have forgotten, or has.
     /// Also `bad-note`, for an order's `request` or `words`, and `own-code`, when it answers the owner's own request.
+    /// Also `request-paid` and `over-request`, when an order is for more than is left of its `request`.
     /// Also `payee-no-room`, when the payee is a light wallet in range that could not keep the proof of funds.
     /// Also `not-a-code`, and those that begin with `code-`, for another phone's QR code.
     /// Also `nothing-owed` and `too-little-final`, for a debt that the owner has chosen to pay.
@@ -32,15 +33,22 @@ pub struct Problem {
     /// Also `pin-needed`, `wrong-pin`, `pin-wait`, `bad-pin` and `wrong-phrase`, for a wallet with a PIN.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
-    /// With `maybe-paid`, the id of the payment that this one may be a retry of.
+    /// With `maybe-paid`, the id of the payment that this one may be a retry of. With `request-paid` and `over-request`,
+    /// that of the last payment towards the request.
     #[serde(skip_serializing_if = "Option::is_none")]
-    earlier: Option<String>,
+    #[schema(value_type = Option<String>)]
+    earlier: Option<Box<str>>,
     /// Set if this order's key has signed a payment, though the device cannot say how that stands. Retry with that key.
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
     /// The figure in `detail`, for a page that says it in another language. With `pin-wait`, the seconds to wait.
+    /// With `over-request`, the cents that are left.
     #[serde(skip_serializing_if = "Option::is_none")]
     number: Option<u64>,
+    /// With `pin-needed`, the name of this order for `POST /v1/wallet/unlock`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    order: Option<Box<str>>,
 }
 
 impl Problem {
@@ -55,6 +63,7 @@ impl Problem {
             earlier: None,
             signed: None,
             number: None,
+            order: None,
         }
     }
 
@@ -89,7 +98,7 @@ impl From<Error> for Problem {
                 Self::new(StatusCode::INSUFFICIENT_STORAGE, error).code("storage-full")
             }
             // A client takes a 507 to mean that nothing was signed.
-            Error::PaidButNotDurable | Error::PaidButNotCaughtUp => {
+            Error::PaidButNotDurable | Error::PaidButNotCaughtUp | Error::PaidButStopped => {
                 Self { signed: Some(true), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, error).code("not-ready") }
             }
             Error::LeftHistory => {
@@ -112,6 +121,8 @@ impl From<Refusal> for Problem {
             Refusal::Closed => (StatusCode::UNPROCESSABLE_ENTITY, "closed"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
+            Refusal::RequestPaid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "request-paid"),
+            Refusal::OverRequest { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "over-request"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
             Refusal::PayeeHasNoRoom => (StatusCode::SERVICE_UNAVAILABLE, "payee-no-room"),
@@ -122,8 +133,12 @@ impl From<Refusal> for Problem {
             Refusal::TooLittleFinal { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little-final"),
             Refusal::NothingOwed => (StatusCode::CONFLICT, "nothing-owed"),
         };
-        let earlier = if let Refusal::MaybePaid(id) = refusal { Some(id.to_string()) } else { None };
-        Self { earlier, ..Self::new(status, refusal).code(code) }
+        let (earlier, number) = match refusal {
+            Refusal::MaybePaid(earlier) | Refusal::RequestPaid(earlier) => (Some(earlier), None),
+            Refusal::OverRequest { left, earlier } => (earlier, Some(left)),
+            _ => (None, None),
+        };
+        Self { earlier: earlier.map(|id| id.to_string().into()), number, ..Self::new(status, refusal).code(code) }
     }
 }
 
@@ -131,7 +146,7 @@ impl From<PinRefusal> for Problem {
     fn from(refusal: PinRefusal) -> Self {
         let forbidden = Self::new(StatusCode::FORBIDDEN, refusal);
         match refusal {
-            PinRefusal::Needed => forbidden.code("pin-needed"),
+            PinRefusal::Needed(order) => Self { order: Some(order.to_string().into()), ..forbidden.code("pin-needed") },
             PinRefusal::Wrong => forbidden.code("wrong-pin"),
             PinRefusal::Wait(seconds) => forbidden.code("pin-wait").number(seconds),
             PinRefusal::WrongPhrase => forbidden.code("wrong-phrase"),

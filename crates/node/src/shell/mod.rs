@@ -31,7 +31,7 @@ pub struct Options {
     pub certificate: Option<NodeCertificate>,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
-    /// A folder for [`Recovered::open_guard`].
+    /// A folder for [`Recovered::open_guard`]. The default is beside the key file.
     pub guard: Option<PathBuf>,
     /// The UDP address for links.
     pub listen: SocketAddr,
@@ -111,7 +111,8 @@ impl Node {
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
         let Options { network, identity, certificate, data, light, sizes, .. } = config.clone();
-        let limit_copy = config.key_file.as_deref().map(limit_copy::path).transpose()?;
+        let choose_copy = |key| limit_copy::choose(key, config.guard.as_deref(), &data, identity.address());
+        let limit_copy = config.key_file.as_deref().map(choose_copy).transpose()?;
         let pin_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".pin")).transpose()?;
         let callers_file = config.key_file.as_deref().map(|key| files::beside_key(key, ".callers")).transpose()?;
         let mut recovered = Recovered::open(Config {
@@ -124,9 +125,7 @@ impl Node {
             ..Config::new(network, identity, data)
         })?;
         check(recovered.device()).map_err(Error::Refused)?;
-        if let Some(folder) = &config.guard {
-            recovered.open_guard(folder)?;
-        }
+        crate::guard_folder::open(&mut recovered, config)?;
         let identity = &config.identity;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(recovered.device()).blocks, "started");
 

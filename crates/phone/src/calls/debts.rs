@@ -5,9 +5,8 @@ use kestrel_lattice::{Address, BlockId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::pay::describe_paid;
 use crate::text::text;
-use crate::{Error, Payment, Phone, await_witness};
+use crate::{Error, LockedOrder, Payment, Phone, await_witness};
 
 /// A rejected payment that the owner owes money for, or is asked about.
 #[derive(Debug, Clone, Serialize, ToSchema)]
@@ -46,9 +45,10 @@ impl Phone {
     /// Pays all of one debt now, from final money, and returns the repayment. A second call finds nothing owed.
     pub async fn repay(&self, rejected: BlockId) -> Result<Payment, Error> {
         let saved = self.handle.saved();
-        let id = self.pin.permit()?.use_for(self.reviewed(move |device| device.repay(&rejected))).await??;
+        let mut permit = self.pin.permit(LockedOrder::new("repay", &rejected))?;
+        let id = permit.use_for(self.reviewed(move |device| device.repay(&rejected))).await??;
         await_witness(saved, id).await;
-        self.handle.with(move |device| describe_paid(device, &id)).await?
+        self.describe_signed(id).await
     }
 
     /// Records that a lost payment was no purchase of its own, or was not the owner's, so that it is no longer listed.

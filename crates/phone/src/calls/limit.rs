@@ -11,7 +11,7 @@ use std::{fs, io};
 use kestrel_lattice::BlockId;
 use tokio::sync::{Mutex, watch};
 
-use crate::{Error, Phone, atomic_file};
+use crate::{Error, LockedOrder, Phone, atomic_file};
 
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
@@ -55,11 +55,16 @@ pub fn mark_limit_unknown(copy: &Path) -> io::Result<()> {
     atomic_file::replace(copy, 0o600, b"0")
 }
 
+/// Whether a file can be written, as a [`crate::Config::limit_copy`] must be.
+pub fn can_keep_limit_copy(copy: &Path) -> bool {
+    copy.parent().is_some_and(|folder| tempfile::tempfile_in(folder).is_ok())
+}
+
 impl LimitFile {
     /// `has_lost_folder` says that the data folder began empty, though the key may have been used before.
     pub fn read(path: PathBuf, copy: Option<PathBuf>, has_lost_folder: bool) -> Self {
         // A copy that cannot be written may be out of date.
-        let copy = copy.filter(|copy| copy.parent().is_some_and(|folder| tempfile::tempfile_in(folder).is_ok()));
+        let copy = copy.filter(|copy| can_keep_limit_copy(copy));
         let setting = match (Setting::read(&path), copy.as_deref().and_then(Setting::read)) {
             (Some(own), Some(copied)) => Setting { cents: own.cents.min(copied.cents), ..own },
             (Some(only), None) | (None, Some(only)) => only,
@@ -84,6 +89,10 @@ impl LimitFile {
         let path = self.path.blocking_lock();
         let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
         let lines = Vec::from_iter([cents.to_string()].into_iter().chain(written_off.iter().map(BlockId::to_string)));
+        if let Some(copy) = self.copy.as_ref().filter(|copy| !copy.exists()) {
+            // Until both files have the new limit, one must have the old.
+            atomic_file::replace(copy, 0o600, self.get().cents.to_string().as_bytes())?;
+        }
         atomic_file::replace(&path, 0o600, lines.join("\n").as_bytes())?;
         if let Some(copy) = &self.copy {
             atomic_file::replace(copy, 0o600, cents.to_string().as_bytes())?;
@@ -95,9 +104,13 @@ impl LimitFile {
 
 impl Phone {
     /// Durably sets how many cents of provisional money the owner will hold, and writes off the final losses so far.
-    /// With 0, only a final payment is good enough.
+    /// With 0, only a final payment is good enough. Raising the limit needs the PIN, and so does writing off a loss.
     pub async fn set_limit(&self, cents: u64) -> Result<(), Error> {
         let (losses, limit) = (self.look(|view| view.page.final_losses()).await?, self.limit.clone());
+        let present = limit.get();
+        if cents > present.cents || losses.iter().any(|loss| !present.written_off.contains(loss)) {
+            self.spend_unlock(LockedOrder::new("limit", &cents))?;
+        }
         let written = tokio::task::spawn_blocking(move || limit.set(cents, losses));
         written.await.unwrap_or_else(|stopped| Err(stopped.into())).map_err(Error::NotWritten)
     }

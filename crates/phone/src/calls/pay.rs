@@ -8,13 +8,13 @@ use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
 use kestrel_proof::Judgement;
 use kestrel_store::Folder;
 use kestrel_wallet::Refusal;
-use kestrel_wallet::note::{Note, RequestName, Words};
+use kestrel_wallet::note::{Note, RequestName, Sale, Words};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::awake::{self, Stopwatch};
 use crate::text::{optional_text, text};
-use crate::{Clock, Error, Phone, SystemClock, await_witness};
+use crate::{Clock, Error, LockedOrder, Phone, SystemClock, await_witness};
 
 /// A call waits this long for a light wallet to get another device's answer,
 pub(super) const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
@@ -97,16 +97,16 @@ impl Phone {
         if order.request.is_some() && order.to == self.owner {
             return Err(Error::OwnRequest);
         }
-        let mut permit = match self.pin.permit() {
-            Ok(permit) => permit,
+        let locked = LockedOrder::new("pay", &(order.key, order.to, order.amount, order.request));
+        let Some(mut permit) = self.pin.try_permit(locked) else {
             // A retry signs nothing.
-            Err(needed) => return self.find_order(order).await?.ok_or(needed.into()),
+            return self.find_order(order).await?.ok_or_else(|| self.pin.refuse(locked).into());
         };
         let (request, words, time) = (order.request, order.words.clone(), seconds_of(&*self.clock));
         let (earlier, order) = (order.distinct_from, self.dated(order));
         let saved = self.handle.saved();
         let pay = move |device: &mut Device<Folder>| {
-            let is_repeat = device.already_paid(&order)?.is_some();
+            let is_repeat = already_paid(device, &order, request)?.is_some();
             let id = device.pay_request(&order, earlier, request)?;
             if request.is_some() || !words.as_str().is_empty() {
                 device.send_note(Note { send: id, payee: order.to, request, time, words });
@@ -126,25 +126,34 @@ impl Phone {
         let mut payment = payment?;
         if payment.saved != Some(true) {
             await_witness(saved, id).await;
-            payment = self.handle.with(move |device| describe_paid(device, &id)).await??;
+            payment = self.describe_signed(id).await?;
         }
         Ok(Payment { payee_unchecked, ..payment })
     }
 
-    /// The payment that this order's key has signed, if any. It signs nothing.
+    /// The payment that this order's key has signed, if any. It signs nothing, and refuses an order that may be
+    /// paid already just as [`Phone::pay`] would.
     pub async fn find_order(&self, order: Order<'_>) -> Result<Option<Payment>, Error> {
-        let order = self.dated(order);
+        let (request, distinct_from, order) = (order.request, order.distinct_from, self.dated(order));
         let find = move |device: &mut Device<Folder>| {
-            if let Some(id) = device.already_paid(&order)? {
+            if let Some(id) = already_paid(device, &order, request)? {
                 let payee_unchecked = payee_unchecked(device, &order);
                 return Ok(Some(Payment { payee_unchecked, ..describe_repeat(device, &id)? }));
             }
+            if let Some(request) = request {
+                device.sale_paid(&Sale { payee: order.to, request }).allow(order.amount)?;
+            }
             match device.maybe_paid(&order)? {
-                Some(earlier) => Err(Refusal::MaybePaid(earlier).into()),
-                None => Ok(None),
+                Some(earlier) if Some(earlier) != distinct_from => Err(Refusal::MaybePaid(earlier).into()),
+                _ => Ok(None),
             }
         };
         self.handle.with(find).await?
+    }
+
+    /// How a payment stands that this call has signed. Every error says that it is signed.
+    pub(super) async fn describe_signed(&self, id: BlockId) -> Result<Payment, Error> {
+        self.handle.with(move |device| describe_paid(device, &id)).await.map_err(|_| Error::PaidButStopped)?
     }
 
     /// How any payment stands. None if this device holds no such payment.
@@ -197,6 +206,19 @@ fn seconds_of(clock: &dyn Clock) -> u64 {
 /// What a device knows a client's key by.
 pub fn hash_of_key(key: &[u8]) -> Hash {
     Hash(blake3::hash(key).into())
+}
+
+/// The send that an order's key has signed. A key that has paid one request must not pass for the payment of another.
+fn already_paid(
+    device: &Device<Folder>,
+    order: &kestrel_wallet::Order,
+    request: Option<RequestName>,
+) -> Result<Option<BlockId>, Refusal> {
+    let Some(id) = device.already_paid(order)? else { return Ok(None) };
+    match (device.owner().and_then(|owner| owner.request_of(&id)), request) {
+        (Some(paid), Some(named)) if paid != named => Err(Refusal::KeyReused),
+        _ => Ok(Some(id)),
+    }
 }
 
 fn payee_unchecked(device: &Device<Folder>, order: &kestrel_wallet::Order) -> Option<bool> {

@@ -1,16 +1,20 @@
 //! The PIN, which stops somebody who picks up the phone from paying.
 //!
-//! The right PIN allows one payment within a minute. Wrong ones are counted on the disk before they are judged, and after
+//! The right PIN allows one order, once and within a minute, and no other order can use that unlock.
+//!
+//! Wrong PINs are counted on the disk before they are judged, and after
 //! five each try must wait. That wait runs on the monotonic clock and begins again at each start, so neither a restart nor
 //! a change of date shortens it. The recovery phrase replaces a forgotten PIN.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use argon2::{Argon2, PasswordHasher, PasswordVerifier};
 use kestrel_wallet::{Refusal, keystore};
+use serde::Serialize;
 
 use crate::{Clock, Error, Phone, atomic_file};
 
@@ -21,12 +25,37 @@ const FREE_TRIES: u32 = 5;
 const FIRST_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(6 * 3600);
 
+/// Names one order that needs the PIN: a payment, a repayment, a new limit or a call of the console.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LockedOrder(blake3::Hash);
+
+impl LockedOrder {
+    /// `terms` must have all that the order would do.
+    pub fn new(kind: &str, terms: &impl Serialize) -> Self {
+        Self(blake3::hash(&postcard::to_stdvec(&(kind, terms)).expect("plain data always serialises")))
+    }
+}
+
+impl fmt::Display for LockedOrder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for LockedOrder {
+    type Err = blake3::HexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
 /// Why the PIN stands in the way. Nothing was signed or changed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum PinRefusal {
-    /// Call [`Phone::unlock`], and then try again.
-    #[error("this wallet needs its PIN for each payment")]
-    Needed,
+    /// Call [`Phone::unlock_order`] with this, and then try again.
+    #[error("this wallet needs its PIN for that; nothing was done")]
+    Needed(LockedOrder),
     /// It has been counted.
     #[error("that is not the PIN")]
     Wrong,
@@ -64,13 +93,22 @@ struct State {
     hash: Option<String>,
     wrong_tries: u32,
     last_try: Instant,
-    unlocked_at: Option<Instant>,
+    unlock: Option<Unlock>,
+    /// The last order that was refused for want of the PIN, until the PIN is given.
+    last_refused: Option<LockedOrder>,
 }
 
-/// Allows one payment. If it is dropped unspent, the next order may use it.
+#[derive(Clone, Copy)]
+struct Unlock {
+    /// None if the PIN was given before any order asked for it. The next order then takes it for its own.
+    order: Option<LockedOrder>,
+    until: Instant,
+}
+
+/// Allows one order. If it is dropped unspent, only a retry of that order may use it.
 pub(crate) struct Permit<'a> {
     lock: &'a PinLock,
-    unlocked_at: Option<Instant>,
+    unlock: Option<Unlock>,
 }
 
 impl PinLock {
@@ -83,18 +121,31 @@ impl PinLock {
         let fields = text.as_deref().map(|text| text.split_once(' ').unwrap_or_default());
         let wrong_tries = fields.and_then(|(tries, _)| tries.parse().ok()).unwrap_or(0);
         let hash = fields.map(|(_, hash)| hash.to_owned());
-        let state = State { hash, wrong_tries, last_try: clock.now(), unlocked_at: None };
+        let state = State { hash, wrong_tries, last_try: clock.now(), unlock: None, last_refused: None };
         Self { path, clock, judging: Mutex::default(), state: Mutex::new(state) }
     }
 
-    pub(crate) fn permit(&self) -> Result<Permit<'_>, PinRefusal> {
+    /// None if the order needs the PIN.
+    pub(crate) fn try_permit(&self, order: LockedOrder) -> Option<Permit<'_>> {
         let mut state = self.state();
-        let unlocked_at = state.unlocked_at.take();
-        let is_unlocked = unlocked_at.is_some_and(|since| self.clock.now() < since + UNLOCKED_FOR);
-        if state.hash.is_some() && !is_unlocked {
-            return Err(PinRefusal::Needed);
+        if state.hash.is_none() {
+            return Some(Permit { lock: self, unlock: None });
         }
-        Ok(Permit { lock: self, unlocked_at })
+        let unlock = state.unlock?;
+        if self.clock.now() >= unlock.until || unlock.order.is_some_and(|unlocked| unlocked != order) {
+            return None;
+        }
+        state.unlock = None;
+        Some(Permit { lock: self, unlock: Some(Unlock { order: Some(order), ..unlock }) })
+    }
+
+    pub(crate) fn refuse(&self, order: LockedOrder) -> PinRefusal {
+        self.state().last_refused = Some(order);
+        PinRefusal::Needed(order)
+    }
+
+    pub(crate) fn permit(&self, order: LockedOrder) -> Result<Permit<'_>, PinRefusal> {
+        self.try_permit(order).ok_or_else(|| self.refuse(order))
     }
 
     fn judge(&self, pin: &str) -> Result<(), Error> {
@@ -130,7 +181,9 @@ impl PinLock {
             None => Ok(()),
         };
         written.map_err(Error::NotWritten)?;
-        *self.state() = State { hash, wrong_tries, last_try: self.clock.now(), unlocked_at: None };
+        let mut state = self.state();
+        *state =
+            State { hash, wrong_tries, last_try: self.clock.now(), unlock: None, last_refused: state.last_refused };
         Ok(())
     }
 
@@ -145,10 +198,10 @@ impl Permit<'_> {
         &mut self,
         signing: impl Future<Output = Result<Result<T, Refusal>, E>>,
     ) -> Result<Result<T, Refusal>, E> {
-        let unlocked_at = self.unlocked_at.take();
+        let unlock = self.unlock.take();
         let signed = signing.await?;
         if signed.is_err() {
-            self.unlocked_at = unlocked_at;
+            self.unlock = unlock;
         }
         Ok(signed)
     }
@@ -157,7 +210,7 @@ impl Permit<'_> {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut state = self.lock.state();
-        state.unlocked_at = state.unlocked_at.max(self.unlocked_at);
+        state.unlock = state.unlock.or(self.unlock);
     }
 }
 
@@ -167,14 +220,32 @@ impl Phone {
         self.pin.state().hash.is_some()
     }
 
-    /// Allows one payment within a minute, if this is the PIN.
+    /// Allows the order that [`PinRefusal::Needed`] has named, once and within a minute, if this is the PIN.
+    pub async fn unlock_order(&self, pin: String, order: LockedOrder) -> Result<(), Error> {
+        self.unlock_for(pin, Some(order)).await
+    }
+
+    /// The same for the last order that needed the PIN. If none has since the last unlock, it is for the next order.
     pub async fn unlock(&self, pin: String) -> Result<(), Error> {
+        let order = self.pin.state().last_refused;
+        self.unlock_for(pin, order).await
+    }
+
+    async fn unlock_for(&self, pin: String, order: Option<LockedOrder>) -> Result<(), Error> {
         self.with_lock(move |lock| {
             lock.judge(&pin)?;
-            lock.state().unlocked_at = Some(lock.clock.now());
+            let mut state = lock.state();
+            state.unlock = Some(Unlock { order, until: lock.clock.now() + UNLOCKED_FOR });
+            state.last_refused = None;
             Ok(())
         })
         .await
+    }
+
+    /// Spends an order's unlock, if the wallet has a PIN. Call it before moving money through [`Phone::handle`].
+    pub fn spend_unlock(&self, order: LockedOrder) -> Result<(), PinRefusal> {
+        self.pin.permit(order)?.unlock = None;
+        Ok(())
     }
 
     /// Sets or changes the PIN, or with None removes it.

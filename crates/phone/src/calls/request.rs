@@ -4,7 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use kestrel_lattice::{Address, Amount, BadText, Certificate, Day, Signature};
-use kestrel_wallet::note::RequestName;
+use kestrel_wallet::SalePaid;
+use kestrel_wallet::note::{RequestName, Sale};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, PayeeCheck, Phone};
@@ -33,9 +34,9 @@ struct Voucher {
 }
 
 impl Request {
-    /// Whether it has something for [`Phone::read_request`] to check.
-    pub fn has_voucher(&self) -> bool {
-        self.voucher.is_some()
+    /// A code with no name is for many sales.
+    fn sale(&self) -> Option<Sale> {
+        self.name.map(|request| Sale { payee: self.to, request })
     }
 }
 
@@ -109,7 +110,7 @@ impl Phone {
     }
 
     /// [`Phone::check_payee`] for a request that the owner has scanned. If that proves its payee's enrolment, neither this call
-    /// nor the order waits for a look-up.
+    /// nor the order waits for a look-up. The wallet also learns the request's amount, and pays no more than that towards it.
     pub async fn read_request(&self, request: &Request) -> Result<PayeeCheck, Error> {
         let payee = request.to;
         if let Some(it) = request.voucher.clone() {
@@ -118,7 +119,16 @@ impl Phone {
         if let (Some(name), Some(day)) = (request.name, request.day) {
             self.handle.with(move |device| device.note_offered_day(payee, name, day)).await?;
         }
+        if let (Some(sale), Some(amount)) = (request.sale(), request.amount) {
+            self.handle.with(move |device| device.note_asked(sale, amount)).await??;
+        }
         self.check_payee(payee).await
+    }
+
+    /// How far the owner has paid a request that she has read.
+    pub async fn request_paid(&self, request: &Request) -> Result<SalePaid, Error> {
+        let Some(sale) = request.sale() else { return Ok(SalePaid { asked: request.amount, ..SalePaid::default() }) };
+        Ok(self.handle.with(move |device| device.sale_paid(&sale)).await?)
     }
 }
 

@@ -39,6 +39,11 @@ impl Mesh {
         self.folder.join("data").join(if disk == Disk::Mirror { "mirror" } else { self.name(node) })
     }
 
+    /// A cheat's two phones share a key file, so neither can have the default guard beside it.
+    pub(super) fn guard(&self, node: usize) -> PathBuf {
+        self.folder.join("guards").join(self.name(node))
+    }
+
     /// Gives the node the forged history. A light wallet starts with only its key.
     pub(crate) fn install(&self, node: usize) -> Result<()> {
         machine::replace_folder(&self.disk(node, Disk::Main), self.first_disk(node).as_deref())
@@ -114,7 +119,9 @@ impl Mesh {
         machine::output(restore.stdin(fs::File::open(phrase)?)).map(drop)
     }
 
+    /// The guard is lost too, since it would hide every other defence against an old disk.
     pub(crate) fn note_lost_disk(&self, node: usize, disk: Disk, empty: bool) {
+        _ = fs::remove_dir_all(self.guard(node));
         self.devices[node].disks_lost.fetch_add(1, SeqCst);
         self.record(node, Event::DiskLost { empty, mirror: disk == Disk::Mirror });
     }

@@ -37,6 +37,9 @@ impl Mesh {
         command.args(self.database_flag(node)).args(&self.plan.flags);
         command.args(self.plan.nodes[node].light.then_some("--light"));
         command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
+        if !is_ledger(node) {
+            command.arg("--guard").arg(self.guard(node));
+        }
         if is_ledger(node) && self.notaries.is_some() {
             command.arg("--notaries").arg(self.roster_file());
         }

@@ -187,8 +187,15 @@ impl<D: PieceStore> Sessions<D> {
         };
         let described = &self.disputes.described;
         if !described.is_empty() && !self.is_admitting && !described.iter().any(is_downloading) {
+            // A broken link or a stalled bundle brings nothing, so the accounts that the backlog touches stay in dispute.
+            let has_delivered = |address: &Address| {
+                self.links.values().any(|link| link.session.address == *address && link.trigger.failures == 0)
+                    && !self.transfers.packers_awaited().any(|packer| packer == *address)
+            };
+            if described.iter().all(has_delivered) {
+                cx.lattice.forget_backlog();
+            }
             self.disputes.described.clear();
-            cx.lattice.forget_backlog();
         }
     }
 

@@ -16,6 +16,13 @@ pub(super) fn liabilities<S: BlockStore>(lattice: &Lattice<S>, debts: &Debts<S>,
         let signed = signed_losers(lattice, owner);
         list.retain(|debt| !is_lost(debt) || lattice.find(&debt.send).is_some_and(|at| signed.contains(&at)));
     }
+    let listed = BTreeSet::from_iter(list.iter().map(|debt| debt.send));
+    for debt in debts.unsettled_short(owner) {
+        let send = lattice.id(debt.send);
+        if !listed.contains(&send) {
+            list.push(Liability::unpayable(send, lattice.address(debt.to), debt.face));
+        }
+    }
     Liabilities { list, held_back: debts.held_back(owner) }
 }
 

@@ -11,23 +11,57 @@ pub struct Lag {
     pub waits_from: Option<Ref>,
     /// Whether it knows which accounts they touch, so that [`Lattice::is_in_dispute`] says which payments must wait.
     is_described: bool,
+    /// If such a wait has ended and the blocks have not come: the first block of that wait, and the first after it.
+    unresolved: Option<(Ref, Ref)>,
+    /// Whether it still waits for the blocks that would decide its disputes.
+    pub awaits_disputes: bool,
     /// How often that has changed.
     pub(super) changes: u64,
 }
 
 impl Lag {
-    /// Sets all three fields.
-    pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>, is_described: bool) {
-        let new = Self { is_behind, waits_from, is_described, changes: self.changes };
-        if *self != new {
-            *self = Self { changes: self.changes + 1, ..new };
+    /// Takes note of how the node stands now.
+    pub fn update(&mut self, is_behind: bool, waits_from: Option<Ref>, is_described: bool, awaits_disputes: bool) {
+        self.change_to(Self { is_behind, waits_from, is_described, awaits_disputes, ..*self });
+    }
+
+    /// The wait is about to end, and `end` is the next block that the node will take in. The payments that it has held up stay in doubt.
+    pub fn give_up(&mut self, end: Ref) {
+        if let Some(first) = self.waits_from
+            && !self.is_described
+        {
+            let first = self.unresolved.map_or(first, |(earlier, _)| earlier);
+            self.change_to(Self { unresolved: Some((first, end)), ..*self });
         }
     }
 
-    /// Whether the check of a payment must wait, since the missing blocks may have spent its money. A payment that was claimed
+    /// The blocks that it has waited for have come.
+    pub fn resolve(&mut self) {
+        self.change_to(Self { unresolved: None, ..*self });
+    }
+
+    /// Whether a payment cannot pass its check, since the missing blocks may have spent its money. A payment that was claimed
     /// before the wait began has had its advice.
     pub fn delays_check(&self, lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
-        let Some(first) = self.waits_from else { return false };
-        !self.is_described && !lattice.status(send).is_final && lattice.claim(send).is_none_or(|claim| claim >= first)
+        let was_open_at = |first: Ref| lattice.claim(send).is_none_or(|claim| claim >= first);
+        let is_awaited = !self.is_described && self.waits_from.is_some_and(was_open_at);
+        let is_unresolved = self.unresolved.is_some_and(|(first, end)| send < end && was_open_at(first));
+        (is_awaited || is_unresolved) && !lattice.status(send).is_final
+    }
+
+    /// Whether that holds for any payment.
+    pub(super) fn may_delay_checks(&self) -> bool {
+        self.waits_from.is_some() || self.unresolved.is_some()
+    }
+
+    /// Whether the blocks that would settle its doubts may still come soon.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.waits_from.is_some() || self.awaits_disputes
+    }
+
+    fn change_to(&mut self, new: Self) {
+        if *self != new {
+            *self = Self { changes: self.changes + 1, ..new };
+        }
     }
 }

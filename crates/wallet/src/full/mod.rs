@@ -320,7 +320,9 @@ impl<S: BlockStore> View for FullView<'_, S> {
         }
         let is_delayed = self.lattice.find(send).is_some_and(|at| self.lag.delays_check(self.lattice, at));
         let is_final = self.lattice.find(send).is_some_and(|at| self.lattice.status(at).is_final);
+        let is_doubted = is_delayed || funds.origin == Origin::Disputed;
         let check = match self.account.warnings.check(self.lattice, send) {
+            Check::Passed if is_doubted && !self.lag.is_waiting() => Check::Unanswered,
             Check::Passed if is_delayed => Check::Pending,
             Check::Passed if self.lag.is_behind && !is_final => Check::Unchecked,
             check => check,
@@ -338,7 +340,7 @@ impl<S: BlockStore> View for FullView<'_, S> {
             || lattice.refused().next().is_some()
             || lattice.dispute_revision().is_some()
             || lattice.waiting().len() > 0;
-        !has_doubts && self.lag.waits_from.is_none() && self.account.warnings.is_empty()
+        !has_doubts && !self.lag.may_delay_checks() && self.account.warnings.is_empty()
     }
 
     fn revision(&self) -> u64 {

@@ -53,7 +53,7 @@ impl AdviceContext {
         if stage == Stage::Sending || payment.status.verdict == Verdict::Waiting || !self.caught_up {
             return Advice::Wait;
         }
-        if origin == Origin::Disputed {
+        if origin == Origin::Disputed && check != Check::Unanswered {
             return Advice::Wait;
         }
         if self.at_risk > self.limit {

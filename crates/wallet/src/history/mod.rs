@@ -131,6 +131,13 @@ pub struct Money {
     pub at_risk: u64,
 }
 
+/// What one pass over the payments that can change has found.
+struct Review {
+    money: Money,
+    /// Whether one now moves less, or a rejected one has changed. It may have been what made a loss good.
+    has_setback: bool,
+}
+
 /// A payer and the amount of an order. A send, its retries and its repayments share these.
 type Purchase = (Address, Amount);
 
@@ -147,6 +154,8 @@ pub struct History {
     unsettled: Vec<u32>,
     /// The debts to her that are not among those. One is reviewed only when a payment that could make it good changes.
     dormant: BTreeSet<(Purchase, u32)>,
+    /// The rejected payments that are not among those, and have been made good. What made them good may yet be rejected.
+    repaid: Vec<u32>,
     money: Money,
     /// What was lost in the payments that are not among those.
     lost_in_closed: u64,
@@ -167,6 +176,7 @@ impl History {
             }
             (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), 0);
             self.dormant.clear();
+            self.repaid.clear();
         }
         for (number, turn) in listing.payments {
             if self.entries.contains_key(&number) {
@@ -207,7 +217,32 @@ impl History {
         batched: u64,
         mut observe: impl FnMut(u32, &Entry) -> Observation,
     ) {
-        let (next, mut money, mut incomes) = (self.version + 1, Money::default(), Vec::new());
+        let next = self.version + 1;
+        let mut review = self.review_unsettled(view, next, &mut observe);
+        if review.has_setback && !self.repaid.is_empty() {
+            self.reopen_repaid();
+            review = self.review_unsettled(view, next, &mut observe);
+        }
+        review.money.count_unlisted(view.unlisted_provisional());
+        let balance = view.balance().cents.saturating_add(batched);
+        self.money = review.money.complete(balance, self.lost_in_closed.saturating_add(unlisted_losses));
+    }
+
+    /// Has the next review look again at the payments that were made good.
+    pub(crate) fn reopen_repaid(&mut self) {
+        for number in self.repaid.drain(..) {
+            self.lost_in_closed = self.lost_in_closed.saturating_sub(self.entries[&number].lost());
+            self.unsettled.push(number);
+        }
+    }
+
+    fn review_unsettled(
+        &mut self,
+        view: &dyn View,
+        next: u64,
+        mut observe: impl FnMut(u32, &Entry) -> Observation,
+    ) -> Review {
+        let (mut money, mut incomes, mut has_setback) = (Money::default(), Vec::new(), false);
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
             let Observation { state, turn, relied_on, is_due } = observe(*number, entry);
@@ -217,6 +252,8 @@ impl History {
                 (entry.last_move, entry.changed, self.last_move) = ((next, entry.turn), next, next);
             }
             (entry.turn, entry.relied_on) = (turn, relied_on.max(entry.relied_on));
+            let is_rejected = state.stage() == Stage::Rejected;
+            has_setback |= state.moved < entry.state.moved || is_rejected && state != entry.state;
             entry.update(state, next);
             self.version = self.version.max(entry.changed);
 
@@ -234,6 +271,9 @@ impl History {
                 if state.owing.owed > 0 {
                     self.dormant.extend(view.listed(*number).map(|payment| (purchase(&payment), *number)));
                 }
+                if state.owing.repaid > 0 {
+                    self.repaid.push(*number);
+                }
             }
             is_open
         });
@@ -241,9 +281,7 @@ impl History {
             let Some(entry) = self.entries.get_mut(&number) else { continue };
             entry.update(State { owing: observe(number, entry).state.owing, ..entry.state }, next);
         }
-        money.count_unlisted(view.unlisted_provisional());
-        let balance = view.balance().cents.saturating_add(batched);
-        self.money = money.complete(balance, self.lost_in_closed.saturating_add(unlisted_losses));
+        Review { money, has_setback }
     }
 
     /// The dormant debts that these payments could make good.
@@ -286,6 +324,13 @@ impl History {
     /// The numbers of the payments that can still change.
     pub fn unsettled(&self) -> impl Iterator<Item = u32> {
         self.unsettled.iter().copied()
+    }
+
+    /// The numbers of the lost payments to the owner that she has relied on.
+    pub fn lost_incomes(&self) -> impl Iterator<Item = u32> {
+        let is_lost_income = |entry: &Entry| entry.relied_on > 0 && entry.state.status.verdict == Verdict::Lost;
+        let followed = self.unsettled.iter().chain(&self.repaid).copied();
+        followed.filter(move |number| self.entries.get(number).is_some_and(is_lost_income))
     }
 
     /// Every payment, by its number, which never changes.

@@ -35,7 +35,7 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
         }
     };
     let is_rejected = matches!(verdict, Verdict::Lost | Verdict::Unfunded);
-    let owing = if is_rejected { view.owing(&view.id_of(number)) } else { Owing::default() };
+    let owing = if is_rejected { owner.owing(view, &view.id_of(number)) } else { Owing::default() };
     let payer_flag = view.payer_flag(&payment.payer);
     let (status, is_confirmed) = (BlockStatus { verdict, is_final }, confirmed.is_some());
     let state = State { status, is_confirmed, moved, owing, saved, claimed, payer_flag };

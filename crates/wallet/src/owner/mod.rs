@@ -6,6 +6,7 @@ mod chain;
 mod named;
 mod neighbours;
 mod repaying;
+mod sales;
 mod signing;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use self::batching::Batching;
 pub use self::batching::MOST_IN_BATCH;
 pub(crate) use self::batching::day_of;
 use self::repaying::OwnDebts;
+pub use self::sales::SalePaid;
+use self::sales::Sales;
 use crate::claims::Claims;
 use crate::history::{History, observe};
 use crate::orders::Orders;
@@ -30,6 +33,7 @@ pub struct Owner {
     key: SecretKey,
     address: Address,
     orders: Orders,
+    sales: Sales,
     comparison: Comparison,
     claims: Claims,
     batching: Batching,
@@ -78,6 +82,7 @@ impl Owner {
             address: key.public().address(),
             key,
             orders: Orders::default(),
+            sales: Sales::default(),
             comparison: Comparison::new(now, !is_caught_up, ChainState::default()),
             claims: Claims::new(),
             batching: Batching::default(),
@@ -152,6 +157,7 @@ impl Owner {
                     }
                     _ => {}
                 }
+                self.sales.note_signed(id);
                 self.last_logged = Some(id);
                 self.authorship.note_logged(id, block.prev_id());
                 self.comparison.note_signed();
@@ -161,6 +167,8 @@ impl Owner {
                 self.witnesses.note_saved();
                 return self.orders.save(&id, &except);
             }
+            LogEntry::Asked(sale, amount) => _ = self.sales.asked.insert(sale, amount),
+            LogEntry::ForSale(sale, send, amount) => self.sales.announced = Some((sale, send, amount)),
             LogEntry::Neighbours(_) => {}
             LogEntry::Chain(state) => self.logged_state = Some(state),
             LogEntry::Overruled(has_overruled) => self.has_overruled = has_overruled,

@@ -3,13 +3,13 @@
 //! Nothing here is remembered. The store counts the repayments on the branch that the next one would extend, and only one
 //! branch wins, so no crash or restore can make her pay a debt twice. `docs/debts.md` has the rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::{Liability, LiabilityKind};
+use kestrel_lattice::debts::{Liability, LiabilityKind, Owing};
 use kestrel_lattice::{Amount, Block, BlockId, Body, Purpose};
 
 use super::Owner;
-use crate::{Liabilities, LogEntry, Refusal, View};
+use crate::{Liabilities, LogEntry, Order, Refusal, View};
 
 /// A repayment has no date. So two phones with one key, or a phone before and after a restore, sign the very same block
 /// after one head, and do not fork again over it.
@@ -27,6 +27,8 @@ pub(super) struct OwnDebts {
     reviewed_seq: u32,
     /// See [`LogEntry::Declined`].
     pub declined: BTreeSet<BlockId>,
+    /// See [`Owner::note_unpaid_sales`].
+    unpaid_sales: BTreeMap<BlockId, u64>,
 }
 
 impl Owner {
@@ -48,7 +50,39 @@ impl Owner {
 
     /// What she owes or is to be asked about, as of the last review, in the order in which it is paid.
     pub fn debts(&self) -> impl Iterator<Item = &Liability> {
-        self.debts.liabilities.list.iter().filter(|debt| debt.owed() > 0 || !self.debts.declined.contains(&debt.send))
+        let payable = self.debts.liabilities.list.iter().filter(|debt| debt.due + debt.optional > 0);
+        payable.filter(|debt| debt.owed() > 0 || !self.debts.declined.contains(&debt.send))
+    }
+
+    /// Her latest short send at an order's price that is still owed. It will be made good, so the order may pay twice.
+    pub(super) fn short_send_like(&mut self, view: &dyn View, order: &Order) -> Option<BlockId> {
+        self.review_debts(view);
+        let short = self.debts.liabilities.list.iter().filter(|debt| debt.kind == LiabilityKind::Short);
+        short.filter(|debt| (debt.to, debt.face) == (order.to, order.amount)).map(|debt| debt.send).max()
+    }
+
+    /// Proposes to repay so many cents of a lost send that she would be asked about, since it is shown to have had no retry.
+    pub fn repay_unretried(&self, view: &dyn View, debt: &Liability, cents: u64) -> Option<LogEntry> {
+        self.repay_due(view, &Liability { due: cents.min(debt.optional), ..*debt })
+    }
+
+    /// Tells her which lost payments to her have had no retry, and the cents that each lacks. Says whether that is news, in
+    /// which case [`Owner::review_history`] is due.
+    pub fn note_unpaid_sales(&mut self, sales: BTreeMap<BlockId, u64>) -> bool {
+        if sales == self.debts.unpaid_sales {
+            return false;
+        }
+        self.debts.unpaid_sales = sales;
+        self.history.reopen_repaid();
+        true
+    }
+
+    /// How far a rejected send has been made good, by her store and by what she knows of her own sales.
+    pub(crate) fn owing(&self, view: &dyn View, send: &BlockId) -> Owing {
+        let Owing { owed, due, repaid } = view.owing(send);
+        let unpaid = self.debts.unpaid_sales.get(send).copied().unwrap_or(0);
+        let more = unpaid.saturating_sub(owed).min(repaid);
+        Owing { owed: owed + more, due: due + more, repaid: repaid - more }
     }
 
     /// The cents of her balance that no order may spend, as of the last review.

@@ -18,9 +18,12 @@ impl Owner {
     }
 
     /// The latest payment that an order with an unknown key could be a retry of: one in her chain, with the same payee
-    /// and amount, that her wallet log has no entry for. That means nothing until she has her chain back.
+    /// and amount, that her wallet log has no entry for or that is short and still owed.
+    /// That means nothing until she has her chain back.
     pub fn maybe_paid(&mut self, view: &dyn View, order: &Order) -> Result<Option<BlockId>, Refusal> {
-        Ok(self.orders.maybe_paid(view, self.ready_head(view)?, order))
+        let forgotten = self.orders.maybe_paid(view, self.ready_head(view)?, order);
+        let short = self.short_send_like(view, order);
+        Ok(forgotten.max(short))
     }
 
     /// Whether another device has this payment, if she remembers making it.

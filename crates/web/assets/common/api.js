@@ -1,5 +1,7 @@
 // Calls to the process that served this page.
 
+import { withPin } from "./pin.js";
+
 const ANSWER_WITHIN_MS = 20_000;
 
 // A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
@@ -48,7 +50,9 @@ export class Problem extends Error {
 }
 
 /** Calls `/v1/PATH` and returns the `Response`. A `body` of bytes, or a file, goes as it is, and any other as JSON. */
-export async function request(path, { method, body, headers, signal } = {}) {
+export const request = (path, options) => withPin(() => requestOnce(path, options));
+
+async function requestOnce(path, { method, body, headers, signal } = {}) {
   const isJson = body !== undefined && !ArrayBuffer.isView(body) && !(body instanceof Blob);
   const response = await withToken((token) => fetch(`/v1/${path}`, {
     method: method ?? (body === undefined ? "GET" : "POST"),
@@ -66,9 +70,12 @@ export async function request(path, { method, body, headers, signal } = {}) {
 }
 
 /** `request`, for JSON that comes promptly. What it throws has `isFailedCall`, unlike a fault of the page's own. */
-export async function call(path, options) {
+export const call = (path, options) => withPin(() => callOnce(path, options));
+
+/** The same, but it does not ask for the PIN. */
+export async function callOnce(path, options) {
   try {
-    const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
+    const response = await requestOnce(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
     return response.status === 204 ? null : await response.json();
   } catch (error) {
     // A time-out has a numeric `code`, which must not pass for the name of a refusal.

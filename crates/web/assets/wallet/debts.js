@@ -5,7 +5,6 @@ import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
 import { nameOf } from "./parts.js";
-import { withPin } from "./pin.js";
 import { oneAtATime, state } from "./state.js";
 
 /** @typedef {{id: string, to: string, kind: string, due: number, optional: number}} Debt */
@@ -56,7 +55,7 @@ function debtNotice({ id, to, kind, due, optional }) {
     button.addEventListener("click", async () => {
       button.disabled = true;
       try {
-        await withPin(() => call(`debts/${encodeURIComponent(id)}/${action}`, { method: "POST" }));
+        await call(`debts/${encodeURIComponent(id)}/${action}`, { method: "POST" });
       } catch (error) {
         show(complaint, note("bad", "warning", explain(error)));
         button.disabled = false;

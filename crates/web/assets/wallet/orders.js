@@ -3,15 +3,14 @@
 // Each order is stored under its own idempotency key, so no other order or tab overwrites it. One that was sent stays
 // unanswered until its payment has been on the screen, or the owner cancels it once it is known to be unpaid.
 
-import { call } from "../common/api.js";
-import { withPin } from "./pin.js";
+import { callOnce } from "../common/api.js";
 import { randomKey, recall, remember, state } from "./state.js";
 
 const KEPT_MS = 24 * 3600_000;
 
 const nameOf = (key) => `order ${key}`;
 
-/** `{ key, to, amount, request, words, time, tries, isSeen }`. `tries` counts the calls that may have signed, and `time` is the last. */
+/** `{ key, to, amount, request, words, time, tries, isSeen, isCancelled }`. `tries` counts the calls that may have signed, and `time` is the last. */
 export const orderOf = (key) => recall(nameOf(key), null);
 
 /** Stores an order, with these changes to what is stored of it. */
@@ -41,14 +40,14 @@ function orders() {
 export const unanswered = () => orders().filter(isUnanswered).sort((a, b) => b.time - a.time);
 
 /** Stores a new order. */
-export function draft(to, amount, request) {
+export function draft(to, amount, request, words) {
   orders().filter((order) => !isUnanswered(order) && Date.now() - order.time > KEPT_MS).forEach(forget);
-  return update({ key: randomKey(), to, amount, request, time: Date.now(), tries: 0, isSeen: false });
+  return update({ key: randomKey(), to, amount, request, words, time: Date.now(), tries: 0, isSeen: false });
 }
 
 /** Calls `/v1/PATH` with an order. */
 export const submit = (path, { key, to, amount, request, words }, distinct_from) =>
-  withPin(() => call(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } }));
+  callOnce(path, { body: { to, amount, request, words, distinct_from }, headers: { "Idempotency-Key": key } });
 
 /**
  * What became of an order, with nothing signed: `{ id }` if it was paid, `{ earlier }` if that payment may be it, or
@@ -58,8 +57,8 @@ export async function outcome(order) {
   try {
     return { id: (await submit("orders/find", order)).id };
   } catch (error) {
-    if (error.earlier) return { earlier: error.earlier };
-    if (error.status === 404) return { isUnpaid: true };
+    if (error.code === "maybe-paid") return { earlier: error.earlier };
+    if (error.status === 404 || ["request-paid", "over-request"].includes(error.code)) return { isUnpaid: true };
     throw error;
   }
 }

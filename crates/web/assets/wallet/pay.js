@@ -3,6 +3,7 @@
 import { Problem, call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
+import { withPin } from "../common/pin.js";
 import { explain, money, t, when } from "../common/text.js";
 import { draft, forget, orderOf, outcome, submit, unanswered, update } from "./orders.js";
 import { amountForm, ARM_MS, faceOf, heading, nameOf, person, to } from "./parts.js";
@@ -38,16 +39,24 @@ export async function takeRequest(text) {
   if (asked.is_own) throw ownCode();
   // A larger number has been rounded on its way here.
   if (asked.amount > Number.MAX_SAFE_INTEGER) throw new Problem({ status: 422, code: "too-large" });
-  location.replace(asked.amount ? toConfirm(asked.to, asked.amount, asked.request) : to("amount", { to: asked.to, request: asked.request }));
+  if (asked.left === 0) return location.replace(toPaidRequest(asked.payments.at(-1)));
+  location.replace(asked.left ? toConfirm(asked.to, asked.left, asked.request) : to("amount", { to: asked.to, request: asked.request }));
 }
 
 const ownCode = () => new Problem({ status: 422, code: "own-code" });
 
-export function amount({ to: payee = "", request }) {
-  const done = (cents) => {
+/** The screen that says that a request is paid already, by this payment. */
+const toPaidRequest = (id) => to("payment", { id, repeat: 1 });
+
+/** `whole` is the key of the order that this is to be a part of. */
+export function amount({ to: payee = "", request, whole }) {
+  const done = async (cents) => {
     const has = state.wallet.money;
     if (has && cents > has.shown) return t("too-much", { balance: money(has.shown) });
-    location.replace(toConfirm(payee, cents, request));
+    // If the node does not answer, the next screen asks again.
+    const asked = request ? await readPayee(payee, request).catch(() => ({})) : {};
+    if (asked.left > 0 && cents > asked.left) return t("request-left", { amount: money(asked.left) });
+    location.replace(toConfirm(payee, cents, request, orderOf(whole)?.words));
   };
   return [heading(t("pay"), to("pay")), person(payee), amountForm({ label: t("how-much"), action: t("next"), done })];
 }
@@ -56,7 +65,7 @@ export function amount({ to: payee = "", request }) {
  * Drafts an order. Its idempotency key is the screen's address, so every tap, reload and return to it is one payment.
  * The rest stays in storage, so that another site cannot link to a payment that is one tap from signed.
  */
-export const toConfirm = (payee, cents, request) => to("confirm", { key: draft(payee, cents, request).key });
+export const toConfirm = (payee, cents, request, words) => to("confirm", { key: draft(payee, cents, request, words).key });
 
 /** The screen of an order's payment, which tells her what became of it. `isRepeat` says that this tap paid nothing. */
 export const toOutcome = ({ key }, id, isRepeat) => to("payment", { id, order: key, repeat: isRepeat ? 1 : null });
@@ -67,6 +76,7 @@ export function confirm({ key }, { watch, left }) {
   const [advice, complaint] = [h("div.stack", { role: "status" }), h("div.stack", { role: "alert" })];
   const button = h("button.main.sign", { disabled: true });
   const words = h("input", { value: order.words, maxlength: 100, autocomplete: "off", dir: "auto", placeholder: t("words-ask"), "aria-label": t("words-ask") });
+  words.addEventListener("input", () => (order = update(order, { words: words.value.trim() })));
   const { request } = order;
   const waitingFor = new Set(["pause", "warnings"]);
   const wait = (what, isWaiting) => {
@@ -80,7 +90,8 @@ export function confirm({ key }, { watch, left }) {
 
   // The unanswered orders like this one that the screen says were paid long ago. This one is a retry of any other.
   let paidLongAgo = [];
-  const alike = () => unanswered().filter((other) => other.key !== order.key && other.to === order.to && other.amount === order.amount);
+  const isOtherSale = (other) => request && other.request && other.request !== request;
+  const alike = () => unanswered().filter((other) => other.key !== order.key && other.to === order.to && other.amount === order.amount && !isOtherSale(other));
   const joinRetry = () => {
     order = orderOf(order.key) ?? order;
     const retried = order.tries === 0 && alike().find((other) => !paidLongAgo.some(({ key }) => key === other.key));
@@ -88,20 +99,24 @@ export function confirm({ key }, { watch, left }) {
     order = retried;
     history.replaceState(null, "", to("confirm", { key: order.key }));
   };
-  let isUnpaid = false;
   // Whether the screen has no warning of an unchecked payee only because the node would have refused the order.
   let wasDenied = false;
+  // Another screen has paid some or all of this request since the order was drafted.
+  const leaveOutdated = (centsLeft, lastPayment) => {
+    update(order, { isCancelled: true });
+    if (!left.aborted) location.replace(centsLeft ? toConfirm(order.to, centsLeft, request, order.words) : toPaidRequest(lastPayment));
+  };
   const advise = async () => {
     const old = alike().filter(({ time }) => Date.now() - time > RETRY_WITHIN_MS);
     const outcomes = await Promise.all(old.map(outcome));
-    const { notes, isDenied } = await warnings(order);
+    const { notes, isDenied, asked } = await warnings(order);
     paidLongAgo = old.map((other, at) => ({ ...other, id: outcomes[at].id })).filter(({ id }) => id);
     joinRetry();
     const known = order.tries > 0 && (await outcome(order).catch(() => ({})));
-    isUnpaid = known.isUnpaid;
     const values = ({ amount: cents, time }) => ({ amount: money(cents), time: when(time / 1000) });
     // While a tap waits for its answer, its own payment must not be warned of.
     if (waitingFor.has("answer")) return wait("warnings", false);
+    if (!known.id && request && order.amount > (asked.left ?? Infinity)) return leaveOutdated(asked.left, asked.payments.at(-1));
     wasDenied = isDenied;
     // An order that may have been paid already is not held against the balance, which that payment has lowered.
     const has = state.wallet.money;
@@ -132,10 +147,11 @@ export function confirm({ key }, { watch, left }) {
     if (waitingFor.has("answer")) return;
     wait("answer", true);
     if (distinctFrom) noteShown(distinctFrom);
-    const send = async (earlier) => {
+    // A try that is refused for want of the PIN has ended by the time that the PIN is asked for.
+    const send = (earlier) => withPin(() => sendOnce(earlier));
+    const sendOnce = async (earlier) => {
       const tries = (orderOf(order.key) ?? order).tries + 1;
-      order = update(order, { tries, time: Date.now(), isSeen: false, request: request ?? order.request, words: words.value.trim() || order.words });
-      isUnpaid = false;
+      order = update(order, { tries, time: Date.now(), isSeen: false, isCancelled: false, request: request ?? order.request, words: words.value.trim() });
       try {
         return await submit("payments", order, earlier);
       } catch (error) {
@@ -146,9 +162,9 @@ export function confirm({ key }, { watch, left }) {
     };
     try {
       // The node forgets a denial after some minutes, and no event tells of that.
-      const payee = wasDenied ? await readPayee(order.to) : {};
+      const payee = wasDenied || request ? await readPayee(order.to, request).catch((error) => (wasDenied ? Promise.reject(error) : {})) : {};
       // This browser may have lost its orders, so a first try may still be a retry of a payment that she has not seen.
-      const isKnownToHer = (id) => wasShown(id) || paidLongAgo.some((other) => other.id === id);
+      const isKnownToHer = (id) => wasShown(id) || (payee.left < order.amount && payee.payments.includes(id)) || paidLongAgo.some((other) => other.id === id);
       joinRetry();
       const last = order.tries === 0 && (await lastAlike(order));
       joinRetry();
@@ -156,13 +172,14 @@ export function confirm({ key }, { watch, left }) {
       const before = order.tries > 0 && (await outcome(order));
       const maySign = !before.id && (!before.earlier || distinctFrom);
       if (maySign && payee.denial) throw payee.denial;
-      if (maySign && payee.payee_checked === false) return warnFirst();
+      if (maySign && wasDenied && payee.payee_checked === false) return warnFirst();
       // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
-      const passOver = (error) => (order.tries === 0 && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
+      const passOver = (error) => (error.code === "maybe-paid" && order.tries === 0 && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
       const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
       for (const { key } of paidLongAgo) update({ key }, { isSeen: true });
       if (!left.aborted) location.replace(toOutcome(order, id, before.id));
     } catch (error) {
+      if (["request-paid", "over-request"].includes(error.code)) return leaveOutdated(error.number, error.earlier);
       button.hidden = advice.hidden = Boolean(error.earlier);
       const isSureUnpaid = order.tries === 0 || error.status === 422;
       if (error.earlier) show(complaint, maybePaid(order, error, () => pay(error.earlier)));
@@ -170,10 +187,7 @@ export function confirm({ key }, { watch, left }) {
       wait("answer", false);
     }
   };
-  const cancel = () => {
-    const stored = orderOf(order.key);
-    if (isUnpaid && stored && Date.now() - stored.time > IN_FLIGHT_MS) forget(stored);
-  };
+  const cancel = () => update(order, { isCancelled: true });
   button.addEventListener("click", () => pay());
   return [
     heading(t("confirm")),
@@ -184,7 +198,7 @@ export function confirm({ key }, { watch, left }) {
     h("div.stack.foot", {},
       button,
       h("div.row", {},
-        request && h("a.button.grow", { href: to("amount", { to: order.to, request }) }, t("pay-part")),
+        request && h("a.button.grow", { href: to("amount", { to: order.to, request, whole: order.key }) }, t("pay-part")),
         h("a.button.grow", { href: to(""), onclick: cancel }, icon("no"), t("cancel")),
       ),
     ),
@@ -220,7 +234,11 @@ function maybePaid(order, { earlier, paidAt }, payAnyway) {
 /** A notice for each unanswered order, which says what the node knows of it. */
 export function unansweredNotices({ watch, left }) {
   const place = h("div.stack.unanswered");
-  const notice = (order, { id }) => {
+  const notice = (order, { id, isUnpaid }) => {
+    if (order.isCancelled && isUnpaid) {
+      if (Date.now() - order.time > IN_FLIGHT_MS && orderOf(order.key)?.isCancelled) forget(order);
+      return null;
+    }
     const values = { amount: money(order.amount), name: nameOf(order.to), time: when(order.time / 1000) };
     const href = id ? toOutcome(order, id) : to("confirm", { key: order.key });
     return h("a.plain", { href }, note("care", "unknown", t(id ? "notice-unanswered-paid" : "notice-unanswered", values)));
@@ -228,7 +246,7 @@ export function unansweredNotices({ watch, left }) {
   const refresh = oneAtATime(async () => {
     const orders = unanswered();
     place.hidden = orders.length === 0;
-    if (!place.firstChild) show(place, orders.map((order) => notice(order, {})));
+    if (!place.firstChild) show(place, orders.map((order) => !order.isCancelled && notice(order, {})));
     show(place, await Promise.all(orders.map(async (order) => notice(order, await outcome(order).catch(() => ({}))))));
   }, left);
   watch(refresh);
@@ -236,18 +254,20 @@ export function unansweredNotices({ watch, left }) {
   return place;
 }
 
-/** What the node knows of a payee. One that it has a `denial` of is refused when she taps Pay. */
-async function readPayee(payee) {
-  const asked = await call("request/read", { body: { text: payee } }).catch((error) => (error.status === 422 ? { denial: error } : Promise.reject(error)));
+/** What the node knows of a payee, and of a request of hers. A payee that it has a `denial` of is refused when she taps Pay. */
+async function readPayee(payee, request) {
+  const text = request ? `${payee}?request=${request}` : payee;
+  const asked = await call("request/read", { body: { text } }).catch((error) => (error.status === 422 ? { denial: error } : Promise.reject(error)));
   return asked.is_own ? { denial: ownCode() } : asked;
 }
 
-async function warnings({ to: payee, amount: cents }) {
-  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee)]);
+async function warnings({ to: payee, amount: cents, request }) {
+  const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee, request)]);
   // She must see how that ends before she can pay.
   if (asked.checking_payee) throw Object.assign(new Problem({ status: 503, code: "checking-payee" }), { isFailedCall: true });
-  const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
+  const isRepeat = !request && last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
   const notes = [
+    asked.payments?.length > 0 && note("plain", "saved", `${t("request-part-paid")} ${t("request-left", { amount: money(asked.left) })}`),
     !complete && note("care", "warning", t("warn-history-incomplete")),
     mayFlip && note("care", "warning", t("warn-may-flip", { amount: money(mayFlip) })),
     last?.stage === "sending"
@@ -256,5 +276,5 @@ async function warnings({ to: payee, amount: cents }) {
     asked.payee_checked === false && note("care", "warning", t("warn-payee-unchecked")),
     !last && complete && note("plain", "unknown", t("new-payee")),
   ];
-  return { notes, isDenied: Boolean(asked.denial) };
+  return { notes, asked, isDenied: Boolean(asked.denial) };
 }

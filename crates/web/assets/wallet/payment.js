@@ -18,11 +18,12 @@ const RECHECK_MS = 1000;
 /** `order` is the key of the order that made the payment, and `repeat` says that the payer's last tap did not. */
 export function payment({ id = "", order, repeat }, screen) {
   const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
-  const request = order && orderOf(order)?.request;
+  // Another purchase from a till has a request of its own.
+  const mayRepeat = Boolean(order) && !orderOf(order)?.request;
   if (order) ignoreDoubleTap(document.querySelector("main"));
   const refresh = follow(screen, live, () => call(`history/${encodeURIComponent(id)}`), (now) => {
     if (now.repays) show(live, repayment(now));
-    else show(live, now.direction === "in" ? received(now) : sent(now, repeat, request));
+    else show(live, now.direction === "in" ? received(now) : sent(now, repeat, mayRepeat));
     noteShown(now.id);
     // Only once: a later try of the same order, from another tab, is unanswered again.
     if (order && orderOf(order)) update({ key: order }, { isSeen: true });
@@ -167,10 +168,10 @@ function cover({ covered, amount }) {
   return h(`li.${isWhole ? "good" : "plain"}`, {}, icon(isWhole ? "yes" : "provisional"), t("check-covered", { covered: money(covered) }));
 }
 
-const payAnother = ({ with: payee, amount }, request) =>
-  h("button", { onclick: () => location.assign(toConfirm(payee, amount, request)) }, t("pay-anyway", { amount: money(amount) }));
+const payAnother = ({ with: payee, amount }) =>
+  h("button", { onclick: () => location.assign(toConfirm(payee, amount)) }, t("pay-anyway", { amount: money(amount) }));
 
-function sent(payment, isRepeat, request) {
+function sent(payment, isRepeat, mayRepeat) {
   const reached = TRACK.indexOf(payment.stage);
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
@@ -186,7 +187,7 @@ function sent(payment, isRepeat, request) {
     isRepeat && note("care", "warning", t("nothing-paid-now", { time: when(payment.time) })),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
     payment.direction === "out" && payment.stage !== "rejected" && h("a.button", { href: to("code", { id: payment.id }) }, icon("code"), t("code-payment-offer")),
-    isRepeat && payment.stage !== "rejected" && payAnother(payment, request),
+    isRepeat && mayRepeat && payment.stage !== "rejected" && payAnother(payment),
   ];
 }
 

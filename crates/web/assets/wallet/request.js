@@ -1,10 +1,10 @@
 // Being paid: the amount, and the limit on provisional money.
 
 import { call } from "../common/api.js";
-import { h } from "../common/dom.js";
+import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
-import { amountForm, heading, to } from "./parts.js";
+import { amountForm, heading, ignoreDoubleTap, to } from "./parts.js";
 import { recall, remember, state } from "./state.js";
 import { beginSale, endSale } from "./till.js";
 
@@ -18,13 +18,16 @@ export function noteShown(id) {
 
 export const wasShown = (id) => recall("shown", []).includes(id);
 
-export function request() {
+export function request(_, { watch }) {
   endSale();
+  const [anyAmount, limitButton] = [h("div.stack", {}, h("button", { onclick: () => beginSale(null) }, t("any-amount"))), h("a.button", { href: to("limit") })];
+  ignoreDoubleTap(anyAmount);
+  watch(() => show(limitButton, t("limit-is", { limit: money(state.wallet.limit) })));
   return [
     heading(t("request")),
     amountForm({ label: t("how-much"), action: [icon("code"), t("show-code")], done: beginSale }),
-    h("button", { onclick: () => beginSale(null) }, t("any-amount")),
-    h("a.button", { href: to("limit") }, t("limit-is", { limit: money(state.wallet.limit) })),
+    anyAmount,
+    limitButton,
   ];
 }
 

@@ -27,8 +27,19 @@ const fetchSale = (request) => call(pathOf(request) + (request.amount ? `?amount
 /** @param {?(number | string)} amount */
 export function beginSale(amount) {
   const key = randomKey();
-  sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: recall("shown", []) }));
+  serve(key);
   location.replace(to("till", { amount, key }));
+}
+
+/** @returns {?{key: string, shownBefore: string[]}} */
+const currentSale = () => JSON.parse(sessionStorage.getItem("sale") ?? "null");
+
+/**
+ * Makes an unpaid request this tab's current sale.
+ * @param {string} key
+ */
+function serve(key) {
+  if (currentSale()?.key !== key) sessionStorage.setItem("sale", JSON.stringify({ key, shownBefore: recall("shown", []) }));
 }
 
 export const endSale = () => sessionStorage.removeItem("sale");
@@ -40,8 +51,7 @@ export const endSale = () => sessionStorage.removeItem("sale");
  * @param {Payment[]} payments
  */
 function isEarlier(key, payments) {
-  /** @type {?{key: string, shownBefore: string[]}} */
-  const current = JSON.parse(sessionStorage.getItem("sale") ?? "null");
+  const current = currentSale();
   return current?.key !== key || payments.some(({ id }) => current.shownBefore.includes(id));
 }
 
@@ -67,6 +77,7 @@ export function till(request, { watch, left }) {
     const { paid, advice, arrivals } = await fetchSale(request);
     if (left.aborted) return;
     if (advice) return location.replace(to("sale", { amount, key }));
+    serve(key);
     const unseen = arrivals.filter(({ id, is_new: isNew }) => isNew || !wasShown(id));
     show(others, unseen.slice(-MOST_POINTED_OUT).reverse().map(pointTo));
     const mayBePaid = unseen.some((arrival) => !amount || arrival.amount === Number(amount));

@@ -1,5 +1,6 @@
 //! Reaching the office's books, backing them up and restoring them.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -36,6 +37,8 @@ impl Office {
     /// It opens nothing yet, so that damaged books never keep a gateway from starting.
     pub fn new(config: &Options) -> Arc<Self> {
         let Options { network, identity, data, .. } = config.clone();
+        // A draft that cannot be deleted only takes room.
+        _ = books::remove_drafts(&data);
         Arc::new(Self { network, identity, folder: data, in_use: RwLock::default() })
     }
 
@@ -52,10 +55,24 @@ impl Office {
         done.await?.map_err(problem)
     }
 
-    /// Whether the list of staff cannot be read, and not for a passing reason.
-    pub async fn is_damaged(&self) -> Result<bool, Problem> {
-        let path = self.folder.join(books::FILE);
-        aside(move || matches!(Books::open(&path).and_then(|books| books.staff()), Err(Error::Damaged))).await
+    /// Whether some part of the books cannot be read, and not for a passing reason.
+    pub async fn is_damaged(self: &Arc<Self>) -> Result<bool, Problem> {
+        let office = self.clone();
+        let checked = aside(move || {
+            let _in_use = office.in_use.read().unwrap_or_else(PoisonError::into_inner);
+            Books::open(&office.folder.join(books::FILE))?.check()
+        });
+        Ok(matches!(checked.await?, Err(Error::Damaged)))
+    }
+
+    /// Writes a request's body to a file with no name.
+    async fn receive(&self, body: Body) -> Result<File, Problem> {
+        let mut parts = body.into_data_stream();
+        let mut file = tempfile::tempfile_in(&self.folder).map_err(|error| problem(error.into()))?;
+        while let Some(part) = parts.try_next().await.map_err(|error| refuse(error, "bad-file"))? {
+            file = aside(move || file.write_all(&part).map(|()| file)).await?.map_err(|error| problem(error.into()))?;
+        }
+        Ok(file)
     }
 }
 
@@ -101,6 +118,28 @@ pub(super) async fn back_up(State(console): State<Arc<Console>>) -> Result<impl 
     Ok((BYTES, stream_file(backup.await?)))
 }
 
+/// The same, if it may replace the earlier backup in the body
+#[utoipa::path(post, path = "/v1/books/backup", operation_id = "replace_backup",
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "It has all that the earlier one has", body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 403, description = "This is not the agency's node"),
+        (status = 422, description = "The earlier one has more, or is no whole backup of this agency's books"),
+    ),
+)]
+pub(super) async fn replace_backup(
+    State(console): State<Arc<Console>>,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    console.require_agency()?;
+    let earlier = console.office.receive(body).await?;
+    let checked = console.office.books(move |books, office| {
+        books.check_supersedes(&office.network, &office.identity.key, &earlier, &office.folder)
+    });
+    checked.await?;
+    back_up(State(console)).await
+}
+
 /// Reads a file only as fast as the client takes it.
 pub(super) fn stream_file(file: impl Read + Send + 'static) -> Body {
     Body::from_stream(stream::try_unfold(file, |mut file| async move {
@@ -126,12 +165,7 @@ pub(super) fn stream_file(file: impl Read + Send + 'static) -> Body {
 )]
 pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> Result<Json<BookSettings>, Problem> {
     console.require_agency()?;
-    let (office, mut parts) = (console.office.clone(), body.into_data_stream());
-    let mut backup = tempfile::tempfile_in(&office.folder).map_err(|error| problem(error.into()))?;
-    while let Some(part) = parts.try_next().await.map_err(|error| refuse(error, "bad-file"))? {
-        backup =
-            aside(move || backup.write_all(&part).map(|()| backup)).await?.map_err(|error| problem(error.into()))?;
-    }
+    let (office, backup) = (console.office.clone(), console.office.receive(body).await?);
     let restored = aside(move || {
         let _in_use = office.in_use.write().unwrap_or_else(PoisonError::into_inner);
         Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())

@@ -52,10 +52,10 @@ fn needs(method: &Method, path: &str) -> Needs {
         }
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
-        (_, "export/range") => Needs::Nothing,
+        (_, "export/range" | "books/backup") => Needs::Nothing,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
-        (_, "staff/password" | "proposals/{id}") => Needs::Viewer,
+        (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,
         (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
         (_, "mints" | "grants" | "compensation" | "closings" | "recalls" | "cash-outs")
@@ -74,11 +74,13 @@ pub(super) async fn check(
     if needs == Needs::Nothing {
         return Ok(next.run(request).await);
     }
-    let has_staff = match console.office.books(|books, _| Ok(!books.staff()?.is_empty())).await {
-        // Damaged books may have had staff, so all that can be done is to restore them.
-        Err(_) if path.as_str() == "/v1/books/restore" && console.office.is_damaged().await? => false,
-        has_staff => has_staff?,
-    };
+    // Damaged books may not say who the staff are, or take no line in their log.
+    let mends_books = path.as_str() == "/v1/books/restore" && console.office.is_damaged().await?;
+    let has_staff = !mends_books && console.office.books(|books, _| Ok(!books.staff()?.is_empty())).await?;
+    // A proposal does nothing until it is approved.
+    if needs == Needs::TwoPeople && (!has_staff || request.headers().contains_key("kestrel-proposal")) {
+        request = crate::pin::require(console.phone.as_ref(), request, LARGEST_FILE).await?;
+    }
     if !has_staff {
         return Ok(next.run(request).await);
     }

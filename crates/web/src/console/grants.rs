@@ -108,7 +108,7 @@ struct BadRow {
     line: u64,
     /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
-    /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `total`, `above-header`, `own-address`, `duplicate`,
+    /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
     code: &'static str,
     detail: String,

@@ -32,6 +32,7 @@ use kestrel_agency::Money;
 use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site};
 use kestrel_node::{Device, Halt, Handle, Options};
+use kestrel_phone::Phone;
 use kestrel_store::Folder;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -43,7 +44,7 @@ use utoipa_axum::routes;
 const SLICE: usize = 5_000;
 
 /// The page at `/console`, and its calls. For `forged_blocks`, see [`kestrel_node::files::read_forged_blocks`].
-pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
+pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_blocks: u32) -> Site {
     let role = match config.identity.key.public() {
         key if key == *config.network.ledger() => Role::Ledger,
         key if key == *config.network.agency() => Role::Agency,
@@ -54,6 +55,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         gateways::Watch::start(handle.clone(), config.data.join(format!("gateways-{}", config.identity.address())));
     let console = Console {
         handle,
+        phone,
         role,
         agency: config.network.agency().address(),
         forged_blocks,
@@ -99,7 +101,7 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
         .routes(routes!(rounds::report))
         .routes(routes!(rounds::statement))
         .routes(routes!(books::settings, books::change_settings))
-        .routes(routes!(books::back_up))
+        .routes(routes!(books::back_up, books::replace_backup))
         .routes(routes!(books::restore))
         .routes(routes!(closings::list, closings::close))
         .routes(routes!(closings::one))
@@ -128,6 +130,8 @@ pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
 
 struct Console {
     handle: Handle,
+    /// It has the owner's PIN. The ledger has no owner.
+    phone: Option<Phone>,
     role: Role,
     agency: Address,
     forged_blocks: u32,

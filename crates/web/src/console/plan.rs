@@ -43,7 +43,8 @@ impl Plan {
         let unnamed_payments = console.handle.with(|device| record(device).map(|it| it.unnamed_count())).await??;
 
         let (network, name) = (console.office.network.clone(), terms.programme.clone());
-        let file = super::aside(move || GrantFile::read(&network, &name, &file)).await?;
+        let currency = console.office.books(|books, _| books.currency()).await?;
+        let file = super::aside(move || GrantFile::read(&network, &name, &currency, &file)).await?;
         let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
         let mut plan = Self {
             programme: None,

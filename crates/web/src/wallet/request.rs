@@ -45,6 +45,10 @@ pub(super) struct Asked {
     amount: Option<u64>,
     /// The request's name, for the order that pays it.
     request: Option<String>,
+    /// The cents that this wallet may still pay towards it. Missing if the payer may choose any amount.
+    left: Option<u64>,
+    /// The ids of this wallet's payments towards it, oldest first. A rejected one counts, since it is repaid as a debt.
+    payments: Vec<String>,
     /// Whether the payee is this wallet's owner.
     is_own: bool,
     /// Whether the payee is known to be enrolled. If not, money that is paid to her may reach nobody.
@@ -60,16 +64,20 @@ pub(super) struct Asked {
     (status = 200, description = "The payee can be paid", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
     (status = 503, description = "The payee is not known, and this node, or the one that it has asked, is behind"),
+    (status = 507, description = "The disk is full"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let request: Request = body.text.parse()?;
     let Request { to, amount, name, .. } = request;
     let PayeeCheck { is_enrolled: payee_checked, is_asking: checking_payee } =
         wallet.phone.read_request(&request).await?;
+    let paid = wallet.phone.request_paid(&request).await?;
     Ok(Json(Asked {
         to: to.to_string(),
         amount: amount.map(Amount::cents),
         request: name.map(|name| name.to_string()),
+        left: paid.left(),
+        payments: paid.sends.keys().map(ToString::to_string).collect(),
         is_own: to == wallet.phone.address(),
         payee_checked,
         checking_payee,

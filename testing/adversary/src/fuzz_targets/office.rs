@@ -13,7 +13,7 @@ use crate::world::WORLD;
 /// Any bytes as a grant file, as a kiosk's list and as the evidence of an export.
 pub fn file(bytes: &[u8]) {
     let network = &WORLD.fixture.network;
-    _ = GrantFile::read(network, "relief", bytes);
+    _ = GrantFile::read(network, "relief", "KES", bytes);
     _ = KioskList::open(network, &WORLD.people[0].key, bytes);
     if let Ok(audit) = Audit::of(network, bytes) {
         audit.summary();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_agency::compensation::{Plan, Terms};
 use kestrel_agency::{CapSearch, sure_reserve};
 use kestrel_lattice::debts::forfeit_name;
-use kestrel_lattice::{Address, Block, BlockId, Body, Purpose, Verdict};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Purpose, Verdict};
 
 use super::debts::{priced, repaid_by};
 use super::{Held, Oracle};
@@ -26,14 +26,21 @@ impl World {
     pub fn compensate(&mut self) -> Checked {
         let Some(host) = self.plan.agency_node else { return Ok(()) };
         self.on(host, Duration::ZERO, move |world| {
+            let is_healed = world.is_healed;
             let device = &mut world.hosts[host].process().device;
             let Ok(lattice) = device.agency_record().map(|record| record.lattice) else { return Ok(()) };
             let terms = Terms { budget: Some(u64::MAX), ..Terms::default() };
             let plan = Plan::of(lattice, &CapSearch::whole(lattice), &terms);
-            if plan.payments.is_empty() || lattice.is_changing_key() || plan.total() > sure_reserve(lattice) {
+            if plan.payments.is_empty() || lattice.is_changing_key() {
                 return Ok(());
             }
-            let signed = device.pay_for_others(plan.payments);
+            let blocks = match Amount::try_from(plan.total().saturating_sub(sure_reserve(lattice))) {
+                // The command refuses a run that the reserve does not cover, and the officer then mints.
+                Ok(lacking) if is_healed => vec![Body::mint(lacking)],
+                Ok(_) => return Ok(()),
+                Err(_) => plan.payments,
+            };
+            let signed = device.pay_for_others(blocks);
             trace!(world, "THE AGENCY COMPENSATES {:?}: {signed:?}", plan.cases);
             world.flush_soon(host);
             if !world.is_healed && world.random.percent(30) { world.crash_soon(host) } else { Ok(()) }

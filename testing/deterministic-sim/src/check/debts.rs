@@ -82,6 +82,9 @@ impl World {
             let Some(head) = winners.last().filter(|_| balance > 0) else { continue };
             for loser in losers {
                 let Some((price, _)) = priced(&loser.block) else { continue };
+                if price.0 == host.address {
+                    continue;
+                }
                 let is_paid = self.oracle.promised(&head.id, price) >= self.oracle.promised(&loser.id, price);
                 ensure!(is_paid, "{} has {balance} cents, and has not repaid {:?}", host.name, loser.id);
             }

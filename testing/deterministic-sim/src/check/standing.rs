@@ -49,7 +49,9 @@ impl Oracle {
         losers.iter().any(|loser| {
             let mut ordered = BTreeMap::<Price, u128>::new();
             for (_, block) in self.chain(loser) {
-                if let Body::Send { to, amount, purpose: None, .. } = block.body {
+                if let Body::Send { to, amount, purpose: None, .. } = block.body
+                    && to != block.account
+                {
                     *ordered.entry((to, amount.cents())).or_default() += u128::from(amount.cents());
                 }
             }

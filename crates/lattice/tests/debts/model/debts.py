@@ -86,17 +86,25 @@ class View:
                 cents[self.price(b)] += b.amount
         return cents
 
+    def lost_sends(self, account):
+        return [b for b in self.losers[account] if b.kind == "send" and b.to != account]
+
+    def orders_on(self, tip):
+        """(send, the loser whose order it pays) for the lost sends at the price of `tip` on its branch."""
+        branch = self.branch(tip)
+        sends = [b for b in self.lost_sends(tip.account) if b.id in branch and self.price(b) == self.price(tip)]
+        return [(b, self.named(b) or b.id) for b in sends if self.named(b) not in branch]
+
     def lost_debts(self, account, purchases=None, is_hers=lambda id: True):
         """(send, cents) for lost sends. Without the owner's count of `purchases` at each price, only what is sure."""
-        if not self.losers[account]:
+        if not (sends := self.lost_sends(account)):
             return
-        own, most = self.promised(self.chain[account][-1], self.heirs_blocks(account)), Counter()
-        parents = {b.prev for b in self.losers[account]}
-        for tip in self.losers[account]:
-            if tip.id not in parents:
-                most |= self.promised(tip)
-        for send in self.losers[account]:
-            if send.kind == "send" and is_hers(send.id) and (not self.named(send) or BREAK == "repay-repayments"):
+        own, most, first = self.promised(self.chain[account][-1], self.heirs_blocks(account)), Counter(), {}
+        for tip in sends:
+            if (cents := self.promised(tip)[price := self.price(tip)]) > most[price]:
+                most[price], first[price] = cents, [order for _, order in self.orders_on(tip)]
+        for send in sorted(sends, key=lambda send: send.id not in first.get(self.price(send), ())):
+            if is_hers(send.id) and (not self.named(send) or BREAK == "repay-repayments"):
                 price, cents = self.price(send), send.amount - self.repaid(send)
                 if BREAK != "every-loser" and not self.named(send):
                     cents = min(cents, (purchases(price) * send.amount if purchases else most[price]) - own[price])
@@ -104,8 +112,37 @@ class View:
                     own[price] += cents
                     yield send, cents
 
+    @cached_property
+    def cancelled(self):
+        """For each ordinary loser, the cents that are neither repaid nor owed."""
+        cents = Counter()
+        for account in list(self.losers):
+            owed = dict(self.lost_debts(account))
+            for send in self.lost_sends(account):
+                if not self.named(send):
+                    cents[send.id] = send.amount - self.repaid(send) - owed.get(send, 0)
+        return +cents
+
+    def fork(self, loser):
+        return min(b.seq for b in self.branch(loser).values() if self.results[b.id].verdict == "lost")
+
+    @cached_property
+    def retries(self):
+        """For each loser that has one, the winner that is taken for its retry."""
+        retries = {}
+        for loser in map(self.blocks.get, self.cancelled):
+            price, fork, chain = self.price(loser), self.fork(loser), self.chain[loser.account]
+            earlier = sum(min(b.amount, self.cancelled[order]) for b, order in self.orders_on(loser)[:-1])
+            rivals = [b for b in chain[fork:] if b.kind == "send" and self.price(b) == price and not self.named(b)]
+            tips = [b for b in self.lost_sends(loser.account) if (self.price(b), self.fork(b)) == (price, fork)]
+            for rival in rivals[earlier // loser.amount :][:1]:
+                if self.promised(chain[rival.seq - 1])[price] < max(self.promised(tip)[price] for tip in tips):
+                    retries[loser.id] = rival.id
+        return retries
+
     def shortfall(self, send):
-        return send.amount - self.results[send.id].moved - self.results[send.id].forfeited
+        result = self.results[send.id]
+        return 0 if send.to == send.account else send.amount - result.moved - result.forfeited
 
     def shortfalls(self, account):
         """(send, cents) for winners that have moved too little so far, less what repays them."""
@@ -122,27 +159,36 @@ class View:
     # What is excused, and what is due
 
     def stands_in(self, send):
-        """Whether this winner may have cancelled another debt: it is a repayment, or has the price of a loser."""
-        return bool(self.named(send)) or any(
-            b.kind == "send" and self.price(b) == self.price(send) and not self.named(b)
-            for b in self.losers[send.account]
-        )
+        """Whether this winner has cancelled another debt: it is a repayment, or the retry of a loser."""
+        return bool(self.named(send)) or send.id in self.retries.values()
+
+    def is_duplicate(self, loser):
+        """Whether it is taken for the same order as a loser on another branch, which bears the debt for both."""
+        return loser.id in self.cancelled and loser.id not in self.retries
+
+    def original(self, send):
+        """The loser that a lost repayment was to repay. Any other send stands for itself."""
+        named, losers = self.blocks.get(self.named(send)), self.losers[send.account]
+        return named if send in losers and named in losers and self.price(named) == self.price(send) else send
 
     def makes_good(self, send, failed):
         """Whether `send` is a repayment or a retry of `failed`, or pays out its forfeit."""
         if send.id in self.forfeits:
             return self.forfeits[send.id] == failed.id
-        if self.price(send) != self.price(failed) or send.id in self.branch(failed):
+        if self.price(send) != self.price(failed):
             return False
-        is_lost = self.results[failed.id].verdict == "lost"
-        while send and send.id != failed.id and not (is_lost and send.account == failed.account):
-            send = self.blocks.get(self.named(send))
-        return bool(send)
+        failed, chain = self.original(failed), [send.id]
+        while chain[-1] in self.blocks and chain[-1] in self.notes:
+            chain.append(self.notes[chain[-1]].send)
+        if self.is_duplicate(failed) and (send.account != failed.account or send.seq >= self.fork(failed)):
+            return any(id.startswith(failed.account + ".") for id in chain[1:])
+        return failed.id in chain[1:] or self.retries.get(failed.id) in chain
 
     def outstanding(self, failed):
         """What is still owed for a send that moved too little."""
         if self.named(failed) and self.named(failed) not in self.blocks:
             return failed.amount
+        failed = self.original(failed)
         debtors = [failed.account, *self.heirs(failed.account)]
         cents = sum(
             cents
@@ -155,8 +201,9 @@ class View:
                 cents += self.results[b.id].forfeited - sum(
                     p.amount for p in self.inbox[b.to] if self.forfeits.get(p.id) == b.id
                 )
-        if self.results[failed.id].verdict == "lost":
-            cents += sum(cents for b, cents in self.lost_debts(failed.account) if self.price(b) == self.price(failed))
+        for b, owed in self.lost_debts(failed.account):
+            if b == failed or self.is_duplicate(failed) and self.price(b) == self.price(failed):
+                cents += owed
         return cents
 
     def claims(self, account):
@@ -179,7 +226,7 @@ class View:
                 for failed in filled:
                     if self.makes_good(source, failed) and BREAK != "old-gaps":
                         filled[failed] = max(0, filled[failed] - moved)
-                if gap := source.amount - moved:
+                if gap := self.shortfall(source) + self.results[source.id].forfeited:
                     owed = min(gap, self.outstanding(source))
                     still_open += owed
                     filled[source] = 0 if BREAK == "netting" else gap - owed

@@ -152,6 +152,11 @@ impl KnownDebts {
         self.read_branches.contains(tip)
     }
 
+    /// Whether a statement says that less has been repaid of some send than an earlier one said.
+    pub fn is_setback(&self, statement: &Statement) -> bool {
+        statement.owing.iter().any(|(send, now)| self.stated.get(send).is_some_and(|before| now.repaid < before.repaid))
+    }
+
     /// Takes a certified node's statement. `root` is the number of that node's state root.
     pub fn hear(&mut self, root: u64, statement: Box<Statement>) -> Option<Record> {
         self.heard = statement.digest();

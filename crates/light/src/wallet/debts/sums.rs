@@ -1,8 +1,8 @@
 //! What a light wallet concludes about debts, as of one moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::debts::lost::{self, After, Loser, Promise, Role};
+use kestrel_lattice::debts::lost::{self, After, Assessment, Loser, Promise, Role};
 use kestrel_lattice::debts::{DEEPEST_REPAYMENT, Liability, LiabilityKind, Owing, is_forfeit_payout};
 use kestrel_lattice::{Address, Amount, BlockId, Purpose, Verdict};
 use kestrel_proof::Judgement;
@@ -64,6 +64,13 @@ impl<'a> DebtSums<'a> {
             held_back = held_back.saturating_sub(signed.saturating_sub(stated.signed));
         }
         list.retain(|debt| debt.due + debt.optional > 0);
+        let short = self.payments.sent_from(0).filter(|(_, entry)| entry.judgement.verdict == Verdict::Unfunded);
+        let payable = BTreeSet::from_iter(list.iter().map(|debt| debt.send));
+        for Listed { id, price: (to, face), .. } in short.filter_map(|(id, _)| self.listed(id)) {
+            if !payable.contains(&id) && self.owing(&id).owed > 0 {
+                list.push(Liability::unpayable(id, to, face));
+            }
+        }
         Liabilities { list, held_back: if held_back > 0 { held_back.min(self.unrepaid_shortfalls()) } else { 0 } }
     }
 
@@ -102,8 +109,11 @@ impl<'a> DebtSums<'a> {
         Owing { owed, due: stated.due.saturating_sub(since).min(owed), repaid }
     }
 
-    /// What a send has failed to move, less what is written off.
+    /// What a send has failed to move, less what is written off. A send to its own account misses nothing.
     fn missing(&self, send: &Listed) -> u64 {
+        if send.price.0 == send.id.account {
+            return 0;
+        }
         self.known.write_off.spared(&send.id, send.cents - send.judgement.moved)
     }
 
@@ -199,11 +209,16 @@ impl<'a> DebtSums<'a> {
         let losers = Vec::from_iter(sends.iter().map(loser));
         let Some(first_fork) = lost::forks(&losers).into_iter().min() else { return BTreeMap::new() };
         let is_promise = |send: &Listed| !matches!(role(send), Role::RepaysWinner(_) | Role::RepaysForeign);
-        let promise = |send: Listed| Promise { price: send.price, seq: send.id.seq, cents: send.cents };
+        let promise = |send: Listed| Promise {
+            price: send.price,
+            seq: send.id.seq,
+            cents: send.cents,
+            repays: send.repays.is_some(),
+        };
         let winners = Vec::from_iter(self.winners_from(first_fork).filter(is_promise).map(promise));
 
         let mut liabilities = BTreeMap::new();
-        for ((send, _), due) in sends.iter().zip(lost::owed(&losers, &winners)) {
+        for ((send, _), Assessment { owed: due, .. }) in sends.iter().zip(lost::assess(&losers, &winners)) {
             if send.repays.is_none() {
                 let ((to, face), signed) = (send.price, self.signed_by(owner, &send.id));
                 let (kind, optional) = (LiabilityKind::Lost, self.missing(send).saturating_sub(signed) - due);

@@ -47,3 +47,11 @@ copied = تم النسخ
 
 problem-not-with-staff = للوكالة موظفون، فلا يجوز لشخص واحد فعل ذلك.
 problem-sign-in = سجّل الدخول أولًا في لوحة الوكالة.
+
+## The PIN
+
+pin-ask = رقمك السري
+pin-forgot = نسيت رقمي السري
+problem-wrong-pin = هذا ليس رقمك السري.
+problem-pin-wait = محاولات خاطئة كثيرة. ثواني الانتظار: { $number }
+problem-pin-needed = تحتاج إلى رقمك السري لهذا.

@@ -47,3 +47,11 @@ copied = Copied
 
 problem-not-with-staff = The agency has staff, so no one person may do that.
 problem-sign-in = Sign in on the agency’s console first.
+
+## The PIN
+
+pin-ask = Your PIN
+pin-forgot = I forgot my PIN
+problem-wrong-pin = That is not your PIN.
+problem-pin-wait = Too many wrong tries. Seconds to wait: { $number }
+problem-pin-needed = You need your PIN for this.

@@ -47,3 +47,11 @@ copied = Copié
 
 problem-not-with-staff = L’agence a du personnel : personne ne peut faire cela seul.
 problem-sign-in = Connectez-vous d’abord à la console de l’agence.
+
+## The PIN
+
+pin-ask = Votre code PIN
+pin-forgot = J’ai oublié mon code
+problem-wrong-pin = Ce n’est pas votre code PIN.
+problem-pin-wait = Trop d’essais faux. Secondes à attendre : { $number }
+problem-pin-needed = Il faut votre code PIN pour cela.

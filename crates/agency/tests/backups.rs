@@ -1,0 +1,118 @@
+//! The books' file: creating it, noticing damage, and backups that must not cost the last good copy.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use kestrel_agency::books::{Books, Details, Error, FILE};
+use kestrel_lattice::Address;
+use kestrel_lattice::fixture::Fixture;
+use tempfile::TempDir;
+
+use crate::books::refusal;
+
+struct Node(Fixture, TempDir);
+
+impl Node {
+    fn new() -> Self {
+        Self(Fixture::new(1), tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self) -> PathBuf {
+        self.1.path().join(FILE)
+    }
+
+    fn books(&self) -> Books {
+        Books::open(&self.path()).unwrap()
+    }
+
+    fn add(&self, account: u8) {
+        let details = Details { name: format!("Household {account}"), members: 1, ..Details::default() };
+        self.books().correct(&Address([account; 32]), details, (Address([0; 32]), 1)).unwrap();
+    }
+
+    fn back_up(&self) -> Result<File, Error> {
+        Books::open(&self.path())?.back_up(&self.0.network, &self.0.key(0), self.1.path())
+    }
+
+    fn may_replace(&self, backup: &File) -> Result<(), Error> {
+        self.books().check_supersedes(&self.0.network, &self.0.key(0), backup, self.1.path())
+    }
+
+    fn restore(&self, backup: &File) -> Result<(), Error> {
+        Books::restore(&self.0.network, &self.0.key(0), backup, self.1.path(), 1)
+    }
+}
+
+#[test]
+fn no_backup_replaces_one_that_has_more() {
+    let node = Node::new();
+    node.add(1);
+    let monday = node.back_up().unwrap();
+    node.add(2);
+    node.may_replace(&monday).unwrap();
+    let tuesday = node.back_up().unwrap();
+
+    let node = Node::new();
+    assert_eq!(refusal(node.may_replace(&tuesday)), "backup-has-more");
+    node.restore(&monday).unwrap();
+    (3..9).for_each(|account| node.add(account));
+    assert_eq!(refusal(node.may_replace(&tuesday)), "backup-has-more");
+    node.restore(&tuesday).unwrap();
+    node.may_replace(&tuesday).unwrap();
+}
+
+#[test]
+fn an_empty_backup_does_not_replace_books() {
+    let node = Node::new();
+    let empty = node.back_up().unwrap();
+    node.restore(&empty).unwrap();
+    node.add(1);
+    assert_eq!(refusal(node.restore(&empty)), "empty-backup");
+    assert_eq!(node.books().tally().unwrap().households, 1);
+}
+
+#[test]
+fn damage_to_any_page_is_noticed_is_not_backed_up_and_is_mended_by_a_restore() {
+    let node = Node::new();
+    node.add(1);
+    let backup = node.back_up().unwrap();
+    node.restore(&backup).unwrap();
+    let pages = fs::metadata(node.path()).unwrap().len() / 4096;
+    for page in 0..=pages {
+        let file = File::options().write(true).open(node.path()).unwrap();
+        if page < pages { file.write_all_at(&[0; 4096], page * 4096) } else { file.set_len(0) }.unwrap();
+        let refused = node.back_up();
+        assert!(matches!(refused, Err(Error::Damaged)), "page {page}: {refused:?}");
+        node.restore(&backup).unwrap();
+        assert_eq!(node.books().tally().unwrap().households, 1);
+    }
+}
+
+/// A restore that is killed just before its last step leaves that very file in place, without its log.
+#[test]
+fn the_books_that_a_restore_sets_aside_are_whole_without_their_log() {
+    let (running, killed) = (Node::new(), Node::new());
+    running.add(1);
+    let (backup, _keeps_the_log) = (running.back_up().unwrap(), running.books());
+    running.add(2);
+    for name in [FILE, &format!("{FILE}-wal")] {
+        fs::copy(running.1.path().join(name), killed.1.path().join(name)).unwrap();
+    }
+    killed.restore(&backup).unwrap();
+    fs::rename(killed.1.path().join("office-before-1.sqlite"), killed.path()).unwrap();
+    assert_eq!(killed.books().tally().unwrap().households, 2);
+}
+
+#[test]
+fn new_books_take_calls_that_come_together() {
+    for _ in 0..60 {
+        let node = Node::new();
+        let path = &node.path();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert!(Books::open(path).unwrap().staff().unwrap().is_empty()));
+            }
+        });
+    }
+}

@@ -1,0 +1,40 @@
+//! The requests that the owner has read and paid.
+
+use kestrel_lattice::Amount;
+use kestrel_store::Disk;
+use kestrel_wallet::note::Sale;
+use kestrel_wallet::{LogEntry, Refusal, SalePaid};
+
+use crate::Device;
+
+impl<D: Disk> Device<D> {
+    /// Records what a request asks for. That is durable once a payment towards it is.
+    pub fn note_asked(&mut self, sale: Sale, amount: Amount) -> Result<(), Refusal> {
+        let account = self.account.as_mut().ok_or(Refusal::NotReady)?;
+        if account.owner.sale_paid(&sale).asked == Some(amount) {
+            return Ok(());
+        }
+        account.write(self.role.network(), LogEntry::Asked(sale, amount)).map_err(|_| Refusal::StorageFull)
+    }
+
+    /// How far the owner has paid a sale.
+    pub fn sale_paid(&self, sale: &Sale) -> SalePaid {
+        let Some(owner) = self.owner() else { return SalePaid::default() };
+        let (mut paid, view) = (owner.sale_paid(sale), self.role.view());
+        // Only its note names the request of a send from before folder format 10, or from a lost disk.
+        for send in self.notes.sends_for(sale) {
+            if let Some(payment) = view.payment(&send) {
+                paid.sends.insert(send, payment.amount);
+            }
+        }
+        paid
+    }
+
+    /// Call it just before the proposed send is logged. The log keeps no entry without those before it, so no crash leaves
+    /// the send without its sale.
+    pub(crate) fn log_sale(&mut self, sale: Sale, send: &LogEntry, amount: Amount) -> Result<(), Refusal> {
+        let LogEntry::Signed { block, .. } = send else { unreachable!("the owner proposes only blocks") };
+        let (account, network) = (self.account.as_mut().expect("only an owner proposes"), self.role.network());
+        account.write(network, LogEntry::ForSale(sale, network.id(block), amount)).map_err(|_| Refusal::StorageFull)
+    }
+}

@@ -1,0 +1,163 @@
+//! Lost payments that the blocks take for retried, though their rivals paid for other sales.
+//!
+//! Blocks cannot tell a retry from a second purchase at the same price, but the requests that they answered can. The payee
+//! keeps such a loss against her limit, and hands the payer's signed notes back. The payer's wallet then repays unasked.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::debts::{Liability, LiabilityKind};
+use kestrel_lattice::{Address, Amount, BlockId, Verdict};
+use kestrel_store::Disk;
+use kestrel_sync::Timer;
+use kestrel_wallet::history::Direction;
+use kestrel_wallet::note::RequestName;
+use kestrel_wallet::{LogEntry, Owner, Payment, View};
+
+use crate::Device;
+
+/// A send among those with one payer, payee and face amount.
+struct Alike {
+    id: BlockId,
+    payment: Payment,
+    /// The request that it was for, if that is known.
+    request: Option<RequestName>,
+}
+
+impl Alike {
+    fn has_lost(&self) -> bool {
+        self.payment.shown().verdict == Verdict::Lost
+    }
+}
+
+fn face(payment: &Payment) -> Amount {
+    payment.repays.map_or(payment.amount, |repays| repays.face)
+}
+
+/// One loser for each request that has only losers, with the cents that nothing can have paid of it. A winner for no known
+/// request counts as a retry, unless `precedes(winner, loser)` for each of those losers.
+fn unpaid(view: &dyn View, sends: &[Alike], precedes: impl Fn(&BlockId, &BlockId) -> bool) -> BTreeMap<BlockId, u64> {
+    let (losers, winners): (Vec<_>, Vec<_>) = sends.iter().partition(|send| send.has_lost());
+    let mut requests = Vec::from_iter(winners.iter().filter_map(|winner| winner.request));
+    let (mut unpaid, mut spare) = (BTreeMap::new(), 0u64);
+    for loser in losers.iter().filter(|loser| loser.payment.repays.is_none()) {
+        match loser.request {
+            Some(request) if !requests.contains(&request) => {
+                requests.push(request);
+                unpaid.insert(loser.id, loser.payment.amount.cents());
+            }
+            // The blocks may have booked the debt on this one instead.
+            _ => spare = spare.saturating_add(view.owing(&loser.id).owed),
+        }
+    }
+    let is_short = |send: &BlockId| view.payment(send).is_some_and(|it| it.shown().verdict == Verdict::Unfunded);
+    for winner in winners {
+        let cents = winner.payment.amount.cents();
+        let named = winner.payment.repays.map(|repays| repays.send);
+        if let Some(lacks) = named.and_then(|named| unpaid.get_mut(&named)) {
+            *lacks = lacks.saturating_sub(cents);
+            continue;
+        }
+        let may_pay_any = match named {
+            Some(named) => !is_short(&named),
+            None => winner.request.is_none() && !unpaid.keys().all(|loser| precedes(&winner.id, loser)),
+        };
+        if may_pay_any {
+            spare = spare.saturating_add(cents);
+        }
+    }
+    for lacks in unpaid.values_mut() {
+        let covered = spare.min(*lacks);
+        (spare, *lacks) = (spare - covered, *lacks - covered);
+    }
+    unpaid.retain(|_, lacks| *lacks > 0);
+    unpaid
+}
+
+/// The payee.
+impl<D: Disk> Device<D> {
+    /// Finds the owner's unpaid sales in her history, which must be up to date. Says whether that must be reviewed again.
+    pub(crate) fn review_unpaid_sales(&mut self) -> bool {
+        let Some(owner) = self.owner() else { return false };
+        let (view, mut sales, mut evidence) = (self.role.view(), BTreeMap::new(), Vec::new());
+        // A light wallet does not know where the payer's chain forked.
+        let precedes = |winner: &BlockId, loser: &BlockId| {
+            winner.seq < loser.seq && view.number_of(winner) < view.number_of(loser)
+        };
+        for sends in self.incomes_like_lost_sales(owner, &*view).into_values() {
+            let mut unpaid = unpaid(&*view, &sends, precedes);
+            unpaid.retain(|loser, cents| *cents > view.owing(loser).owed);
+            if let Some(first) = unpaid.keys().next() {
+                let rivals = sends.iter().filter(|send| send.request.is_some() && !precedes(&send.id, first));
+                evidence.extend(rivals.map(|send| send.id));
+            }
+            sales.extend(unpaid);
+        }
+        drop(view);
+        self.notes.hand_back(evidence);
+        let is_news = self.account.as_mut().is_some_and(|account| account.owner.note_unpaid_sales(sales));
+        self.sleep.has_news |= is_news;
+        is_news
+    }
+
+    /// By payer and face amount, the payments to the owner that look like a lost one which has answered a request.
+    fn incomes_like_lost_sales(&self, owner: &Owner, view: &dyn View) -> BTreeMap<(Address, Amount), Vec<Alike>> {
+        let (entries, mut groups) = (owner.history().entries(), BTreeMap::new());
+        for number in owner.history().lost_incomes() {
+            let Some(payment) = view.listed(number) else { continue };
+            if self.notes.answered(&view.id_of(number)).is_none() {
+                continue;
+            }
+            // A light wallet may have forgotten the repayment.
+            let is_rest_listed = entries.range(number..).count() == (view.next_number() - number) as usize;
+            if is_rest_listed {
+                groups.insert((payment.payer, face(&payment)), Vec::new());
+            }
+        }
+        let Some(dearest) = groups.keys().map(|(_, face)| face.cents()).max() else { return groups };
+        for (number, _) in entries.iter().filter(|(_, it)| it.direction == Direction::In && it.cents <= dearest) {
+            let Some(payment) = view.listed(*number) else { continue };
+            // An heir or the agency may have repaid for the payer.
+            let debtor = payment.repays.map_or(payment.payer, |repays| repays.send.account);
+            if let Some(group) = groups.get_mut(&(debtor, face(&payment))) {
+                let id = view.id_of(*number);
+                group.push(Alike { id, payment, request: self.notes.answered(&id) });
+            }
+        }
+        groups
+    }
+}
+
+/// The payer.
+impl<D: Disk> Device<D> {
+    /// Repays a lost send that the owner would be asked about, if her own notes show that it had no retry.
+    pub(crate) fn repay_unpaid_sale(&mut self) {
+        if self.is_owner_closed() || self.write_offs.is_awaited(&self.role) {
+            return;
+        }
+        if let Some(repayment) = self.repayment_of_unpaid_sale() {
+            let timer = if self.sign(repayment).is_ok() { Timer::FollowUp } else { Timer::Retry };
+            self.cx.clock.wake_after(timer);
+        }
+    }
+
+    fn repayment_of_unpaid_sale(&mut self) -> Option<LogEntry> {
+        let request_of = |send: &BlockId| self.notes.get(send)?.request;
+        let is_open =
+            |debt: &Liability| debt.kind == LiabilityKind::Lost && debt.due == 0 && request_of(&debt.send).is_some();
+        let owner = &mut self.account.as_mut()?.owner;
+        if !owner.debts().any(is_open) {
+            return None;
+        }
+        let view = self.role.view();
+        owner.review_debts(&*view);
+        let winners = view.payments_from(0);
+        owner.debts().filter(|debt| is_open(debt)).find_map(|debt| {
+            let to_payee = winners.iter().filter(|(_, to, _)| *to == debt.to).map(|(id, ..)| *id);
+            let alike = |id| Some(Alike { id, payment: view.payment(&id)?, request: request_of(&id) });
+            let mut sends = Vec::from_iter(to_payee.chain(view.lost_sends()).filter_map(alike));
+            sends.retain(|send| (send.payment.payee, face(&send.payment)) == (debt.to, debt.face));
+            let cents = *unpaid(&*view, &sends, |winner, loser| view.leads_to(winner, loser)).get(&debt.send)?;
+            owner.repay_unretried(&*view, debt, cents)
+        })
+    }
+}

@@ -1,0 +1,329 @@
+#!/usr/bin/env python3
+"""The ledger, and the operator's tools for it."""
+
+import contextlib
+import glob
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import rig
+from rigs.cases import case, main
+from rigs.waiting import need, poll
+from rigs.world import GRANT, Phone, has, running, settled
+
+
+def ok(mesh, *words):
+    done = mesh.run(*words)
+    assert not done.returncode, f"kestrel {words[0]}: {done.stdout}{done.stderr}"
+    return done.stdout
+
+
+def close(mesh, account, heir):
+    return ok(mesh, "close", account.address, "--heir", heir.address, "--data", mesh.nodes["A"].data)
+
+
+def heir_of(mesh, node, account):
+    """The name of the heir to whom a full node says that the account is closed."""
+    closing = node.call(f"closings/{account.address}") or {}
+    return mesh.short(closing["heir"]) if closing.get("state") == "closed" else None
+
+
+def name_new_key(mesh, *sides):
+    """Follows docs/ledger.md, and starts the new ledger at the old address."""
+    (ledger,) = mesh["L"]
+    ledger.kill()
+    flags = [word for side in sides or [ledger.data] for word in ("--side", side)]
+    ok(mesh, "replace-ledger", "next", *flags, "--network", "network.json", "--key", "keys/0.key")
+    shutil.rmtree(ledger.data)
+    shutil.move(mesh.folder / "next/ledger", ledger.data)
+    shutil.move(mesh.folder / "next/ledger.key", mesh.folder / "keys/ledger.key")
+    shutil.rmtree(mesh.folder / "next")
+    ledger.start()
+    ledger.ready()
+
+
+def notaries_have_all(ledger):
+    notaries = (ledger.call("settlement") or {}).get("notaries") or [{}]
+    number = (ledger.status() or {}).get("checkpoint")
+    return all((it.get("checkpoint"), it.get("missing_entries")) == (number, 0) for it in notaries)
+
+
+def last_words(node):
+    with open(f"{node.data}.log") as log:
+        return log.read().splitlines()[-1]
+
+
+def start(*nodes):
+    for node in nodes:
+        node.start()
+    for node in nodes:
+        node.ready()
+
+
+def change_program(mesh, binary):
+    """Every later start and command uses this program."""
+    for node in mesh.nodes.values():
+        node.binary.write_text(node.binary.read_text().replace(f'"{mesh.binary}"', f'"{binary}"'))
+    mesh.binary = binary
+
+
+@contextlib.contextmanager
+def postgres():
+    """The URL of an empty database on a server of its own."""
+    programs = Path(sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1])
+    owner = ["setpriv", "--reuid", "postgres", "--regid", "postgres", "--init-groups"] if os.getuid() == 0 else []
+    port = rig.free_port()
+
+    def run(name, *words):
+        subprocess.run([*owner, programs / name, *words], cwd=folder, stdout=subprocess.DEVNULL, check=True)
+
+    with tempfile.TemporaryDirectory(prefix="kestrel-postgres.") as folder:
+        if owner:
+            shutil.chown(folder, "postgres")
+        run("initdb", "-D", "data", "-U", "kestrel", "-A", "trust", "--locale", "C", "--no-sync")
+        run("pg_ctl", "start", "-D", "data", "-l", "log", "-o", f"-h {rig.HOST} -p {port} -k {folder}")
+        try:
+            yield f"postgres://kestrel@{rig.HOST}:{port}/postgres"
+        finally:
+            run("pg_ctl", "stop", "-D", "data", "-m", "immediate")
+
+
+def add_second_process(mesh, url, gateways):
+    """Moves the stopped ledger L into PostgreSQL, and adds a second process, L2, which every gateway dials too."""
+    (first,) = mesh["L"]
+    named = [word for gateway in gateways for word in ("--gateway", gateway.address)]
+    ok(mesh, "backup", "moved", "--data", first.data)
+    ok(mesh, "restore", "moved", "--database", url, *named)
+    shutil.rmtree(first.data)
+    first.flags += ["--database", url, "--unreplicated"]
+    second = mesh.nodes["L2"] = Phone(mesh, "L2", mesh.folder / "ledger2", "ledger", "ledger")
+    second.flags = list(first.flags)
+    for gateway in gateways:
+        link = mesh.links[gateway.name, "L2"] = rig.Link(second, rate=200_000, delay_s=0.01)
+        link.up = True
+        gateway.flags += ["--ledger", link.address]
+    return second
+
+
+@case
+def empty_database_is_not_refilled_after_a_new_key(binary, trigger):
+    """The ledger's disk is lost, and the operator follows docs/notaries.md: `create-ledger`, and a start with
+    `--notaries`.
+
+    With the trigger, the agency has once named a new ledger key. All four notaries hold every entry.
+    """
+    with running(binary, "a-G b-G", has_notaries=True) as mesh:
+        a, b, ledger = mesh["a b L"]
+        if trigger:
+            name_new_key(mesh)
+        a.see_final(a.pay(b, 1))
+        need(lambda: notaries_have_all(ledger), "whole notaries")
+        ledger.kill()
+        shutil.rmtree(ledger.data)
+        ok(mesh, "create-ledger", "--network", "network.json", "--data", ledger.data)
+        ledger.start()
+        payment = a.pay(b, 2)
+        poll(lambda: ledger.process.poll() or a.payment(payment).get("final"), seconds=60)
+        if ledger.process.poll():
+            return False, f"the ledger exits: {last_words(ledger)}"
+        return a.payment(payment).get("final"), "the ledger runs"
+
+
+@case
+def restore_renews_the_quota_of_closings(binary, trigger):
+    """With `--daily-closings 1`, one account is closed and a second order is over the quota.
+
+    The ledger is then killed. With the trigger its disk is lost, and it is restored from the last backup.
+    """
+    with running(binary, "A-G x-G y-G heir-G", off="L A G x y heir", has_notaries=True) as mesh:
+        x, y, heir, agency, gateway, ledger = mesh["x y heir A G L"]
+        ledger.flags += ["--daily-closings", "1"]
+        for node in (ledger, agency, gateway):
+            node.start()
+        agency.ready()
+        ledger.ready()
+        time.sleep(3)
+        ok(mesh, "backup", "backup", "--data", ledger.data)
+        close(mesh, x, heir)
+        need(lambda: heir_of(mesh, ledger, x), "first closing")
+        close(mesh, y, heir)
+        need(lambda: agency.call(f"closings/{y.address}")["state"] == "over-quota", "used-up quota")
+        ledger.kill()
+        if trigger:
+            shutil.rmtree(ledger.data)
+            ok(mesh, "restore", "backup", "--data", ledger.data)
+        ledger.start()
+        ledger.ready()
+        second = poll(lambda: heir_of(mesh, ledger, y), seconds=30)
+        return not second, f"{2 if second else 1} closed within two minutes, with a quota of 1 a day"
+
+
+@case
+def restore_closes_to_the_heir_that_the_agency_has_corrected(binary, trigger):
+    """An order with a wrong heir waits for the quota, the ledger is backed up, and the agency corrects the order.
+
+    The agency's node is then shut down, and the ledger is killed. With the trigger its disk is lost, and it is
+    restored. When the day has passed, the money must go to the corrected heir.
+    """
+    links = "A-G x-G old-G wrong-G right-G"
+    with running(binary, links, off="L A G x old wrong right", has_notaries=True) as mesh:
+        x, old, wrong, right, agency, gateway, ledger = mesh["x old wrong right A G L"]
+        ledger.flags += ["--daily-closings", "1"]
+        for node in (ledger, agency, gateway):
+            node.start()
+        agency.ready()
+        ledger.ready()
+        close(mesh, x, agency)
+        need(lambda: heir_of(mesh, ledger, x), "first closing")
+        close(mesh, old, wrong)
+        time.sleep(3)
+        ok(mesh, "backup", "backup", "--data", ledger.data)
+        close(mesh, old, right)
+        time.sleep(3)
+        agency.stop()
+        ledger.kill()
+        if trigger:
+            shutil.rmtree(ledger.data)
+            ok(mesh, "restore", "backup", "--data", ledger.data)
+        ledger.start()
+        ledger.ready()
+        mesh.pass_hours(25)
+        heir = need(lambda: heir_of(mesh, ledger, old), "second closing", 90)
+        return heir == "right", f"the account is closed to `{heir}`"
+
+
+@case
+def second_process_closes_to_the_heir_that_the_agency_has_corrected(binary, trigger):
+    """Two ledger processes share PostgreSQL. Orders with a wrong heir wait for the quota, and the agency corrects them.
+
+    With the trigger, the agency's link to one process is down from then on. When the day has passed, either process may
+    be the first to sign, so that is done for six accounts on six days.
+    """
+    olds = [f"old{number}" for number in range(6)]
+    phones = ["x", "wrong", "right", *olds]
+    links = "A-G " + " ".join(f"{name}-G" for name in phones)
+    with running(binary, links, off=f"L A G {' '.join(phones)}", has_notaries=True) as mesh, postgres() as url:
+        x, wrong, right, agency, gateway, first = mesh["x wrong right A G L"]
+        first.flags += ["--daily-closings", "1"]
+        second = add_second_process(mesh, url, [agency, gateway])
+        start(first, second, agency, gateway)
+        close(mesh, x, agency)
+        need(lambda: heir_of(mesh, gateway, x), "first closing")
+        accounts = mesh[" ".join(olds)]
+        for old in accounts:
+            close(mesh, old, wrong)
+        time.sleep(3)
+        if trigger:
+            mesh.cut("A-L2")
+        for old in accounts:
+            close(mesh, old, right)
+        time.sleep(10)
+
+        def heirs():
+            return [heir for old in accounts if (heir := heir_of(mesh, first, old))]
+
+        while (closed := len(heirs())) < len(accounts):
+            mesh.pass_hours(25)
+            need(lambda: len(heirs()) > closed, "next closing", 60)
+            time.sleep(0.3)
+        return "wrong" not in heirs(), f"the accounts are closed to {heirs()}"
+
+
+@case
+def lost_disk_of_a_mirrored_ledger_writes_off_a_new_debt(binary, trigger):
+    """The network is upgraded, and the agency's uplink is down. A restored phone forks, and so owes a stall 30.00.
+
+    The ledger, which has a mirror, is killed. With the trigger its first disk is lost. Then the agency's uplink
+    returns. The rejection came after the upgrade, so it is a debt, and the solvent payer must repay it.
+    """
+    with running(os.environ["KESTREL_4DD88E3A"], "A-G t-G s-G q-G t-q") as mesh:
+        payer, other, stall, ledger = mesh["t s q L"]
+        for node in mesh.nodes.values():
+            node.stop()
+        change_program(mesh, binary)
+        ledger.flags += ["--mirror", mesh.folder / "mirror"]
+        mesh.cut("A-L A-G")
+        for node in mesh.nodes.values():
+            node.start()
+        need(lambda: len((ledger.call("settlement") or {}).get("awaited_gateways", [])) == 1, "wait for the agency")
+        ok(mesh, "settlement", "overrule", "--data", ledger.data)
+        other.see_final(payer.pay(other, 1))
+        payer.back_up()
+        payer.ready()
+
+        mesh.cut("t-G q-G")
+        lost = payer.pay(stall, 3000)
+        has(stall, GRANT + 3000)
+        mesh.cut("t-q")
+        mesh.heal("t-G")
+        payer.restart("old")
+        other.see_final(payer.pay(other, 7))
+        mesh.heal("q-G t-q")
+        assert ledger.see_final(lost)["verdict"] == "lost"
+        settled(stall)
+        time.sleep(5)
+
+        ledger.restart("empty" if trigger else None)
+        ledger.ready()
+        mesh.heal()
+        final = poll(lambda: stall.money().get("final"), lambda cents: cents == GRANT + 3000, 60)
+        debts = mesh.short(ok(mesh, "debts", "--data", payer.data))
+        return final == GRANT + 3000, f"the stall has {final - GRANT} of her 3000 cents. The payer is told: {debts}"
+
+
+@case
+def first_upgrade_step_cannot_be_followed(binary, trigger):
+    """CHANGELOG.md says to stop the ledger first, then to export from its folder, and never to start it again.
+
+    The earlier release does both. The control exports before it stops the ledger. Once the CHANGELOG gives other steps,
+    follow those.
+    """
+    changelog = (Path(rig.__file__).resolve().parents[1] / "CHANGELOG.md").read_text()
+    stops_first = "**First stop the ledger.** Still with the earlier version, export from its folder" in changelog
+    with running(os.environ["KESTREL_4DD88E3A"], "a-G b-G") as mesh:
+        a, b, ledger = mesh["a b L"]
+        a.see_final(a.pay(b, 1))
+        if trigger and stops_first:
+            ledger.stop()
+        done = mesh.run("export", "last", "--network", "network.json", "--data", ledger.data.name)
+        return not done.returncode, f"the export exits with {done.returncode}: {done.stdout}{done.stderr}"
+
+
+@case
+def postings_prints_a_damaged_sum(binary, trigger):
+    """One bit of a posting's sum flips in the first copy of a stopped ledger's database. The mirror is sound.
+
+    The ledger runs again and is backed up. `kestrel postings` must then print the true sums, or fail.
+    """
+    with running(binary, "a-G b-G", off="L G a b") as mesh:
+        a, b, ledger = mesh["a b L"]
+        ledger.flags += ["--mirror", mesh.folder / "mirror"]
+        start(*mesh.nodes.values())
+        cents = 77_777
+        a.see_final(a.pay(b, cents))
+        has(b, GRANT + cents)
+        settled(b)
+        ledger.stop()
+        before = ok(mesh, "postings", "--data", ledger.data).splitlines()
+        if trigger:
+            file, stored = ledger.data / "ledger.sqlite", (-cents).to_bytes(3, "big", signed=True)
+            content = bytearray(file.read_bytes())
+            assert content.count(stored) == 1
+            content[content.index(stored) + 1] ^= 0x40
+            file.write_bytes(content)
+        start(ledger)
+        a.see_final(a.pay(b, 1))
+        ok(mesh, "backup", "backup", "--data", ledger.data)
+        after = mesh.run("postings", "--data", ledger.data)
+        changed = [(was, now) for was, now in zip(before, after.stdout.splitlines(), strict=False) if was != now]
+        return after.returncode or not changed, mesh.short(
+            f"it exits with {after.returncode}, and these rows differ: {changed}"
+        )
+
+
+if __name__ == "__main__":
+    main()
