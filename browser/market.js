@@ -2,7 +2,7 @@
 
 import { PHONE, Rig, codeOn, tap, until } from "./rig.js";
 
-const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+export const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 export const GRANTS = [1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`);
 export const NARROW = { ...PHONE, viewport: { width: 320, height: 640 } };
 export const LIGHT = { side: null, flags: ["--light"] };

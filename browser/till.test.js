@@ -5,7 +5,7 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { GRANTS, LIGHT, NARROW, ask, headline, market, paste } from "./market.js";
+import { GRANTS, LIGHT, NARROW, TODAY, ask, headline, market, paste } from "./market.js";
 import { AT_ONCE, Rig, sees, shot, tap, until } from "./rig.js";
 
 /** Takes a picture in Arabic and one in English, each once the selector has appeared. */
