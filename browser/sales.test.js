@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { LIGHT, ask, headline, market, paste } from "./market.js";
-import { AT_ONCE, sees, tap } from "./rig.js";
+import { AT_ONCE, sees, tap, until } from "./rig.js";
 
 const paid = async (phone) => (await phone.call("history?direction=out")).payments.map(({ amount }) => amount).reverse();
 const sign = (purse) => purse.locator("button.sign").tap();
@@ -147,5 +147,27 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
     await sees(till, ".banner", "2.00");
     const shown = await headline(till);
     assert.throws(() => assert.equal(shown, "Earlier sale"));
+  });
+
+  test("expected to fail: a payment that comes while the stall restarts counts at her till", async (t) => {
+    const { gateway, stall, resident, till } = await market(t, LIGHT);
+    const code = await ask(till, "2");
+    await stall.stop("SIGKILL");
+    const { id } = await resident.payCode(code);
+    await until(async () => (await gateway.call(`payments/${id}`)).final);
+    await stall.start([gateway]);
+    await sees(till, "main a .note, .banner.accept", "2.00");
+    const shown = await headline(till);
+    assert.throws(() => assert.equal(shown, "Hand it over"));
+  });
+
+  test("expected to fail: a household with no bank account cannot cash out", async (t) => {
+    const { resident, purse } = await sale(t, "2");
+    await tap(purse, "Cash out");
+    await tap(purse, "Next");
+    await sign(purse);
+    await sees(purse, "main [role=alert] .note, .banner");
+    const amounts = await paid(resident);
+    assert.throws(() => assert.deepEqual(amounts, []));
   });
 });
