@@ -74,8 +74,7 @@ pub fn round_report(
     ]);
     let (currency, _reading) = (books.currency()?, books.one_moment()?);
     for RoundRow { line, grant, reference, fault } in rows {
-        let household = grant.map(|(address, _)| books.household(&address)).transpose()?.flatten();
-        let details = household.map(|household| household.details).unwrap_or_default();
+        let details = grant.map(|(address, _)| books.details(&address)).transpose()?.flatten().unwrap_or_default();
         let (address, amount) = grant.map(|(to, amount)| (to.to_string(), spreadsheet::amount(amount.cents()))).unzip();
         let (state, reason, date, id) = match state_of(*line) {
             Ok(paid) => (paid.state, "", spreadsheet::date(paid.time), paid.id.to_string()),

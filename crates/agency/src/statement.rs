@@ -74,7 +74,7 @@ impl Statement {
         let (mut sheet, mut programmes) = (Spreadsheet::continued(), BTreeMap::new());
         for StatementRow { series, payee, grant } in rows {
             let programme = programmes.entry(series).or_insert_with(|| catalogue.name_of(series).unwrap_or_default());
-            let details = books.household(payee)?.map(|household| household.details);
+            let details = books.details(payee)?;
             let people = details.as_ref().map(|details| details.members.to_string()).unwrap_or_default();
             let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));
             let (payee, amount, id) =

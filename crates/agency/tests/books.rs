@@ -53,11 +53,11 @@ impl Office {
     }
 }
 
-fn address(account: u8) -> Address {
+pub fn address(account: u8) -> Address {
     Address([account; 32])
 }
 
-fn household(details: &str) -> Details {
+pub fn household(details: &str) -> Details {
     let [name, id_number, phone, place] =
         <[&str; 4]>::try_from(Vec::from_iter(details.split('|'))).unwrap().map(String::from);
     Details { name, id_number, phone, place, members: 3, ..Details::default() }
@@ -99,10 +99,10 @@ fn decisions_and_closings_outlast_a_list_that_is_read_again() {
     assert_eq!(office.import(false), (3, 2, 0));
     assert_eq!(office.books.count_strangers(&[address(1), address(9)]).unwrap(), 1);
     assert_eq!(office.desk.desk().unwrap().unsent, 0);
-    office.books.decide(&address(2), false).unwrap();
+    office.books.decide(&address(2), false, 1).unwrap();
     let closings = [(address(1), Some(address(3))), (address(3), Some(address(4)))];
     for _ in 0..2 {
-        office.books.record_closings(&closings).unwrap();
+        office.books.set_closings(&closings.into()).unwrap();
         assert_eq!(office.import(false), (0, 0, 3));
         let statuses = [1, 2, 3, 4].map(|account| office.status(account));
         assert_eq!(statuses, [Status::Replaced, Status::Excluded, Status::Replaced, Status::Ok]);
@@ -118,9 +118,9 @@ fn a_household_that_loses_two_phones_is_paid_on_the_third() {
         office.enrol(account, "Amal|A-777||");
     }
     office.import(false);
-    office.books.record_closings(&[(address(1), Some(address(2)))]).unwrap();
+    office.books.set_closings(&[(address(1), Some(address(2)))].into()).unwrap();
     assert_eq!(Vec::from_iter(office.books.twins().unwrap()), [(address(2), vec![address(3)])]);
-    office.books.record_closings(&[(address(2), Some(address(3)))]).unwrap();
+    office.books.set_closings(&[(address(1), Some(address(2))), (address(2), Some(address(3)))].into()).unwrap();
     assert_eq!([1, 2, 3].map(|account| office.status(account)), [Status::Replaced, Status::Replaced, Status::Ok]);
 }
 
@@ -138,7 +138,7 @@ fn a_bank_account_counts_only_from_the_stalls_own_kiosk_or_from_the_agency() {
     };
     assert_eq!(report(&mut office.books, crooked, "666"), "");
     assert_eq!(report(&mut office.books, own, "111"), "111");
-    assert_eq!(report(&mut office.books, own, "666"), "111");
+    assert_eq!(report(&mut office.books, own, "666"), "");
     office.books.correct(&stall, details("222"), (agency, 0)).unwrap();
     assert_eq!([counted(&office.books), report(&mut office.books, own, "111")], ["222"; 2]);
 }

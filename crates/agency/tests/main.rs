@@ -8,4 +8,5 @@ mod cash_out;
 mod compensation;
 mod grant_files;
 mod ranges;
+mod register;
 mod rounds;

@@ -14,7 +14,10 @@ const MAGIC: &[u8] = b"kestrel books 1\n";
 const KIND: &str = "books";
 /// What the books never delete or change. Books that lack one of these rows of a backup do not descend from it.
 const LASTING_ROWS: &[(&str, &str)] = &[
-    ("address", "households"),
+    ("address, kiosk", "records"),
+    ("address, time", "corrections"),
+    // Those with no time are made up by a migration, from statuses that could still change.
+    ("address, time, is_paid", "decisions WHERE time > 0"),
     ("address", "enrolments"),
     ("address", "kiosks"),
     ("kind, name", "names"),

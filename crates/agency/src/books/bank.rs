@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::Address;
 use rusqlite::{OptionalExtension, params};
 
-use super::{Books, Error, Household, Result, Status};
+use super::{Books, Error, Household, Result, Status, spelling};
 use crate::cash_out::Batch;
 use crate::spreadsheet::{self, Spreadsheet};
 
@@ -29,14 +29,29 @@ impl Books {
         let (_reading, mut households) = (self.one_moment()?, BTreeMap::new());
         for (stall, kiosk) in enrolled_by {
             let Some(mut household) = self.household(stall)? else { continue };
-            let mut query = self.db.prepare_cached(
-                "SELECT bank FROM bank_accounts WHERE address = ?1 AND reported_by IN (?2, ?3) ORDER BY reported_by != ?2",
-            )?;
-            let values = [*stall, agency, kiosk.unwrap_or(agency)].map(|address| address.to_string());
-            household.details.bank = query.query_row(values, |row| row.get(0)).optional()?.unwrap_or_default();
+            household.details.bank = self.bank_account(&household.address, agency, *kiosk)?;
             households.insert(*stall, household);
         }
         Ok(households)
+    }
+
+    fn bank_account(&self, stall: &str, agency: Address, kiosk: Option<Address>) -> Result<String> {
+        let corrected = "SELECT bank FROM corrections WHERE address = ? AND bank IS NOT NULL ORDER BY id DESC";
+        if let Some(bank) = self.db.prepare_cached(corrected)?.query_row([stall], |row| row.get(0)).optional()? {
+            return Ok(bank);
+        }
+        // What a closed kiosk says counts only for a record that a person must decide about for that reason.
+        let reported = "SELECT bank FROM bank_accounts JOIN households USING (address)
+                        WHERE address = ? AND reported_by = ? AND bank_accounts.is_doubted <= households.is_doubted";
+        for reporter in [Some(agency), kiosk].into_iter().flatten() {
+            match &self.list(reported, [stall, &reporter.to_string()], |row| row.get::<_, String>(0))?[..] {
+                [] => {}
+                [bank] => return Ok(bank.clone()),
+                // A kiosk never changes a record, and a thief of its key can give one any date. So the agency must choose.
+                _ => break,
+            }
+        }
+        Ok(String::new())
     }
 
     /// The file for the bank. A row's reference depends on the chain alone, so a bank that gets it twice can tell.
@@ -55,7 +70,8 @@ impl Books {
             let details = &household.ok_or(Error::Refused("no-bank", advice))?.details;
             let address = stall.to_string();
             let reference = format!("K{}-{}", batch.number, address[4..12].to_uppercase());
-            sheet.row([&reference, &details.name, &details.bank, &spreadsheet::amount(*cents), &currency, &address]);
+            let account = spelling::account_number(&details.bank);
+            sheet.row([&reference, &details.name, &account, &spreadsheet::amount(*cents), &currency, &address]);
         }
         Ok(sheet.finish())
     }

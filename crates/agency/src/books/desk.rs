@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::sealing::{self, UNREADABLE};
-use super::{Books, Details, Error, Result, details};
+use super::{Books, Details, Error, Result, likeness};
 
 const MAGIC: &[u8] = b"kestrel households 1\n";
 const RECORD: &str = "household";
@@ -82,7 +82,7 @@ impl Books {
         let (mut sealed, mut identity) = (None, None);
         if let Some(details) = details {
             let details = details.checked()?;
-            identity = details::id_key(&details.id_number).map(|key| identity_hash(kiosk, &key));
+            identity = likeness::id_key(&details.id_number).map(|key| identity_hash(kiosk, &key));
             let record = postcard::to_stdvec(&Registration { address, time, details });
             sealing::seal(network, RECORD, &record.expect("plain data always serialises")[..], sealed.insert(vec![]))?;
         }
@@ -95,6 +95,12 @@ impl Books {
         )?;
         let twin = "SELECT address FROM enrolments WHERE identity_hash = ? AND address != ?";
         Ok(self.db.query_row(twin, params![identity, address.to_string()], |row| row.get(0)).optional()?)
+    }
+
+    /// Whether this kiosk has recorded details for an account.
+    pub fn has_enrolled(&self, address: &Address) -> Result<bool> {
+        let query = "SELECT 1 FROM enrolments WHERE address = ? AND sealed IS NOT NULL";
+        Ok(self.db.prepare(query)?.exists([address.to_string()])?)
     }
 
     /// What this kiosk has done so far.

@@ -1,18 +1,13 @@
-//! What a kiosk asks of a household, and the forms in which two answers are compared.
+//! What a kiosk asks of a household, and how the agency corrects it.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Result};
-use crate::grants::{ascii_digit, bare_words};
+use super::{Error, Result, spelling};
 
 /// In characters.
 const LONGEST_TEXT: usize = 200;
 const MOST_MEMBERS: u32 = 100;
-/// A phone number is compared by its last digits, so that a country's prefix makes no difference.
-const PHONE_DIGITS: usize = 9;
-/// Fewer digits are no number that could identify anybody.
-const FEWEST_DIGITS: usize = 3;
 
 /// Each text has at most 200 characters, and only the name is needed.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -41,7 +36,7 @@ impl Details {
         for text in [&mut self.name, &mut self.id_number, &mut self.phone, &mut self.place, &mut self.bank] {
             *text = one_line(text)?;
         }
-        if self.name_key().is_empty() {
+        if spelling::words(&self.name).is_empty() {
             return Err(Error::Refused("no-name", "give the household's name"));
         }
         if self.members > MOST_MEMBERS {
@@ -49,12 +44,74 @@ impl Details {
         }
         Ok(self)
     }
+}
 
-    /// Without capitals, accents or punctuation, and with the words in any order.
-    pub(super) fn name_key(&self) -> String {
-        let mut words = bare_words(&self.name);
-        words.sort();
-        words.join(" ")
+/// Some of a household's details. One that is left out stays as it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = HouseholdCorrection)]
+#[expect(missing_docs, reason = "the fields are those of `Details`")]
+pub struct Correction {
+    pub name: Option<String>,
+    pub id_number: Option<String>,
+    pub phone: Option<String>,
+    pub place: Option<String>,
+    pub members: Option<u32>,
+    pub bank: Option<String>,
+    pub lost_phone: Option<bool>,
+}
+
+impl From<Details> for Correction {
+    fn from(details: Details) -> Self {
+        let [name, id_number, phone, place, bank] =
+            [details.name, details.id_number, details.phone, details.place, details.bank].map(Some);
+        Self {
+            name,
+            id_number,
+            phone,
+            place,
+            members: Some(details.members),
+            bank,
+            lost_phone: Some(details.lost_phone),
+        }
+    }
+}
+
+impl Correction {
+    /// Whoever was shown a blank and left it blank has said nothing about it, so a kiosk's word may still fill it.
+    pub fn without_blanks_of(mut self, shown: &Details) -> Self {
+        let shown = [&shown.name, &shown.id_number, &shown.phone, &shown.place, &shown.bank];
+        for (text, shown) in self.texts().into_iter().zip(shown) {
+            if shown.is_empty() && text.as_ref().is_some_and(|text| text.trim().is_empty()) {
+                *text = None;
+            }
+        }
+        self
+    }
+
+    pub(super) fn apply_to(mut self, details: &mut Details) {
+        let texts =
+            [&mut details.name, &mut details.id_number, &mut details.phone, &mut details.place, &mut details.bank];
+        for (text, corrected) in texts.into_iter().zip(self.texts()) {
+            if let Some(corrected) = corrected.take() {
+                *text = corrected;
+            }
+        }
+        details.members = self.members.unwrap_or(details.members);
+        details.lost_phone = self.lost_phone.unwrap_or(details.lost_phone);
+    }
+
+    /// The same with no spaces around its texts, if the details can be recorded with it.
+    pub(super) fn checked(mut self, mut details: Details) -> Result<Self> {
+        for text in self.texts().into_iter().flatten() {
+            *text = one_line(text)?;
+        }
+        self.clone().apply_to(&mut details);
+        details.checked()?;
+        Ok(self)
+    }
+
+    fn texts(&mut self) -> [&mut Option<String>; 5] {
+        [&mut self.name, &mut self.id_number, &mut self.phone, &mut self.place, &mut self.bank]
     }
 }
 
@@ -65,21 +122,4 @@ pub(super) fn one_line(text: &str) -> Result<String> {
         return Err(Error::Refused("long-text", "each text must be one line of at most 200 characters"));
     }
     Ok(text.to_owned())
-}
-
-/// None for what people write when there is no number, such as "none" or "0000".
-pub(super) fn id_key(id_number: &str) -> Option<String> {
-    let joined = String::from_iter(id_number.chars().filter(|next| next.is_alphanumeric()));
-    let key = bare_words(&joined).concat();
-    if key.matches(char::is_numeric).count() < FEWEST_DIGITS { None } else { Some(key) }
-}
-
-pub(super) fn phone_key(phone: &str) -> Option<String> {
-    let digits = String::from_iter(phone.chars().map(ascii_digit).filter(char::is_ascii_digit));
-    let key = digits[digits.len().saturating_sub(PHONE_DIGITS)..].trim_start_matches('0');
-    if key.len() < FEWEST_DIGITS { None } else { Some(key.to_owned()) }
-}
-
-pub(super) fn place_key(place: &str) -> String {
-    bare_words(place).concat()
 }

@@ -1,23 +1,24 @@
-//! The agency's register of households and stalls.
-//!
-//! A household that looks like an earlier one is *doubtful*, and gets no grant until a person has decided. The earlier one is
-//! paid as usual, so nobody can stop a neighbour's grant by giving her number.
+//! Reading the agency's register of households and stalls.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kestrel_lattice::Address;
-use rusqlite::{Connection, OptionalExtension, Row, named_params, params};
+use rusqlite::params;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::details::{id_key, phone_key, place_key};
-use super::{Books, Details, Error, KioskList, Registration, Result};
-use crate::grants::{Fault, bare_words};
+use super::index::{self, COLUMNS, Entry};
+use super::likeness::{Likeness, Phrase};
+use super::statuses::{Decision, Facts, Statuses};
+use super::{Books, Details, Error, Result, spelling};
+use crate::grants::Fault;
 use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_FOUND: usize = 50;
-const COLUMNS: &str = "address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, lost_phone";
-const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
+
+/// It changes with every write: SQLite's counts for other connections, and for this one.
+pub(super) type DataVersion = (u64, u64);
 
 /// One account in the register.
 #[derive(Debug, Clone, Serialize, ToSchema)]
@@ -30,7 +31,8 @@ pub struct Household {
     pub time: u64,
     /// Whether it is paid.
     pub status: Status,
-    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; or a `closed-kiosk`.
+    /// Why it was doubtful: the same `id-number`, `phone` or `name` as `twin`; a `lost-phone` with no match; a `closed-kiosk`; or a
+    /// `shared-phone`, if its account is closed to `twin`, which is another household's.
     pub doubt: Option<String>,
     /// The earlier household that it looks like.
     pub twin: Option<String>,
@@ -49,7 +51,7 @@ pub enum Status {
     Doubtful,
     /// A person has decided against it.
     Excluded,
-    /// Its account has been closed, and the household has another.
+    /// Its account has been closed, to the agency or to the household's next phone.
     Replaced,
 }
 
@@ -66,15 +68,24 @@ pub struct Tally {
     pub doubtful: u64,
 }
 
-/// What reading a kiosk's list has done.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
-pub struct Imported {
-    /// The records that were new.
-    pub added: usize,
-    /// Those of them that wait for a decision.
-    pub doubtful: usize,
-    /// The records whose accounts were in the register already.
-    pub known: usize,
+/// A record that waits for a decision.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Doubtful {
+    /// The record.
+    pub household: Household,
+    /// The one that it looks like.
+    pub twin: Option<Household>,
+    /// The closing to order if the two are one household with a new phone.
+    pub replacement: Option<Replacement>,
+}
+
+/// A body for `POST /v1/closings`.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Replacement {
+    /// The old phone.
+    pub account: String,
+    /// The new one.
+    pub heir: String,
 }
 
 /// What each household is to get.
@@ -88,113 +99,16 @@ pub struct GrantScale {
     pub place: String,
 }
 
-impl Status {
-    const ALL: [Self; 4] = [Self::Ok, Self::Doubtful, Self::Excluded, Self::Replaced];
-
-    fn name(self) -> &'static str {
-        ["ok", "doubtful", "excluded", "replaced"][self as usize]
-    }
-}
-
 impl Books {
-    /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
-    pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
-        let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
-        for registration in &list.registrations {
-            let (address, details) = (registration.address.to_string(), &registration.details);
-            let is_known = household(&db, &address)?.is_some();
-            if !(is_known && is_kiosk_closed) {
-                let report = "INSERT OR IGNORE INTO bank_accounts VALUES (?, ?, ?)";
-                db.prepare_cached(report)?.execute([&address, &kiosk, &details.bank])?;
-            }
-            if is_known {
-                imported.known += 1;
-                continue;
-            }
-            let (doubt, twin) = match find_twin(&db, &address, details)? {
-                Some((_, twin)) if is_kiosk_closed => (Some("closed-kiosk"), Some(twin)),
-                Some((doubt, twin)) => (Some(doubt), Some(twin)),
-                None if is_kiosk_closed => (Some("closed-kiosk"), None),
-                None if details.lost_phone => (Some("lost-phone"), None),
-                None => (None, None),
-            };
-            let status = if doubt.is_some() { Status::Doubtful } else { Status::Ok };
-            let time = registration.time.min(i64::MAX as u64);
-            let (kiosk, doubt, details) = (kiosk.clone(), doubt.map(str::to_owned), details.clone());
-            write(&db, &Household { address, kiosk, time, status, doubt, twin, details })?;
-            imported.added += 1;
-            imported.doubtful += usize::from(status == Status::Doubtful);
-        }
-        db.execute(
-            "INSERT INTO kiosks (address, last_list) VALUES (?1, ?2)
-             ON CONFLICT DO UPDATE SET last_list = max(coalesce(last_list, 0), ?2)",
-            params![kiosk, list.time.min(i64::MAX as u64)],
-        )?;
-        db.commit()?;
-        Ok(imported)
-    }
-
     /// The household that has this account.
     pub fn household(&self, address: &Address) -> Result<Option<Household>> {
-        household(&self.db, &address.to_string())
+        let Some(entry) = index::entry(&self.db, &address.to_string())? else { return Ok(None) };
+        Ok(Some(self.statuses()?.household(entry)))
     }
 
-    /// Corrects a household's details. If it then looks like another for the first time, it becomes doubtful.
-    ///
-    /// An account that the register lacks is added, as if this kiosk had recorded it at this time.
-    pub fn correct(&mut self, address: &Address, details: Details, (kiosk, time): (Address, u64)) -> Result<()> {
-        let (db, details) = (self.db.transaction()?, details.checked()?);
-        let Some(mut household) = household(&db, &address.to_string())? else {
-            drop(db);
-            let registrations = vec![Registration { address: *address, time, details }];
-            return self.import(&KioskList { kiosk, time, ends: None, registrations }, false).map(drop);
-        };
-        if let Some((doubt, twin)) = find_twin(&db, &household.address, &details)?
-            && household.status == Status::Ok
-            && find_twin(&db, &household.address, &household.details)?.is_none_or(|(_, before)| before != twin)
-        {
-            (household.status, household.doubt, household.twin) = (Status::Doubtful, Some(doubt.into()), Some(twin));
-        }
-        let values = [&household.address, &kiosk.to_string(), &details.bank];
-        db.execute("INSERT OR REPLACE INTO bank_accounts VALUES (?, ?, ?)", values)?;
-        write(&db, &Household { details, ..household })?;
-        Ok(db.commit()?)
-    }
-
-    /// Records a person's decision that a household is to be paid, or not.
-    pub fn decide(&self, address: &Address, is_paid: bool) -> Result<()> {
-        let status = if is_paid { Status::Ok } else { Status::Excluded };
-        let update = "UPDATE households SET status = ? WHERE address = ? AND status != 'replaced'";
-        if self.db.execute(update, [status.name(), &address.to_string()])? == 0 { Err(UNKNOWN) } else { Ok(()) }
-    }
-
-    /// Records that accounts have been closed, in that order. An heir that is the account's twin, or has no record, takes its place.
-    pub fn record_closings(&mut self, closings: &[(Address, Option<Address>)]) -> Result<()> {
-        let db = self.db.transaction()?;
-        for (account, heir) in closings {
-            let Some(old) = household(&db, &account.to_string())?.filter(|old| old.status != Status::Replaced) else {
-                continue;
-            };
-            if let Some(heir) = heir.map(|heir| heir.to_string()) {
-                let (status, doubt, twin) = (old.status, old.doubt.clone(), old.twin.clone());
-                let takes_place = match household(&db, &heir)? {
-                    None => write(&db, &Household { address: heir.clone(), ..old.clone() }).map(|()| true)?,
-                    Some(new)
-                        if new.status == Status::Doubtful && new.twin.as_ref().is_none_or(|it| *it == old.address) =>
-                    {
-                        write(&db, &Household { status, doubt, twin, ..new }).map(|()| true)?
-                    }
-                    Some(new) => new.twin.as_ref() == Some(&old.address),
-                };
-                if takes_place {
-                    let update = "UPDATE households SET twin = ?1
-                                  WHERE status IN ('doubtful', 'excluded') AND twin = ?2 AND address != ?1";
-                    db.prepare_cached(update)?.execute([&heir, &old.address])?;
-                }
-            }
-            write(&db, &Household { status: Status::Replaced, ..old })?;
-        }
-        Ok(db.commit()?)
+    /// Only its details, without the bank account. No other record is compared with it.
+    pub fn details(&self, address: &Address) -> Result<Option<Details>> {
+        Ok(index::entry(&self.db, &address.to_string())?.map(|entry| entry.details))
     }
 
     /// Up to 50 households with this address, ID number or phone number, or with words of their name and place that start so.
@@ -202,56 +116,76 @@ impl Books {
         if let Ok(address) = text.trim().parse() {
             return Ok(Vec::from_iter(self.household(&address)?));
         }
-        // Bare words have no quotes, so none can end its own.
-        let words = Vec::from_iter(bare_words(text).iter().take(8).map(|word| format!("\"{word}\"*")));
-        if words.is_empty() {
-            return self.list(
-                &format!("SELECT {COLUMNS} FROM households ORDER BY id DESC LIMIT {MOST_FOUND}"),
-                [],
-                read,
+        // These words have no quotes, so none can end its own.
+        let words = Vec::from_iter(spelling::words(text).iter().take(8).map(|word| format!("\"{word}\"*")));
+        let found = if words.is_empty() {
+            let latest = format!(
+                "SELECT {COLUMNS} FROM households ORDER BY time DESC, position DESC, address LIMIT {MOST_FOUND}"
             );
-        }
-        let query = format!(
-            "SELECT {COLUMNS} FROM households WHERE id_key = ? OR phone_key = ?
-             OR id IN (SELECT rowid FROM household_words WHERE household_words MATCH ? LIMIT {MOST_FOUND}) LIMIT {MOST_FOUND}"
-        );
-        self.list(&query, params![id_key(text), phone_key(text), words.join(" ")], read)
+            self.list(&latest, [], Entry::read)?
+        } else {
+            let query = format!(
+                "SELECT {COLUMNS} FROM households WHERE id_key = ? OR phone_key = ?
+                 OR id IN (SELECT rowid FROM household_words WHERE household_words MATCH ? LIMIT {MOST_FOUND}) LIMIT {MOST_FOUND}"
+            );
+            let number = Likeness::of(&Details { id_number: text.into(), phone: text.into(), ..Details::default() });
+            self.list(&query, params![number.id_number, number.rough_phone(), words.join(" ")], Entry::read)?
+        };
+        let statuses = self.statuses()?;
+        Ok(found.into_iter().map(|entry| statuses.household(entry)).collect())
     }
 
-    /// The first 50 that wait for a decision, each with its twin. Lost phones come first.
-    pub fn doubtful(&self) -> Result<Vec<(Household, Option<Household>)>> {
-        let query = format!(
-            "SELECT {COLUMNS} FROM households WHERE status = 'doubtful' ORDER BY lost_phone DESC, id LIMIT {MOST_FOUND}"
-        );
-        let with_twin = |new: Household| Ok((new.clone(), household(&self.db, &new.twin.unwrap_or_default())?));
-        self.list(&query, [], read)?.into_iter().map(with_twin).collect()
+    /// The first 50 that wait for a decision. Lost phones come first.
+    pub fn doubtful(&self) -> Result<Vec<Doubtful>> {
+        let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
+        let mut entries = Vec::from_iter(statuses.with(Status::Doubtful));
+        entries.sort_by_key(|entry| (!entry.details.lost_phone, entry.enrolled()));
+        let mut doubtful = Vec::new();
+        for entry in entries.into_iter().take(MOST_FOUND) {
+            let household = statuses.household(entry.clone());
+            let twin = index::entry(&self.db, household.twin.as_deref().unwrap_or_default())?;
+            let replacement = twin.as_ref().map(|twin| self.replacement(entry, twin)).transpose()?.flatten();
+            doubtful.push(Doubtful { household, twin: twin.map(|twin| statuses.household(twin)), replacement });
+        }
+        Ok(doubtful)
+    }
+
+    /// The twin is the old phone, unless it has itself replaced one, and was enrolled later.
+    fn replacement(&self, doubtful: &Entry, twin: &Entry) -> Result<Option<Replacement>> {
+        let mut closed = self.db.prepare_cached("SELECT 1 FROM closings WHERE address IN (?, ?)")?;
+        if closed.exists([&doubtful.address, &twin.address])? {
+            return Ok(None);
+        }
+        let is_twin_an_heir =
+            self.db.prepare_cached("SELECT 1 FROM closings WHERE heir = ?")?.exists([&twin.address])?;
+        let is_known_to_be_new = doubtful.details.lost_phone && !twin.details.lost_phone && !is_twin_an_heir;
+        let is_new = is_known_to_be_new || doubtful.enrolled() > twin.enrolled();
+        let (old, new) = if is_new { (twin, doubtful) } else { (doubtful, twin) };
+        Ok(Some(Replacement { account: old.address.clone(), heir: new.address.clone() }))
     }
 
     /// How many the register has.
     pub fn tally(&self) -> Result<Tally> {
-        let mut tally = Tally::default();
-        let query = "SELECT status, members, count(*) FROM households GROUP BY status, members";
-        for (status, members, count) in self.list(query, [], |row| <(String, u64, u64)>::try_from(row))? {
-            match (status.as_str(), members) {
-                ("doubtful", _) => tally.doubtful += count,
-                ("ok", 0) => tally.stalls += count,
-                ("ok", _) => {
-                    (tally.households, tally.people) = (tally.households + count, tally.people + members * count)
-                }
-                _ => {}
-            }
+        let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
+        let all =
+            "SELECT count(*) FILTER (WHERE members > 0), coalesce(sum(members), 0), count(*) FILTER (WHERE members = 0)
+                   FROM households";
+        let (households, people, stalls) = self.db.query_row(all, [], |row| row.try_into())?;
+        let mut tally = Tally { households, people, stalls, doubtful: statuses.with(Status::Doubtful).count() as u64 };
+        let unpaid = [Status::Doubtful, Status::Excluded, Status::Replaced];
+        for members in unpaid.into_iter().flat_map(|status| statuses.with(status)).map(|entry| entry.details.members) {
+            let count = if members > 0 { &mut tally.households } else { &mut tally.stalls };
+            *count = count.checked_sub(1).ok_or(Error::Damaged)?;
+            tally.people = tally.people.checked_sub(members.into()).ok_or(Error::Damaged)?;
         }
         Ok(tally)
     }
 
-    /// By account, the records that look like it and are not paid. Which of two is first depends on the order in which lists were read.
+    /// By account, the accounts that are no longer paid and may be the same household.
     pub fn twins(&self) -> Result<BTreeMap<Address, Vec<Address>>> {
-        let query =
-            "SELECT twin, address FROM households WHERE status IN ('doubtful', 'excluded') AND twin IS NOT NULL";
-        let mut twins = BTreeMap::<_, Vec<_>>::new();
-        for (first, twin) in self.list(query, [], |row| <(String, String)>::try_from(row))? {
-            let (Ok(first), Ok(twin)) = (first.parse(), twin.parse()) else { return Err(Error::Damaged) };
-            twins.entry(first).or_default().push(twin);
+        let mut twins = BTreeMap::new();
+        for (original, duplicates) in &self.statuses()?.duplicates {
+            twins.insert(parse(original)?, duplicates.iter().map(|it| parse(it)).collect::<Result<_>>()?);
         }
         Ok(twins)
     }
@@ -268,81 +202,70 @@ impl Books {
 
     /// The accounts that get no grant, whatever a file says.
     pub fn held_back(&self) -> Result<BTreeMap<Address, Fault>> {
-        let query = "SELECT address, status = 'doubtful' FROM households WHERE status IN ('doubtful', 'excluded')";
-        let rows = self.list(query, [], |row| <(String, bool)>::try_from(row))?;
-        let fault = |is_doubtful| if is_doubtful { Fault::DoubtfulHousehold } else { Fault::ExcludedHousehold };
-        rows.into_iter().map(|(address, it)| Ok((address.parse().map_err(|_| Error::Damaged)?, fault(it)))).collect()
+        let (statuses, mut held_back) = (self.statuses()?, BTreeMap::new());
+        for (status, fault) in
+            [(Status::Doubtful, Fault::DoubtfulHousehold), (Status::Excluded, Fault::ExcludedHousehold)]
+        {
+            for entry in statuses.with(status) {
+                held_back.insert(parse(&entry.address)?, fault);
+            }
+        }
+        Ok(held_back)
     }
 
     /// A file of grants for the households. The doubtful ones are in it, so that the dry run shows them as held back.
     pub fn grants_file(&self, scale: &GrantScale) -> Result<Vec<u8>> {
+        let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
         let mut sheet = Spreadsheet::new(&[("address", "#beneficiary+code"), ("amount", "#value")]);
+        let (wanted, mut is_wanted) = (Phrase::of(&scale.place), BTreeMap::new());
         let mut query = self.db.prepare(
-            "SELECT address, members FROM households NOT INDEXED
-             WHERE status IN ('ok', 'doubtful') AND members > 0 AND (?1 = '' OR place_key = ?1) ORDER BY id",
+            "SELECT address, members, place FROM households NOT INDEXED WHERE members > 0 ORDER BY time, position, address",
         )?;
-        for row in query.query_map([place_key(&scale.place)], |row| <(String, u64)>::try_from(row))? {
-            let (address, members) = row?;
-            sheet.row([
-                address,
-                spreadsheet::amount(scale.each.saturating_add(scale.per_member.saturating_mul(members))),
-            ]);
+        for row in query.query_map([], |row| <(String, u64, String)>::try_from(row))? {
+            let (address, members, place) = row?;
+            let is_there =
+                wanted.is_blank() || *is_wanted.entry(place).or_insert_with_key(|it| Phrase::of(it).matches(&wanted));
+            if is_there && matches!(statuses.of(&address), Status::Ok | Status::Doubtful) {
+                let cents = scale.each.saturating_add(scale.per_member.saturating_mul(members));
+                sheet.row([address, spreadsheet::amount(cents)]);
+            }
         }
         Ok(sheet.finish())
     }
-}
 
-fn household(db: &Connection, address: &str) -> Result<Option<Household>> {
-    let mut query = db.prepare_cached(&format!("SELECT {COLUMNS} FROM households WHERE address = ?"))?;
-    Ok(query.query_row([address], read).optional()?)
-}
-
-/// Two people with different ID numbers may share a name. A stall's owner may have a household too.
-fn find_twin(db: &Connection, address: &str, details: &Details) -> Result<Option<(&'static str, String)>> {
-    let (id, phone) = (id_key(&details.id_number), phone_key(&details.phone));
-    let (name, place) = (details.name_key(), place_key(&details.place));
-    for (doubt, condition) in [
-        ("id-number", "id_key = ?3"),
-        ("phone", "phone_key = ?4"),
-        ("name", "name_key = ?5 AND place_key = ?6 AND (id_key IS NULL OR ?3 IS NULL)"),
-    ] {
-        // One that is paid comes first, then the earliest.
-        let mut query = db.prepare_cached(&format!(
-            "SELECT address FROM households WHERE {condition} AND address != ?1 AND (members > 0) = ?2
-             AND +status != 'replaced' AND ?6 IS NOT NULL ORDER BY status != 'ok', id LIMIT 1"
-        ))?;
-        let values = params![address, details.members > 0, id, phone, name, place];
-        if let Some(twin) = query.query_row(values, |row| row.get(0)).optional()? {
-            return Ok(Some((doubt, twin)));
+    /// They are derived again after any write.
+    pub(super) fn statuses(&self) -> Result<Arc<Statuses>> {
+        let _reading = if self.db.is_autocommit() { Some(self.one_moment()?) } else { None };
+        let by_others = self.db.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
+        let version = (by_others, self.db.total_changes());
+        if let Some((derived_at, statuses)) = &*self.statuses.borrow()
+            && *derived_at == version
+        {
+            return Ok(statuses.clone());
         }
+        let statuses = Arc::new(Statuses::derive(&self.facts()?));
+        self.statuses.replace(Some((version, statuses.clone())));
+        Ok(statuses)
     }
-    Ok(None)
+
+    fn facts(&self) -> Result<Facts> {
+        let query = format!(
+            "SELECT {COLUMNS} FROM households WHERE address IN (
+                 SELECT address FROM households WHERE may_be_doubtful UNION ALL SELECT address FROM decisions
+                 UNION ALL SELECT address FROM closings UNION ALL SELECT heir FROM closings)"
+        );
+        let entries = self.list(&query, [], Entry::read)?.into_iter().map(|it| (it.address.clone(), it)).collect();
+        let closings = BTreeMap::from_iter(self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?);
+        let mut decisions = BTreeMap::<String, Vec<_>>::new();
+        let query = "SELECT address, is_paid, twins FROM decisions ORDER BY id";
+        for (address, is_paid, twins) in self.list(query, [], |row| <(_, _, String)>::try_from(row))? {
+            let twins = twins.split_whitespace().map(str::to_owned).collect();
+            decisions.entry(address).or_default().push(Decision { is_paid, twins });
+        }
+        Ok(Facts { entries, closings, decisions })
+    }
 }
 
-fn write(db: &Connection, household: &Household) -> Result<()> {
-    let Household { address, kiosk, time, status, doubt, twin, details } = household;
-    let mut upsert = db.prepare_cached(&format!(
-        "INSERT OR REPLACE INTO households (id, {COLUMNS}, id_key, phone_key, name_key, place_key)
-         VALUES ((SELECT id FROM households WHERE address = :address), :address, :kiosk, :time, :status, :doubt, :twin,
-             :name, :id_number, :phone, :place, :members, :lost_phone, :id_key, :phone_key, :name_key, :place_key)"
-    ))?;
-    let id = upsert.insert(named_params! {
-        ":address": address, ":kiosk": kiosk, ":time": time, ":status": status.name(), ":doubt": doubt, ":twin": twin,
-        ":name": details.name, ":id_number": details.id_number, ":phone": details.phone, ":place": details.place,
-        ":members": details.members, ":lost_phone": details.lost_phone,
-        ":id_key": id_key(&details.id_number), ":phone_key": phone_key(&details.phone),
-        ":name_key": details.name_key(), ":place_key": place_key(&details.place),
-    })?;
-    let words = [bare_words(&details.name), bare_words(&details.place)].concat().join(" ");
-    db.prepare_cached("INSERT OR REPLACE INTO household_words (rowid, words) VALUES (?, ?)")?
-        .execute(params![id, words])?;
-    Ok(())
-}
-
-fn read(row: &Row) -> rusqlite::Result<Household> {
-    let (address, kiosk, time, status, doubt, twin, name, id_number, phone, place, members, lost_phone) =
-        <(_, _, _, String, _, _, _, _, _, _, _, _)>::try_from(row)?;
-    let status = Status::ALL.into_iter().find(|it| it.name() == status).unwrap_or(Status::Doubtful);
-    let details = Details { name, id_number, phone, place, members, bank: String::new(), lost_phone };
-    Ok(Household { address, kiosk, time, status, doubt, twin, details })
+fn parse(address: &str) -> Result<Address> {
+    address.parse().map_err(|_| Error::Damaged)
 }

@@ -4,9 +4,12 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `details` | what a kiosk asks of a household, and how two answers are compared |
+//! | `details` | what a kiosk asks of a household |
+//! | `spelling`, `likeness` | how two answers are compared |
 //! | `desk` | a kiosk's record of whom it has enrolled, and the list that it sends to the agency |
-//! | `households` | the agency's register, its duplicates, and searching it |
+//! | `records` | what goes into the agency's register: records, corrections, decisions and closings |
+//! | `index`, `statuses` | what is derived from those: each account's details, and whether it is paid |
+//! | `households` | reading and searching the register |
 //! | `kiosks` | the kiosks' names |
 //! | `rounds` | the names of programmes and mints, and each file that has been paid |
 //! | `bank` | the files for the bank, and which it has paid |
@@ -20,25 +23,32 @@ mod desk;
 mod details;
 mod files;
 mod households;
+mod index;
 mod kiosks;
+mod likeness;
 mod proposals;
+mod records;
 mod rounds;
 mod sealing;
+mod spelling;
 mod staff;
+mod statuses;
 
+use std::cell::RefCell;
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
 
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
-pub use self::details::Details;
+pub use self::details::{Correction, Details};
 pub use self::files::remove_drafts;
-pub use self::households::{GrantScale, Household, Imported, Status, Tally};
+pub use self::households::{Doubtful, GrantScale, Household, Replacement, Status, Tally};
 pub use self::kiosks::Kiosk;
 pub use self::proposals::{Call, LogLine, Proposal};
+pub use self::records::Imported;
 pub use self::rounds::{LeftOut, RoundRow, RoundSummary};
 pub use self::staff::{Member, Role, StaffChange, hash_password};
 
@@ -51,7 +61,10 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/2-cash-out.sql"),
     include_str!("schema/3-staff.sql"),
     include_str!("schema/4-bank-accounts.sql"),
+    include_str!("schema/5-records.sql"),
 ];
+/// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever `spelling` or `likeness` changes.
+const INDEXED_SINCE: usize = 5;
 /// In bytes.
 const SMALLEST_PAGE: u64 = 512;
 /// A write waits this long for another to end. Reads never wait.
@@ -60,6 +73,8 @@ const WAIT_FOR_WRITER: Duration = Duration::from_secs(120);
 /// One connection to the books. It is cheap to open, so each job has its own.
 pub struct Books {
     db: Connection,
+    /// The last that were derived, with the version of the data that they are for.
+    statuses: RefCell<Option<(households::DataVersion, Arc<statuses::Statuses>)>>,
 }
 
 /// Why the books did not do something. Nothing has changed.
@@ -126,9 +141,10 @@ impl Books {
         let mut db = Connection::open(path)?;
         db.busy_timeout(WAIT_FOR_WRITER)?;
         db.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536")?;
+        db.set_prepared_statement_cache_capacity(32);
         db.set_transaction_behavior(TransactionBehavior::Immediate);
         migrate(&mut db, MIGRATIONS)?;
-        Ok(Self { db })
+        Ok(Self { db, statuses: RefCell::default() })
     }
 
     /// Reads every page, and fails with [`Error::Damaged`] if one is.
@@ -188,8 +204,12 @@ fn migrate(db: &mut Connection, migrations: &[&str]) -> Result<()> {
     }
     db.pragma_update(None, "journal_mode", "WAL")?;
     let transaction = db.transaction()?;
-    for migration in migrations.get(version(&transaction)?..).ok_or(Error::Newer)? {
+    let before = version(&transaction)?;
+    for migration in migrations.get(before..).ok_or(Error::Newer)? {
         transaction.execute_batch(migration)?;
+    }
+    if (before + 1..=migrations.len()).contains(&INDEXED_SINCE) {
+        index::rebuild(&transaction)?;
     }
     transaction.pragma_update(None, "user_version", migrations.len())?;
     Ok(transaction.commit()?)

@@ -167,7 +167,7 @@ fn is_currency(label: &str) -> bool {
 }
 
 /// The ASCII digit for a digit of another script. Any other character stays as it is.
-pub(crate) fn ascii_digit(character: char) -> char {
+pub(super) fn ascii_digit(character: char) -> char {
     let digit = ZEROS.iter().find_map(|zero| char::from_digit(u32::from(character).checked_sub(*zero)?, 10));
     digit.unwrap_or(character)
 }

@@ -25,11 +25,10 @@ mod warnings;
 
 use kestrel_lattice::{Address, Amount};
 
-pub(crate) use self::amounts::ascii_digit;
 pub use self::fault::{BadFile, Fault};
 pub use self::file::{GrantFile, Layout};
-pub(crate) use self::names::bare_words;
 pub use self::names::{Kind, Name, RequestKeys};
+pub(crate) use self::names::{fold_case, is_invisible};
 pub use self::round::{ConfirmedLines, Outcome, Round};
 pub use self::succession::OrderedClosings;
 pub use self::warnings::{Concern, Warning, Warnings};

@@ -148,7 +148,7 @@ impl Name {
 }
 
 /// A name's words and numbers, without capitals, accents, punctuation or leading zeros.
-pub(crate) fn bare_words(name: &str) -> Vec<String> {
+fn bare_words(name: &str) -> Vec<String> {
     let bare = Vec::from_iter(fold_case(name).nfd().filter(|next| !is_combining_mark(*next)).map(ascii_digit));
     let runs = bare.chunk_by(|a, b| a.is_alphabetic() == b.is_alphabetic() && a.is_numeric() == b.is_numeric());
     let mut words = Vec::new();
@@ -175,7 +175,7 @@ fn join_words(name: &str) -> String {
 
 /// One spelling for all the ways in which a name is typed in capitals or encoded. It is in lower case and NFKC, as most
 /// names that earlier versions paid were, so those keep their keys.
-fn fold_case(name: &str) -> String {
+pub(crate) fn fold_case(name: &str) -> String {
     let lower = name.chars().filter(|next| !is_invisible(*next)).nfkd().flat_map(char::to_lowercase);
     let (mut folded, mut letter) = (String::new(), ' ');
     for next in lower.flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfkd() {
@@ -191,7 +191,7 @@ fn fold_case(name: &str) -> String {
 }
 
 /// Unicode's default ignorable code points: zero-width spaces and joiners, marks of direction, variation selectors.
-pub(super) fn is_invisible(character: char) -> bool {
+pub(crate) fn is_invisible(character: char) -> bool {
     matches!(
         u32::from(character),
         0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f | 0x202a..=0x202e

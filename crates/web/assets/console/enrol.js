@@ -8,7 +8,7 @@ import { detailFields } from "./details.js";
 import { attempt, card, field, person, save, state, table, today } from "./parts.js";
 import { codeField, codeToGive } from "./swap.js";
 
-/** @typedef {{address: string, voucher: string, code: string, new: boolean, twin: ?string}} Enrolled */
+/** @typedef {{address: string, voucher: string, code: string, new: boolean, twin: ?string, details_ignored: boolean}} Enrolled */
 /** @typedef {{enrolled: number, unsent: number, latest: {address: string, time: number}[]}} Desk */
 /** @typedef {{desk: Desk, allowance: ?{quota: number, used: number, ends: number}, key: string}} Enrolments */
 
@@ -58,11 +58,12 @@ function enrolForm(outcome) {
  * @param {string} reason
  * @param {() => void} next
  */
-function voucher({ address, voucher, code, new: isNew, twin }, reason, next) {
+function voucher({ address, voucher, code, new: isNew, twin, details_ignored: areIgnored }, reason, next) {
   return card(
     "voucher",
     t("voucher-title"),
     isNew ? note("good", "yes", t("enrolled")) : note("care", "warning", t("enrolled-before")),
+    reason !== "restored" && !isNew && note("care", "warning", t(areIgnored ? "details-ignored" : "details-maybe-ignored")),
     reason === "lost" ? note("care", "phone", t("enrolled-for-lost")) : twin && note("care", "warning", t("enrolled-twin")),
     reason === "restored" && isNew && note("care", "warning", t("enrolled-unknown")),
     person(address),

@@ -15,6 +15,8 @@ import { attempt, card, field, listed, nameOf, person, stage, table } from "./pa
 
 /** @type {Record<string, string>} */
 const STAGES = { collected: "final", forwarded: "final", uncollected: "provisional", sent: "sending" };
+/** @type {Record<string, string>} */
+const WITHOUT_FIGURES = { "paid-other-account": "left-out-other-account", "heir-listed": "left-out-other-account", "paid-before": "left-out-paid-before" };
 
 /** @param {string} address */
 const accountLink = (address) => h("a", { href: `#/household/${address}` }, person(address));
@@ -65,7 +67,7 @@ function grantList({ grants, left_out: leftOut }) {
   /** @param {LeftOut} row */
   const why = ({ programme, line, cents, fault }) => {
     // The books keep the fault's code, and not its figures.
-    const reason = ["paid-other-account", "heir-listed"].includes(fault) ? t("left-out-other-account") : t(`fault-${fault}`, { line: 0, amount: "" });
+    const reason = t(WITHOUT_FIGURES[fault] ?? `fault-${fault}`);
     return note("care", "warning", `${t("left-out", { programme, line, amount: money(cents) })} ${reason}`);
   };
   return [
@@ -82,8 +84,13 @@ function grantList({ grants, left_out: leftOut }) {
  */
 function editForm(path, household, draw) {
   const [[fields, read], outcome] = [detailFields(household?.details ?? {}), h("div.stack", { role: "status" })];
+  /** @type {Record<string, unknown>} */
+  let shown = household?.details ?? {};
   const onsubmit = attempt(outcome, async () => {
-    await call(path, { method: "PUT", body: { ...household?.details, ...read() } });
+    // Only what was changed here is sent, so that it undoes nothing that a kiosk or a colleague has said meanwhile.
+    const typed = read();
+    await call(path, { method: "PUT", body: Object.fromEntries(Object.entries(typed).filter(([name, value]) => value !== shown[name])) });
+    shown = typed;
     await draw();
     return note("good", "yes", t("saved"));
   });

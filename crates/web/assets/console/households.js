@@ -3,13 +3,13 @@
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
-import { count, explain, t } from "../common/text.js";
+import { count, explain, t, when } from "../common/text.js";
 import { close } from "./closings.js";
 import { detailList, householdLink } from "./details.js";
 import { attempt, card, field, table, tile } from "./parts.js";
 
 /** @typedef {import("./details.js").Household} Household */
-/** @typedef {{household: Household, twin: ?Household}} Doubtful */
+/** @typedef {{household: Household, twin: ?Household, replacement: ?{account: string, heir: string}}} Doubtful */
 
 const MOST_SHOWN = 50;
 
@@ -77,7 +77,7 @@ function importCard(draw) {
  * @param {Element} outcome
  * @param {() => Promise<void>} draw
  */
-function doubt({ household, twin }, outcome, draw) {
+function doubt({ household, twin, replacement }, outcome, draw) {
   /** @type {(label: string, work: () => Promise<unknown>) => Element} */
   const choice = (label, work) => h("button.small", { onclick: attempt(outcome, () => work().finally(draw)) }, t(label));
   /** @param {boolean} pay */
@@ -85,12 +85,17 @@ function doubt({ household, twin }, outcome, draw) {
     await call(`households/${household.address}/decision`, { body: { pay } });
     return note("good", "yes", t(pay ? "decided-pay" : "decided-exclude", { name: household.details.name }));
   };
-  const canReplace = twin && twin.status !== "replaced";
+  /** @param {Household} record */
+  const side = (record) => h("div.stack", {},
+    replacement && h("b", {}, t(record.address === replacement.account ? "earlier-record" : "later-record")),
+    detailList(record),
+    h("span.soft", {}, t("enrolled-at", { time: when(record.time) })),
+  );
   return h("section.stack.doubt", {},
-    note("care", "warning", [t(`doubt-${household.doubt}`), twin && household.details.lost_phone ? ` ${t("doubt-says-lost")}` : ""]),
-    h("div.pair", {}, detailList(household), twin && detailList(twin)),
+    note("care", "warning", [t(`doubt-${household.doubt}`), replacement && household.details.lost_phone ? ` ${t("doubt-says-lost")}` : ""]),
+    h("div.pair", {}, side(household), twin && side(twin)),
     h("div.row.choices", {},
-      canReplace && choice("choice-replace", () => close(twin.address, household.address)),
+      replacement && choice("choice-replace", () => close(replacement.account, replacement.heir)),
       choice(twin ? "choice-different" : "choice-pay", decide(true)),
       choice("choice-exclude", decide(false)),
     ),

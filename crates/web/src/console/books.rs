@@ -170,8 +170,10 @@ pub(super) async fn restore(State(console): State<Arc<Console>>, body: Body) -> 
         let _in_use = office.in_use.write().unwrap_or_else(PoisonError::into_inner);
         Books::restore(&office.network, &office.identity.key, &backup, &office.folder, now())
     });
+    let mut closings = console.recorded_closings.lock().await;
+    *closings = None;
     restored.await?.map_err(problem)?;
-    *console.recorded_closings.lock().await = 0;
+    drop(closings);
     settings(State(console)).await
 }
 

@@ -253,10 +253,6 @@ impl Owed {
         if self.has_bank(stall) { None } else { Some("no-bank") }
     }
 
-    fn payable(&self) -> impl Iterator<Item = &Redemption> {
-        self.redemptions.iter().filter(|redemption| self.held(redemption).is_none())
-    }
-
     /// What a request would retire now. It is as the request says unless something has changed.
     fn batch(&self, wanted: &NextBatch) -> (NextBatch, Vec<Redemption>) {
         let reason = self.redemptions.iter().find(|it| it.received == wanted.through).and_then(|last| self.held(last));
@@ -292,13 +288,15 @@ impl Console {
         }
     }
 
-    /// The cents that must stay in the reserve, for the next batches to retire.
+    /// The cents that must stay in the reserve, for stalls that are held back too.
     pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
         // Until then, all that is final may be from before the upgrade.
         if self.handle.with(|device| device.awaits_write_off()).await? {
             return Ok(0);
         }
-        Ok(self.owed().await?.payable().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
+        let owed = self.owed().await?;
+        let unsettled = owed.redemptions.iter().filter(|redemption| !owed.earlier.contains(&redemption.received));
+        Ok(unsettled.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
     }
 
     async fn owed(&self) -> Result<Owed, Problem> {
@@ -325,6 +323,7 @@ impl Console {
         &self,
         stalls: BTreeSet<Address>,
     ) -> Result<BTreeMap<Address, Household>, Problem> {
+        self.record_closings().await?;
         let enrolments = self.handle.with(move |device| {
             let lattice = device.lattice();
             let registrar = |stall: &Address| lattice.enrolment(lattice.account(stall)?)?.registrar;

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use kestrel_agency::books::{Desk, Details, KioskList, Member, Registration};
+use kestrel_agency::books::{Desk, Details, Member, Registration};
 use kestrel_agency::{Allowance, Exhausted};
 use kestrel_lattice::{Enrolment, PublicKey};
 use kestrel_node::Device;
@@ -38,6 +38,8 @@ pub(super) struct Enrolled {
     new: bool,
     /// Another account that this node has recorded for what looks like the same household. The agency will decide.
     twin: Option<String>,
+    /// Whether this node has details for the account already, and so has not kept these. Only the agency can correct them.
+    details_ignored: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -72,20 +74,21 @@ pub(super) async fn enrol(
     }
     let (voucher, new) = console.handle.with(move |device| vouch(device, key)).await??;
     // The phone gets no voucher until its record is durable.
-    let twin = console.office.books(move |books, office| match details {
+    let recorded = console.office.books(move |books, office| match details {
         Some(details) if is_agency => {
-            let registrations = vec![Registration { address, time: now(), details }];
-            books.import(
-                &KioskList { kiosk: office.identity.address(), time: now(), ends: None, registrations },
-                false,
-            )?;
-            Ok(books.household(&address)?.and_then(|household| household.twin))
+            let is_kept =
+                books.record_at_agency(Registration { address, time: now(), details }, office.identity.address())?;
+            Ok((books.household(&address)?.and_then(|household| household.twin), !is_kept))
         }
-        details => books.record_enrolment(&office.network, &office.identity.key, (address, now()), details),
+        details => {
+            let are_ignored = details.is_some() && books.has_enrolled(&address)?;
+            Ok((books.record_enrolment(&office.network, &office.identity.key, (address, now()), details)?, are_ignored))
+        }
     });
+    let (twin, details_ignored) = recorded.await?;
     let code = EnrolmentText::ShortVoucher(voucher.registrar.clone().map(Box::new), voucher.voucher).to_string();
     let voucher = EnrolmentText::Voucher(voucher.into()).to_string();
-    Ok(Json(Enrolled { address: address.to_string(), voucher, code, new, twin: twin.await? }))
+    Ok(Json(Enrolled { address: address.to_string(), voucher, code, new, twin, details_ignored }))
 }
 
 /// Whom this kiosk has enrolled, and how many more it may

@@ -1,6 +1,6 @@
 //! The agency's register: reading kiosks' lists, deciding about duplicates, and looking a household up.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use kestrel_agency::PaidGrant;
-use kestrel_agency::books::{Details, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
+use kestrel_agency::books::{Correction, Doubtful, GrantScale, Household, Imported, KioskList, LeftOut, Tally};
 use kestrel_lattice::Address;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -33,13 +33,6 @@ pub(super) struct Households {
     found: Vec<Household>,
     /// Up to 50 that wait for a decision.
     doubtful: Vec<Doubtful>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct Doubtful {
-    household: Household,
-    /// The earlier one that it looks like.
-    twin: Option<Household>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -103,8 +96,7 @@ pub(super) async fn list(
 ) -> Result<Json<Households>, Problem> {
     console.record_closings().await?;
     let households = console.office.books(move |books, _| {
-        let doubtful = books.doubtful()?.into_iter().map(|(household, twin)| Doubtful { household, twin }).collect();
-        Ok(Households { tally: books.tally()?, found: books.find(&search.find)?, doubtful })
+        Ok(Households { tally: books.tally()?, found: books.find(&search.find)?, doubtful: books.doubtful()? })
     });
     Ok(Json(households.await?))
 }
@@ -120,7 +112,7 @@ pub(super) async fn list(
     ),
 )]
 pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> Result<Json<Imported>, Problem> {
-    console.require_agency()?;
+    console.record_closings().await?;
     let list =
         console.office.books(move |_, office| KioskList::open(&office.network, &office.identity.key, &file)).await?;
     let kiosk = list.kiosk;
@@ -128,7 +120,6 @@ pub(super) async fn import(State(console): State<Arc<Console>>, file: Bytes) -> 
         console.handle.with(move |device| super::has_history(device).map(|()| device.closing(&kiosk).is_some()));
     let is_doubted = is_closed.await?? || list.ends.is_some_and(|ends| ends <= super::now());
     let imported = console.office.books(move |books, _| books.import(&list, is_doubted)).await?;
-    *console.recorded_closings.lock().await = 0;
     Ok(Json(imported))
 }
 
@@ -144,7 +135,6 @@ pub(super) async fn one(
     Path(address): Path<String>,
 ) -> Result<Json<HouseholdReport>, Problem> {
     let address: Address = address.parse()?;
-    console.record_closings().await?;
     let household = console.checked_households([address].into()).await?.remove(&address);
     let in_books = console.office.books(move |books, _| Ok((books.left_out(&address)?, books.catalogue()?)));
     let (mut left_out, catalogue) = in_books.await?;
@@ -186,11 +176,12 @@ pub(super) async fn one(
 pub(super) async fn correct(
     State(console): State<Arc<Console>>,
     Path(text): Path<String>,
-    Json(details): Json<Details>,
+    Json(correction): Json<Correction>,
 ) -> Result<Json<HouseholdReport>, Problem> {
     console.require_agency()?;
     let (address, agency) = (text.parse()?, console.agency);
-    console.office.books(move |books, _| books.correct(&address, details, (agency, super::now()))).await?;
+    let correction = console.as_meant(address, correction).await?;
+    console.office.books(move |books, _| books.correct(&address, correction, (agency, super::now()))).await?;
     one(State(console), Path(text)).await
 }
 
@@ -204,9 +195,9 @@ pub(super) async fn decide(
     Path(text): Path<String>,
     Json(decision): Json<HouseholdDecision>,
 ) -> Result<Json<HouseholdReport>, Problem> {
-    console.require_agency()?;
+    console.record_closings().await?;
     let address = text.parse()?;
-    console.office.books(move |books, _| books.decide(&address, decision.pay)).await?;
+    console.office.books(move |books, _| books.decide(&address, decision.pay, super::now())).await?;
     one(State(console), Path(text)).await
 }
 
@@ -228,21 +219,25 @@ impl Console {
     pub(super) async fn record_closings(&self) -> Result<(), Problem> {
         self.require_agency()?;
         let mut recorded = self.recorded_closings.lock().await;
-        let (known, agency) = (*recorded, self.agency);
+        let agency = self.agency;
         let closings = self.handle.with(move |device| {
             let lattice = device.lattice();
-            let closes =
-                BTreeSet::from_iter(lattice.closed_accounts().map(|account| (lattice.close(account), account)));
             let heir = |account| lattice.heir(account).map(|heir| lattice.address(heir)).filter(|heir| *heir != agency);
-            let news = closes.iter().skip(known).map(|(_, account)| (lattice.address(*account), heir(*account)));
-            (closes.len(), Vec::from_iter(news))
+            BTreeMap::from_iter(lattice.closed_accounts().map(|account| (lattice.address(account), heir(account))))
         });
-        let (all, news) = closings.await?;
-        if !news.is_empty() {
-            self.office.books(move |books, _| books.record_closings(&news)).await?;
+        let closings = closings.await?;
+        if recorded.as_ref() != Some(&closings) {
+            // The books may change even if the client hangs up.
+            *recorded = None;
+            *recorded =
+                Some(self.office.books(move |books, _| books.set_closings(&closings).map(|()| closings)).await?);
         }
-        // A new ledger key may have voided some.
-        *recorded = if all < known { 0 } else { all };
         Ok(())
+    }
+
+    /// A correction without the details that are blank now and that it leaves blank.
+    pub(super) async fn as_meant(&self, address: Address, correction: Correction) -> Result<Correction, Problem> {
+        let shown = self.checked_households([address].into()).await?.remove(&address);
+        Ok(correction.without_blanks_of(&shown.map(|household| household.details).unwrap_or_default()))
     }
 }

@@ -21,6 +21,7 @@ mod rounds;
 mod spends;
 mod staff;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -143,8 +144,8 @@ struct Console {
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,
-    /// How many of the chain's closings the register is known to reflect.
-    recorded_closings: Mutex<usize>,
+    /// The closings that the books are known to have, each with its heir.
+    recorded_closings: Mutex<Option<BTreeMap<Address, Option<Address>>>>,
     spends: Mutex<Option<spends::Kept>>,
 }
 

@@ -85,7 +85,7 @@ pub(super) async fn statement(
     State(console): State<Arc<Console>>,
     Query(Period { from, until }): Query<Period>,
 ) -> Result<impl IntoResponse, Problem> {
-    console.require_agency()?;
+    console.record_closings().await?;
     let period = from..until.unwrap_or(u64::MAX);
     let start = console.handle.with(|device| {
         may_export(device)?;

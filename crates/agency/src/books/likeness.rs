@@ -1,0 +1,157 @@
+//! When two records look like one household.
+//!
+//! Each record is filed under some keys, and looks for others. Two are alike if one looks for a key that the other is filed under.
+
+use super::Details;
+use super::spelling::{digits, words};
+
+/// Phone numbers that agree in so many last digits are the same, whatever prefixes they have.
+const MOST_PHONE_DIGITS: usize = 9;
+/// A number of at least so many digits is also the same as a longer one that ends in it.
+const FEWEST_PHONE_DIGITS: usize = 7;
+/// Fewer digits are no number that could identify anybody.
+const FEWEST_DIGITS: usize = 3;
+
+/// A record's details, in the forms in which they are compared.
+pub(super) struct Likeness {
+    pub id_number: Option<String>,
+    phone: Option<String>,
+    name: Phrase,
+    place: Phrase,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Key {
+    IdNumber(String),
+    Phone(String),
+    /// The last digits of a longer number.
+    PhoneEnding(String),
+    Name {
+        name: String,
+        place: String,
+        has_id_number: bool,
+    },
+}
+
+/// A name or a place. Two are the same if they differ only in their spaces, or only in the order of their words.
+pub(super) struct Phrase {
+    joined: String,
+    sorted: String,
+}
+
+impl Likeness {
+    pub fn of(details: &Details) -> Self {
+        let (name, place) = (Phrase::of(&details.name), Phrase::of(&details.place));
+        Self { id_number: id_key(&details.id_number), phone: phone_key(&details.phone), name, place }
+    }
+
+    pub fn filed_under(&self) -> Vec<Key> {
+        let mut keys = Vec::from_iter(self.id_number.clone().map(Key::IdNumber));
+        keys.extend(self.phone.clone().map(Key::Phone));
+        keys.extend(self.phone_endings().map(Key::PhoneEnding));
+        keys.extend(self.names(self.id_number.is_some()));
+        keys
+    }
+
+    /// The surest sign comes first.
+    pub fn looks_for(&self) -> Vec<Key> {
+        let mut keys = Vec::from_iter(self.id_number.clone().map(Key::IdNumber));
+        keys.extend(self.phone.iter().cloned().chain(self.phone_endings()).map(Key::Phone));
+        keys.extend(self.phone.clone().map(Key::PhoneEnding));
+        // Two people with different ID numbers may share a name.
+        if self.id_number.is_none() {
+            keys.extend(self.names(true));
+        }
+        keys.extend(self.names(false));
+        keys
+    }
+
+    /// Whether they are alike, or at least have one name. That will do for an account and its heir.
+    pub fn resembles(&self, other: &Self) -> bool {
+        let filed_under = other.filed_under();
+        self.name.matches(&other.name) || self.looks_for().iter().any(|key| filed_under.contains(key))
+    }
+
+    /// All phone numbers that are the same agree in this, so that the books can index it.
+    pub fn rough_phone(&self) -> Option<&str> {
+        self.phone.as_deref().map(|phone| last_digits(phone, FEWEST_PHONE_DIGITS))
+    }
+
+    /// The same for names with their places.
+    pub fn rough_name(&self) -> String {
+        format!("{} {}", self.name.letters(), self.place.letters())
+    }
+
+    fn phone_endings(&self) -> impl Iterator<Item = String> {
+        let phone = self.phone.as_deref().unwrap_or_default();
+        (FEWEST_PHONE_DIGITS..phone.len()).map(|count| last_digits(phone, count).to_owned())
+    }
+
+    fn names(&self, has_id_number: bool) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for name in [&self.name.joined, &self.name.sorted] {
+            for place in [&self.place.joined, &self.place.sorted] {
+                keys.push(Key::Name { name: name.clone(), place: place.clone(), has_id_number });
+            }
+        }
+        keys
+    }
+}
+
+impl Key {
+    /// Its name over HTTP.
+    pub fn doubt(&self) -> &'static str {
+        match self {
+            Self::IdNumber(_) => "id-number",
+            Self::Phone(_) | Self::PhoneEnding(_) => "phone",
+            Self::Name { .. } => "name",
+        }
+    }
+}
+
+impl Phrase {
+    pub fn of(text: &str) -> Self {
+        let words = words(text);
+        let is_number = |word: &String| word.starts_with(char::is_numeric);
+        let between_numbers = words.chunk_by(|a, b| !(is_number(a) && is_number(b)));
+        let joined = Vec::from_iter(between_numbers.map(<[String]>::concat)).join(" ");
+        // "Camp 1, block 2" is not "Camp 2, block 1", so each of several numbers stays with the word before it.
+        let has_several_numbers = words.iter().filter(|word| is_number(word)).count() > 1;
+        let parts = words.chunk_by(|_, next| has_several_numbers && is_number(next));
+        let mut parts = Vec::from_iter(parts.map(|part| part.join(" ")));
+        parts.sort();
+        Self { joined, sorted: parts.join(" ") }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.joined.is_empty()
+    }
+
+    pub fn matches(&self, other: &Self) -> bool {
+        self.joined == other.joined || self.sorted == other.sorted
+    }
+
+    fn letters(&self) -> String {
+        let mut letters = Vec::from_iter(self.joined.chars().filter(|next| *next != ' '));
+        letters.sort_unstable();
+        String::from_iter(letters)
+    }
+}
+
+/// None for what people write when there is no number, such as "none" or "0000".
+pub(super) fn id_key(id_number: &str) -> Option<String> {
+    let joined = String::from_iter(id_number.chars().filter(|next| next.is_alphanumeric()));
+    let key = words(&joined).concat();
+    if key.matches(char::is_numeric).count() < FEWEST_DIGITS { None } else { Some(key) }
+}
+
+fn phone_key(phone: &str) -> Option<String> {
+    // The zero of "+227 (0) 90…" is dialled only within the country.
+    let digits = digits(&phone.replace("(0)", ""));
+    let key = last_digits(&digits, MOST_PHONE_DIGITS).trim_start_matches('0');
+    if key.len() < FEWEST_DIGITS { None } else { Some(key.to_owned()) }
+}
+
+fn last_digits(digits: &str, count: usize) -> &str {
+    &digits[digits.len().saturating_sub(count)..]
+}

@@ -1,0 +1,151 @@
+//! What goes into the register: kiosks' records, the agency's corrections and decisions, and the closings on the chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::Address;
+use rusqlite::{Connection, params};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Books, Correction, Details, Error, KioskList, Registration, Result, Status, index};
+
+const UNKNOWN: Error = Error::Refused("no-household", "the books have no household with that address");
+const LATEST_TIME: u64 = i64::MAX as u64;
+
+/// What reading a kiosk's list has done.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Imported {
+    /// The accounts that had no record before.
+    pub added: usize,
+    /// How many more accounts wait for a decision. A new record can also show that one from another list is its duplicate.
+    pub doubtful: usize,
+    /// The accounts that had a record already.
+    pub known: usize,
+}
+
+impl Books {
+    /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
+    pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
+        let before = self.statuses()?;
+        let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
+        let mut time = 0;
+        for (position, registration) in (0..).zip(&list.registrations) {
+            // A kiosk's clock may have gone back, but its list is in the order of enrolment.
+            time = registration.time.clamp(time, LATEST_TIME);
+            if has_record(&db, &registration.address)? {
+                imported.known += 1;
+            } else {
+                imported.added += 1;
+            }
+            add_record(&db, &Registration { time, ..registration.clone() }, (&kiosk, position), is_kiosk_closed)?;
+        }
+        db.execute(
+            "INSERT INTO kiosks (address, last_list) VALUES (?1, ?2)
+             ON CONFLICT DO UPDATE SET last_list = max(coalesce(last_list, 0), ?2)",
+            params![kiosk, list.time.min(LATEST_TIME)],
+        )?;
+        db.commit()?;
+        let after = self.statuses()?;
+        imported.doubtful =
+            after.with(Status::Doubtful).filter(|it| before.of(&it.address) != Status::Doubtful).count();
+        Ok(imported)
+    }
+
+    /// Records an enrolment at the agency's own desk. Returns false, and records nothing, if the account has a record.
+    pub fn record_at_agency(&mut self, registration: Registration, agency: Address) -> Result<bool> {
+        let (db, agency) = (self.db.transaction()?, agency.to_string());
+        if has_record(&db, &registration.address)? {
+            return Ok(false);
+        }
+        let next = "SELECT coalesce(max(position) + 1, 0) FROM households WHERE kiosk = ?";
+        let position = db.query_row(next, [&agency], |row| row.get(0))?;
+        add_record(
+            &db,
+            &Registration { details: registration.details.checked()?, ..registration },
+            (&agency, position),
+            false,
+        )?;
+        db.commit()?;
+        Ok(true)
+    }
+
+    /// Corrects some of a household's details. They outrank every kiosk's. An account that the register lacks is added.
+    pub fn correct(
+        &mut self,
+        address: &Address,
+        correction: impl Into<Correction>,
+        (agency, time): (Address, u64),
+    ) -> Result<()> {
+        let (db, address) = (self.db.transaction()?, address.to_string());
+        let present = index::entry(&db, &address)?.unwrap_or_default().details;
+        let Correction { name, id_number, phone, place, members, bank, lost_phone } =
+            correction.into().checked(present)?;
+        db.execute(
+            "INSERT INTO corrections VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            params![address, agency.to_string(), time, name, id_number, phone, place, members, bank, lost_phone],
+        )?;
+        index::refresh(&db, &address)?;
+        Ok(db.commit()?)
+    }
+
+    /// Records a person's decision that a household is to be paid, or not, in view of the twins that it has now.
+    pub fn decide(&self, address: &Address, is_paid: bool, time: u64) -> Result<()> {
+        let household = self.household(address)?.filter(|it| it.status != Status::Replaced).ok_or(UNKNOWN)?;
+        let twins = self.statuses()?.twins_of(&household.address).join(" ");
+        self.db.execute(
+            "INSERT INTO decisions VALUES (NULL, ?, ?, ?, ?)",
+            params![household.address, time, is_paid, twins],
+        )?;
+        Ok(())
+    }
+
+    /// Takes note of all the closings on the chain, each with its heir unless that is the agency. Any others are forgotten.
+    pub fn set_closings(&mut self, closings: &BTreeMap<Address, Option<Address>>) -> Result<()> {
+        let text = |(account, heir): (&Address, &Option<Address>)| (account.to_string(), heir.map(|it| it.to_string()));
+        let on_chain = BTreeSet::from_iter(closings.iter().map(text));
+        let noted = BTreeSet::from_iter(self.list("SELECT address, heir FROM closings", [], |row| row.try_into())?);
+        if noted == on_chain {
+            return Ok(());
+        }
+        let db = self.db.transaction()?;
+        for (account, _) in noted.difference(&on_chain) {
+            db.execute("DELETE FROM closings WHERE address = ?", [account])?;
+        }
+        for (account, heir) in on_chain.difference(&noted) {
+            db.execute("INSERT INTO closings VALUES (?, ?)", params![account, heir])?;
+        }
+        for heir in noted.symmetric_difference(&on_chain).filter_map(|(_, heir)| heir.as_ref()) {
+            index::refresh(&db, heir)?;
+        }
+        Ok(db.commit()?)
+    }
+}
+
+fn has_record(db: &Connection, address: &Address) -> Result<bool> {
+    Ok(db.prepare_cached("SELECT 1 FROM records WHERE address = ? AND rank < 2")?.exists([address.to_string()])?)
+}
+
+fn add_record(
+    db: &Connection,
+    registration: &Registration,
+    (kiosk, position): (&str, u64),
+    is_doubted: bool,
+) -> Result<()> {
+    let Details { name, id_number, phone, place, members, bank, lost_phone } = &registration.details;
+    let (address, time) = (registration.address.to_string(), registration.time);
+    if !bank.is_empty() {
+        let report = "INSERT INTO bank_accounts VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET is_doubted = 0 WHERE is_doubted > ?4";
+        db.prepare_cached(report)?.execute(params![address, kiosk, bank, is_doubted])?;
+    }
+    let mut upsert = db.prepare_cached(
+        "INSERT INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, 1, ?10, ?11) ON CONFLICT DO UPDATE
+         SET rank = min(rank, 1), position = min(position, ?10), is_doubted = min(is_doubted, ?11)
+         WHERE rank > 1 OR position > ?10 OR is_doubted > ?11",
+    )?;
+    let values =
+        params![address, kiosk, time, name, id_number, phone, place, members, lost_phone, position, is_doubted];
+    if upsert.execute(values)? > 0 {
+        index::refresh(db, &address)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,294 @@
+//! Which accounts of the register are paid. It is a pure function of their details, the closings and people's decisions.
+//!
+//! 1. Closings join accounts into *successions*: the phones that one household has had.
+//! 2. The successions are judged from the most senior on. One that looks like a more senior one is doubtful, until a person
+//!    who was shown that twin has decided. So nobody can stop a neighbour's grant by giving her number.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::index::Entry;
+use super::likeness::{Key, Likeness};
+use super::{Household, Status};
+
+/// All that the statuses depend on.
+pub(super) struct Facts {
+    /// By address. An account that is like no other, and is in no closing or decision, may be left out.
+    pub entries: BTreeMap<String, Entry>,
+    /// Each closed account, with its heir unless that is the agency.
+    pub closings: BTreeMap<String, Option<String>>,
+    /// By address, the earliest first.
+    pub decisions: BTreeMap<String, Vec<Decision>>,
+}
+
+pub(super) struct Decision {
+    pub is_paid: bool,
+    /// The accounts that its account was known to look like.
+    pub twins: Vec<String>,
+}
+
+/// The outcome for each account in [`Facts::entries`]. All others are in order.
+#[derive(Default)]
+pub(super) struct Statuses {
+    accounts: BTreeMap<String, (Entry, Verdict)>,
+    /// By paid account, the unpaid ones that may be the same household.
+    pub duplicates: BTreeMap<String, BTreeSet<String>>,
+}
+
+#[derive(Clone)]
+struct Verdict {
+    status: Status,
+    doubt: Option<&'static str>,
+    /// The one to show a person comes first.
+    twins: Vec<String>,
+}
+
+/// The accounts of one household: its latest, and then those that were closed to it, the nearest first.
+struct Succession<'a> {
+    accounts: Vec<&'a Entry>,
+    /// If the latest is closed too, to another household's phone: that phone.
+    host: Option<&'a Entry>,
+}
+
+/// The successions, by seniority, as they are judged one after another. Each is known by its position.
+struct Judging<'a> {
+    facts: &'a Facts,
+    successions: &'a [Succession<'a>],
+    statuses: Vec<Status>,
+    /// For each, the paid successions that it is, or may be a duplicate of.
+    originals: Vec<BTreeSet<usize>>,
+    /// A stall's owner may have a household too, so the keys of stalls are kept apart.
+    first_with: BTreeMap<(Kind, Key), usize>,
+    first_paid_with: BTreeMap<(Kind, Key), usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Household,
+    Stall,
+}
+
+impl Statuses {
+    pub fn derive(facts: &Facts) -> Self {
+        let mut successions = facts.successions();
+        successions.sort_by_key(|succession| succession.accounts.iter().map(|entry| entry.seniority()).min());
+        let mut judging = Judging {
+            facts,
+            successions: &successions,
+            statuses: Vec::new(),
+            originals: Vec::new(),
+            first_with: BTreeMap::new(),
+            first_paid_with: BTreeMap::new(),
+        };
+        let mut outcome = Self::default();
+        for at in 0..successions.len() {
+            judging.judge(at, &mut outcome);
+        }
+        outcome
+    }
+
+    pub fn of(&self, address: &str) -> Status {
+        self.accounts.get(address).map_or(Status::Ok, |(_, verdict)| verdict.status)
+    }
+
+    /// The accounts with a status other than [`Status::Ok`].
+    pub fn with(&self, status: Status) -> impl Iterator<Item = &Entry> {
+        self.accounts.values().filter(move |(_, verdict)| verdict.status == status).map(|(entry, _)| entry)
+    }
+
+    pub fn twins_of(&self, address: &str) -> &[String] {
+        self.accounts.get(address).map_or(&[], |(_, verdict)| &verdict.twins)
+    }
+
+    pub fn household(&self, Entry { address, kiosk, time, details, .. }: Entry) -> Household {
+        let doubt = self.accounts.get(&address).and_then(|(_, verdict)| verdict.doubt).map(str::to_owned);
+        let (status, twin) = (self.of(&address), self.twins_of(&address).first().cloned());
+        Household { address, kiosk, time, status, doubt, twin, details }
+    }
+}
+
+impl Facts {
+    fn successions(&self) -> Vec<Succession<'_>> {
+        let (mut closed_to, mut unread) = (BTreeMap::<&str, Vec<&Entry>>::new(), Vec::new());
+        for entry in self.entries.values() {
+            match self.closings.get(&entry.address) {
+                Some(Some(heir)) if self.entries.contains_key(heir) => closed_to.entry(heir).or_default().push(entry),
+                _ => unread.push(Succession { accounts: vec![entry], host: None }),
+            }
+        }
+        let mut successions = Vec::new();
+        while let Some(mut succession) = unread.pop() {
+            let host = succession.host.unwrap_or(succession.latest());
+            let mut next = 0;
+            while let Some(&heir) = succession.accounts.get(next) {
+                let (own, others) = earlier_phones(heir, closed_to.remove(heir.address.as_str()).unwrap_or_default());
+                succession.accounts.extend(own);
+                unread.extend(others.into_iter().map(|other| Succession { accounts: vec![other], host: Some(host) }));
+                next += 1;
+            }
+            successions.push(succession);
+        }
+        successions
+    }
+
+    /// Those about its latest account come first, and of those the latest.
+    fn decisions_about(&self, succession: &Succession) -> impl Iterator<Item = &Decision> {
+        succession
+            .accounts
+            .iter()
+            .filter_map(|entry| self.decisions.get(&entry.address))
+            .flat_map(|all| all.iter().rev())
+    }
+
+    /// Whether a person has decided that it is paid, or that it is not.
+    fn decision(&self, succession: &Succession) -> Option<bool> {
+        // A duplicate that was excluded, and then closed to its original, takes nothing from the original.
+        let is_outdated = |decision: &Decision| !decision.is_paid && succession.has_any(&decision.twins);
+        self.decisions_about(succession).find(|decision| !is_outdated(decision)).map(|decision| decision.is_paid)
+    }
+
+    /// Whether a person has decided about either, in view of the other.
+    fn were_compared(&self, one: &Succession, other: &Succession) -> bool {
+        self.decisions_about(one).any(|decision| other.has_any(&decision.twins))
+            || self.decisions_about(other).any(|decision| one.has_any(&decision.twins))
+    }
+}
+
+/// Splits the accounts that are closed to an heir into its own earlier phones, and those of other households.
+fn earlier_phones<'a>(heir: &Entry, mut closed: Vec<&'a Entry>) -> (Vec<&'a Entry>, Vec<&'a Entry>) {
+    let likeness = Likeness::of(&heir.details);
+    let is_same_kind = |old: &&Entry| Kind::of(old) == Kind::of(heir);
+    closed.sort_by_key(|old| old.seniority());
+    let (mut own, mut others): (Vec<_>, Vec<_>) =
+        closed.into_iter().partition(|old| is_same_kind(old) && likeness.resembles(&Likeness::of(&old.details)));
+    if own.is_empty()
+        && (heir.details.lost_phone || heir.is_inherited)
+        && let Some(first) = others.iter().position(is_same_kind)
+    {
+        own.push(others.remove(first));
+    }
+    (own, others)
+}
+
+impl<'a> Succession<'a> {
+    fn latest(&self) -> &'a Entry {
+        self.accounts[0]
+    }
+
+    fn has_any(&self, addresses: &[String]) -> bool {
+        self.accounts.iter().any(|entry| addresses.contains(&entry.address))
+    }
+
+    /// Why it needs a decision even if it is like no other.
+    fn own_doubt(&self) -> Option<&'static str> {
+        if self.accounts.iter().all(|entry| entry.is_doubted) {
+            return Some("closed-kiosk");
+        }
+        if self.accounts.iter().all(|entry| entry.details.lost_phone) { Some("lost-phone") } else { None }
+    }
+}
+
+impl Judging<'_> {
+    fn judge(&mut self, at: usize, outcome: &mut Statuses) {
+        let succession = &self.successions[at];
+        let kind = Kind::of(succession.latest());
+        let likenesses = Vec::from_iter(succession.accounts.iter().map(|entry| Likeness::of(&entry.details)));
+        let twins = self.twins(kind, &likenesses);
+        let verdict = self.verdict(succession, &twins);
+        self.statuses.push(verdict.status);
+        self.note_duplicates(at, &twins, outcome);
+        for key in likenesses.iter().flat_map(Likeness::filed_under) {
+            if verdict.status == Status::Ok {
+                self.first_paid_with.entry((kind, key.clone())).or_insert(at);
+            }
+            self.first_with.entry((kind, key)).or_insert(at);
+        }
+        let verdicts = std::iter::once(verdict).chain(std::iter::repeat(Verdict::REPLACED));
+        for (&entry, verdict) in succession.accounts.iter().zip(verdicts) {
+            outcome.accounts.insert(entry.address.clone(), (entry.clone(), verdict));
+        }
+    }
+
+    /// The more senior successions that one looks like, each with the reason. Those that are paid come first.
+    fn twins(&self, kind: Kind, likenesses: &[Likeness]) -> Vec<(usize, &'static str)> {
+        let keys = Vec::from_iter(likenesses.iter().flat_map(Likeness::looks_for).map(|key| (kind, key)));
+        let mut twins = Vec::new();
+        for holders in [&self.first_paid_with, &self.first_with] {
+            for key in &keys {
+                if let Some(&twin) = holders.get(key)
+                    && twins.iter().all(|(known, _)| *known != twin)
+                {
+                    twins.push((twin, key.1.doubt()));
+                }
+            }
+        }
+        twins
+    }
+
+    fn verdict(&self, succession: &Succession, twins: &[(usize, &'static str)]) -> Verdict {
+        if self.facts.closings.contains_key(&succession.latest().address) {
+            return self.verdict_of_closed(succession);
+        }
+        let (compared, mut twins): (Vec<_>, Vec<_>) =
+            twins.iter().partition(|(twin, _)| self.facts.were_compared(succession, &self.successions[*twin]));
+        let own_doubt = succession.own_doubt();
+        let status = match self.facts.decision(succession) {
+            Some(false) => Status::Excluded,
+            _ if !twins.is_empty() => Status::Doubtful,
+            None if own_doubt.is_some() => Status::Doubtful,
+            _ => Status::Ok,
+        };
+        twins.extend(compared);
+        let doubt = match twins.first() {
+            Some(&(_, likeness)) if own_doubt != Some("closed-kiosk") => Some(likeness),
+            _ => own_doubt,
+        };
+        let twins = twins.iter().map(|&(twin, _)| self.successions[twin].latest().address.clone()).collect();
+        Verdict { status, doubt, twins }
+    }
+
+    /// A household whose money goes to another household's phone stays in the register, and a person says whether it is paid.
+    fn verdict_of_closed(&self, succession: &Succession) -> Verdict {
+        let (Some(host), Kind::Household) = (succession.host, Kind::of(succession.latest())) else {
+            return Verdict::REPLACED;
+        };
+        let is_decided = self.facts.decisions_about(succession).any(|decision| decision.twins.contains(&host.address));
+        let status = match self.facts.decision(succession) {
+            Some(false) => Status::Excluded,
+            _ if is_decided => Status::Ok,
+            _ => Status::Doubtful,
+        };
+        Verdict { status, doubt: Some("shared-phone"), twins: vec![host.address.clone()] }
+    }
+
+    /// A programme may have paid a duplicate before the original's list came, or before a person decided.
+    fn note_duplicates(&mut self, at: usize, twins: &[(usize, &'static str)], outcome: &mut Statuses) {
+        let mut note = |original: usize, duplicate: usize| {
+            let known = outcome.duplicates.entry(self.successions[original].latest().address.clone()).or_default();
+            known.extend(self.successions[duplicate].accounts.iter().map(|entry| entry.address.clone()));
+        };
+        let mut originals = BTreeSet::new();
+        if self.statuses[at] == Status::Ok {
+            originals.insert(at);
+            for &(twin, _) in twins {
+                if matches!(self.statuses[twin], Status::Excluded | Status::Doubtful) {
+                    note(at, twin);
+                }
+            }
+        } else {
+            // One original of each twin will do, and keeps a long chain of duplicates from taking quadratic time.
+            originals.extend(twins.iter().filter_map(|&(twin, _)| self.originals[twin].first()));
+            originals.iter().for_each(|original| note(*original, at));
+        }
+        self.originals.push(originals);
+    }
+}
+
+impl Verdict {
+    const REPLACED: Self = Self { status: Status::Replaced, doubt: None, twins: Vec::new() };
+}
+
+impl Kind {
+    fn of(entry: &Entry) -> Self {
+        if entry.details.members > 0 { Self::Household } else { Self::Stall }
+    }
+}
