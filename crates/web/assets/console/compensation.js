@@ -55,7 +55,7 @@ async function dryRun(terms, outcome) {
   /** @param {Case} it */
   const row = (it) => [person(it.account), ...[it.inherited, it.cap, it.paid, it.due, it.payable].map(money)];
   const onclick = attempt(outcome, async () => {
-    const { saved } = await call("compensation", { body: terms });
+    const { saved } = await call("compensation", { body: terms, headers: { "Kestrel-Shown": plan.shown } });
     return saved ? note("good", "yes", t("all-paid")) : note("care", "warning", t("compensation-unsaved"));
   });
   let action = h("button.main", { type: "button", onclick }, t("pay-all", { amount: money(plan.payable) }));

@@ -68,7 +68,7 @@ async function dryRun(round, outcome) {
   const progress = h("div.stack");
   const onclick = ({ currentTarget }) => {
     currentTarget.remove();
-    pay(() => request(`grants?${terms}&skip_faults=${faults.length > 0}`, { body }), progress);
+    pay(() => request(`grants?${terms}&skip_faults=${faults.length > 0}`, { body, headers: { "Kestrel-Shown": plan.shown } }), progress);
   };
   const verdict = () => {
     if (due.cents > reserve) return note("bad", "warning", t("short", { amount: money(due.cents - reserve) }));
@@ -142,7 +142,7 @@ export async function pay(start, outcome) {
       show(outcome, bar("signed", last.signed, last.due), bar("saved", Math.max(0, last.signed - last.unsaved), last.due));
     }
   } catch (error) {
-    if (error.code === "proposed") return show(outcome, failure(error));
+    if (["proposed", "plan-changed"].includes(error.code)) return show(outcome, failure(error));
     last.problem = error;
   }
   if (last.done) return outcome.append(note("good", "yes", t("all-paid")));

@@ -67,6 +67,7 @@ function section(proposal, outcome) {
   const dryRun = attempt(review, async () => {
     show(review, h("progress"));
     const plan = await (await request(path.replace(subject, `${subject}/check`), options)).json();
+    Object.assign(options.headers, { "Kestrel-Shown": plan.shown });
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
     return [h("b", {}, sums), plan.due && fileSummary(plan), approveButton];
   });
@@ -91,7 +92,9 @@ function facts({ target, summary }) {
   const [, , , account] = pathname.split("/");
   const { people = [], ...fields } = JSON.parse(summary ?? "{}");
   const all = [...(account ? [["account", account]] : []), ...searchParams, ...Object.entries(fields), ...[people].flat().flatMap(Object.entries)];
-  const given = all.filter(([, value]) => ![null, "", false, "false"].includes(value) && value.length !== 0);
+  // A correction has only what it changes, so there a blank is an erasure.
+  const isCorrection = subjectOf(target) === "households";
+  const given = all.filter(([key, value]) => isCorrection || (key !== "shown" && ![null, "", false, "false"].includes(value) && value.length !== 0));
   return given.map(([key, value]) => [factName(key), factValue(key, value)]);
 }
 

@@ -61,6 +61,9 @@ pub(super) struct NextBatch {
     /// With `stall`: those have been settled in some other way, so retire them with no file for the bank.
     #[serde(default)]
     settled: bool,
+    /// A digest of the payments, their stalls and their bank accounts. If it is given, they must be the same still.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shown: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -152,7 +155,7 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
     batches.sort_by_key(is_done);
     batches.truncate(MOST_LISTED);
     Ok(Json(CashOuts {
-        next: owed.batch(&NextBatch { through: u32::MAX, cents: 0, stall: None, settled: false }).0,
+        next: owed.batch(&NextBatch { through: u32::MAX, cents: 0, stall: None, settled: false, shown: None }).0,
         stalls: count,
         owed: listed,
         unconfirmed,
@@ -174,7 +177,8 @@ pub(super) async fn retire(
 ) -> Result<Json<CashOuts>, Problem> {
     let owed = console.owed().await?;
     let (batch, redemptions) = owed.batch(&wanted);
-    if batch != wanted || redemptions.is_empty() {
+    let has_other_payees = wanted.shown.is_some() && wanted.shown != batch.shown;
+    if (batch.through, batch.cents) != (wanted.through, wanted.cents) || has_other_payees || redemptions.is_empty() {
         return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
     }
     if !batch.settled && !redemptions.iter().all(|redemption| owed.has_bank(&redemption.send.account)) {
@@ -263,7 +267,9 @@ impl Owed {
         let claimed = self.redemptions.iter().filter(|it| it.received <= wanted.through);
         let chosen = Vec::from_iter(claimed.filter(is_chosen).take(LARGEST_BATCH).copied());
         let cents = chosen.iter().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add);
-        (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents, ..wanted.clone() }, chosen)
+        let bank = |stall| self.households.get(stall).map(|household| &household.details.bank);
+        let shown = Some(super::shown::digest(chosen.iter().map(|it| (it.send, it.amount, bank(&it.send.account)))));
+        (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents, shown, ..wanted.clone() }, chosen)
     }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct CompensationTerms {
 /// All figures are in cents.
 #[derive(Serialize, ToSchema)]
 pub(super) struct CompensationPlan {
+    /// For the header `Kestrel-Shown` of the call that pays, which is then refused if the payees or the sums have changed.
+    shown: String,
     /// The 100 closed accounts with the most to pay.
     cases: Vec<CompensationCase>,
     /// All that would be paid, forfeits included.
@@ -143,17 +145,21 @@ pub(super) async fn check(
 ))]
 pub(super) async fn pay(
     State(console): State<Arc<Console>>,
+    headers: axum::http::HeaderMap,
     Json(terms): Json<CompensationTerms>,
 ) -> Result<Json<Compensated>, Problem> {
     console.require_agency()?;
     let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
     loop {
         // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
-        let (run, saved) = (run.clone(), console.handle.saved());
+        let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
         let turn = console.handle.with(move |device| {
             may_export(device)?;
             let lattice = device.agency_record()?.lattice;
             let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice));
+            if payments == 0 {
+                super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
+            }
             // Running out half way would favour whoever comes first.
             if plan.is_over_budget() {
                 return Err(refuse("that would take compensation past its budget", "over-budget"));
@@ -211,6 +217,7 @@ impl CompensationPlan {
             CompensationCase { account: account.to_string(), inherited, cap, paid, due, payable }
         });
         Self {
+            shown: super::shown::digest(&plan.payments),
             cases: cases.collect(),
             payable: plan.total(),
             forfeits: plan.forfeits,

@@ -114,7 +114,17 @@ pub(super) async fn check(
         }
         _ => {}
     }
+    // An approval pays what this person's last dry run showed.
+    let review = proposal.map(|id| (id, who.name.clone()));
+    if let Some(review) = &review
+        && let Some(digest) = console.reviews.lock().await.get(review)
+    {
+        request.headers_mut().entry(super::shown::HEADER).or_insert(digest.clone());
+    }
     let response = next.run(request).await;
+    if let (Some(review), Some(digest)) = (review, response.headers().get(super::shown::HEADER).cloned()) {
+        console.reviews.lock().await.insert(review, digest);
+    }
     if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::TwoPeople) {
         let proposal = proposal.filter(|_| needs == Needs::TwoPeople);
         console.office.books(move |books, _| books.record_failure(&who, proposal, &call, now())).await?;
@@ -127,6 +137,10 @@ async fn propose(console: &Console, who: Member, call: Call, request: Request) -
     let is_file = request.uri().path() == "/v1/grants";
     let body = axum::body::to_bytes(request.into_body(), if is_file { LARGEST_FILE } else { LARGEST_JSON }).await;
     let body = body.map_err(|error| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
+    let body = match call.target.strip_prefix("/v1/households/") {
+        Some(address) => console.changes_only(address.parse()?, &body).await?.into(),
+        None => body,
+    };
     let summary = if is_file { None } else { Some(summary(&body)?) };
     let id =
         console.office.books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), now())).await?;

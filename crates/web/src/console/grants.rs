@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use kestrel_agency::grants::{Concern, Fault, Layout, Warning};
 use kestrel_lattice::Amount;
@@ -21,7 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::plan::Plan;
 use super::programmes::is_new;
-use super::{Console, refuse};
+use super::{Console, refuse, shown};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
@@ -47,6 +47,8 @@ pub(super) struct Terms {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct DryRun {
+    /// For the header `Kestrel-Shown` of the call that pays, which is then refused if the payees or the sums have changed.
+    shown: String,
     /// What would be paid now.
     due: Total,
     /// What this programme has paid of it already.
@@ -148,24 +150,29 @@ pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Query(terms): Query<Terms>,
     file: Bytes,
-) -> Result<Json<DryRun>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let plan = Plan::of(&console, &terms, file).await?;
     let mut due = Vec::from_iter(plan.due_amounts());
     due.sort_unstable();
     let spread =
         |last: usize| Spread { smallest: due[0].cents(), median: due[last / 2].cents(), largest: due[last].cents() };
     let payees = Vec::from_iter(plan.due.iter().map(|due| due.order.to));
-    Ok(Json(DryRun {
-        strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
-        due: total(due.iter().copied()),
-        paid: total(plan.paid.into_iter()),
-        reserve: console.reserve().await?,
-        faults: plan.faults.into_iter().map(BadRow::of).collect(),
-        warnings: plan.warnings.iter().map(Oddity::of).collect(),
-        new_programme: plan.is_new_programme,
-        columns: plan.layout.map(Columns::of),
-        amounts: due.len().checked_sub(1).map(spread),
-    }))
+    let shown = plan.digest();
+    Ok((
+        [(shown::HEADER, shown.clone())],
+        Json(DryRun {
+            shown,
+            strangers: console.office.books(move |books, _| books.count_strangers(&payees)).await?,
+            due: total(due.iter().copied()),
+            paid: total(plan.paid.into_iter()),
+            reserve: console.reserve().await?,
+            faults: plan.faults.into_iter().map(BadRow::of).collect(),
+            warnings: plan.warnings.iter().map(Oddity::of).collect(),
+            new_programme: plan.is_new_programme,
+            columns: plan.layout.map(Columns::of),
+            amounts: due.len().checked_sub(1).map(spread),
+        }),
+    ))
 }
 
 /// Pay a file of grants
@@ -183,9 +190,11 @@ pub(super) async fn check(
 pub(super) async fn pay(
     State(console): State<Arc<Console>>,
     Query(terms): Query<Terms>,
+    headers: HeaderMap,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
     let plan = Plan::of(&console, &terms, file.clone()).await?;
+    shown::check(&headers, &plan.digest())?;
     if !plan.faults.is_empty() && !terms.skip_faults {
         return Err(refuse(
             "some rows have faults, so nothing was paid: correct them, or choose to skip them",

@@ -235,6 +235,17 @@ impl Console {
         Ok(())
     }
 
+    /// The body of a correction without the details that it leaves as they are now. So, while it waits for approval, it
+    /// undoes nothing that a kiosk or another correction says.
+    pub(super) async fn changes_only(&self, address: Address, body: &[u8]) -> Result<String, Problem> {
+        let mut fields: serde_json::Map<_, _> =
+            serde_json::from_slice(body).map_err(|error| super::refuse(error, "bad-json"))?;
+        let household = self.checked_households([address].into()).await?.remove(&address);
+        let present = serde_json::json!(household.map(|household| household.details).unwrap_or_default());
+        fields.retain(|name, value| present[name] != *value);
+        Ok(serde_json::Value::Object(fields).to_string())
+    }
+
     /// A correction without the details that are blank now and that it leaves blank.
     pub(super) async fn as_meant(&self, address: Address, correction: Correction) -> Result<Correction, Problem> {
         let shown = self.checked_households([address].into()).await?.remove(&address);

@@ -18,6 +18,7 @@ mod periods;
 mod plan;
 mod programmes;
 mod rounds;
+mod shown;
 mod spends;
 mod staff;
 
@@ -66,6 +67,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         cash: Arc::default(),
         shelf: periods::Shelf::new(&config.data),
         sessions: staff::Sessions::default(),
+        reviews: Mutex::default(),
         naming: Mutex::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
@@ -146,6 +148,8 @@ struct Console {
     naming: Mutex<()>,
     /// The closings that the books are known to have, each with its heir.
     recorded_closings: Mutex<Option<BTreeMap<Address, Option<Address>>>>,
+    /// By proposal and person, the digest of the last dry run. Like a session, it ends with the process.
+    reviews: Mutex<BTreeMap<(u32, String), axum::http::HeaderValue>>,
     spends: Mutex<Option<spends::Kept>>,
 }
 

@@ -67,6 +67,13 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Of the rows that are paid or due. So it stays the same while an interrupted run is finished.
+    pub fn digest(&self) -> String {
+        let mut rows = Vec::from_iter(self.rows.iter().filter(|row| row.fault.is_none()).filter_map(|row| row.grant));
+        rows.sort_unstable();
+        super::shown::digest(rows)
+    }
+
     pub fn due_amounts(&self) -> impl Iterator<Item = Amount> {
         self.due.iter().map(|due| due.order.amount)
     }

@@ -290,6 +290,7 @@ problem-name-used = That name has minted another amount. Choose a new one.
 problem-mint-rejected = That name’s mint was rejected: the agency’s key has signed on two machines.
 problem-doubtful = A mint from before the upgrade could be this one. Look at the list first.
 problem-faults = The file now has faults.
+problem-plan-changed = Nothing was paid: the payees or the sums have changed. Check it again.
 
 ## The register
 

@@ -290,6 +290,7 @@ problem-name-used = Ce nom a émis un autre montant. Choisissez-en un nouveau.
 problem-mint-rejected = L’émission de ce nom a été rejetée : la clé de l’agence a signé sur deux machines.
 problem-doubtful = Une émission d’avant la mise à niveau pourrait être celle-ci. Regardez d’abord la liste.
 problem-faults = Le fichier a maintenant des erreurs.
+problem-plan-changed = Rien n’a été payé : les bénéficiaires ou les sommes ont changé. Vérifiez de nouveau.
 
 ## The register
 
