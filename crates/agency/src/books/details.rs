@@ -46,9 +46,10 @@ impl Details {
     }
 }
 
-/// Some of a household's details. One that is left out stays as it is.
+/// Some of a household's details. One that is `null` stays as it is, and one that is left out becomes blank.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(as = HouseholdCorrection)]
+#[serde(default = "Correction::erasing_all")]
 #[expect(missing_docs, reason = "the fields are those of `Details`")]
 pub struct Correction {
     pub name: Option<String>,
@@ -77,6 +78,10 @@ impl From<Details> for Correction {
 }
 
 impl Correction {
+    fn erasing_all() -> Self {
+        Details::default().into()
+    }
+
     /// Whoever was shown a blank and left it blank has said nothing about it, so a kiosk's word may still fill it.
     pub fn without_blanks_of(mut self, shown: &Details) -> Self {
         let shown = [&shown.name, &shown.id_number, &shown.phone, &shown.place, &shown.bank];

@@ -32,12 +32,11 @@ pub fn back_up(data: &Path, to: &Path) -> Result<()> {
     let folder = File::open(to)?;
     folder.try_lock().with_context(|| format!("another backup to {} is under way", to.display()))?;
     let path = to.join(BACKUP);
-    let request = if fs::metadata(&path).is_ok_and(|earlier| earlier.len() == 0) || !path.try_exists()? {
-        api.request(Method::GET, "books/backup")
-    } else {
+    let mut request = api.request(Method::GET, "books/backup");
+    if path.try_exists()? {
         // Only the node can open it, and tell whether it has anything that the books lack.
-        api.request(Method::POST, "books/backup").body(File::open(&path)?)
-    };
+        request = request.body(File::open(&path)?);
+    }
     let draft = busy("copying the books", || {
         let mut answer = api.open(request.timeout(LONGEST))?;
         let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(to.join(DRAFT))?;

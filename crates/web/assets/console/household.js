@@ -89,7 +89,8 @@ function editForm(path, household, draw) {
   const onsubmit = attempt(outcome, async () => {
     // Only what was changed here is sent, so that it undoes nothing that a kiosk or a colleague has said meanwhile.
     const typed = read();
-    await call(path, { method: "PUT", body: Object.fromEntries(Object.entries(typed).filter(([name, value]) => value !== shown[name])) });
+    const changes = Object.entries(typed).map(([name, value]) => [name, value === shown[name] ? null : value]);
+    await call(path, { method: "PUT", body: { lost_phone: null, ...Object.fromEntries(changes) } });
     shown = typed;
     await draw();
     return note("good", "yes", t("saved"));

@@ -94,7 +94,7 @@ function facts({ target, summary }) {
   const all = [...(account ? [["account", account]] : []), ...searchParams, ...Object.entries(fields), ...[people].flat().flatMap(Object.entries)];
   // A correction has only what it changes, so there a blank is an erasure.
   const isCorrection = subjectOf(target) === "households";
-  const given = all.filter(([key, value]) => isCorrection || (key !== "shown" && ![null, "", false, "false"].includes(value) && value.length !== 0));
+  const given = all.filter(([key, value]) => (isCorrection && value !== null) || (key !== "shown" && ![null, "", false, "false"].includes(value) && value.length !== 0));
   return given.map(([key, value]) => [factName(key), factValue(key, value)]);
 }
 

@@ -107,37 +107,23 @@ pub(super) async fn change_settings(
 }
 
 /// A backup of the books, which only the agency's key opens
+///
+/// If it is to replace an earlier backup, send that as the body. The books must have all that it has.
 #[utoipa::path(get, path = "/v1/books/backup", responses(
     (status = 200, description = "As of now", body = Vec<u8>, content_type = "application/octet-stream"),
     (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "The earlier one has more, or is no whole backup of this agency's books"),
 ))]
-pub(super) async fn back_up(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    console.require_agency()?;
-    let backup =
-        console.office.books(|books, office| books.back_up(&office.network, &office.identity.key, &office.folder));
-    Ok((BYTES, stream_file(backup.await?)))
-}
-
-/// The same, if it may replace the earlier backup in the body
-#[utoipa::path(post, path = "/v1/books/backup", operation_id = "replace_backup",
-    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
-    responses(
-        (status = 200, description = "It has all that the earlier one has", body = Vec<u8>, content_type = "application/octet-stream"),
-        (status = 403, description = "This is not the agency's node"),
-        (status = 422, description = "The earlier one has more, or is no whole backup of this agency's books"),
-    ),
-)]
-pub(super) async fn replace_backup(
-    State(console): State<Arc<Console>>,
-    body: Body,
-) -> Result<impl IntoResponse, Problem> {
+pub(super) async fn back_up(State(console): State<Arc<Console>>, body: Body) -> Result<impl IntoResponse, Problem> {
     console.require_agency()?;
     let earlier = console.office.receive(body).await?;
-    let checked = console.office.books(move |books, office| {
-        books.check_supersedes(&office.network, &office.identity.key, &earlier, &office.folder)
+    let backup = console.office.books(move |books, office| {
+        if earlier.metadata()?.len() > 0 {
+            books.check_supersedes(&office.network, &office.identity.key, &earlier, &office.folder)?;
+        }
+        books.back_up(&office.network, &office.identity.key, &office.folder)
     });
-    checked.await?;
-    back_up(State(console)).await
+    Ok((BYTES, stream_file(backup.await?)))
 }
 
 /// Reads a file only as fast as the client takes it.

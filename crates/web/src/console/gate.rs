@@ -52,7 +52,7 @@ fn needs(method: &Method, path: &str) -> Needs {
         }
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
-        (_, "export/range" | "books/backup") => Needs::Nothing,
+        (_, "export/range") => Needs::Nothing,
         (_, "periods" | "periods/{last}") => Needs::Officer,
         (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
         (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,

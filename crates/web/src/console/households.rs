@@ -235,15 +235,19 @@ impl Console {
         Ok(())
     }
 
-    /// The body of a correction without the details that it leaves as they are now. So, while it waits for approval, it
+    /// The body of a correction, with `null` for the details that it leaves as they are now. So, while it waits for approval, it
     /// undoes nothing that a kiosk or another correction says.
     pub(super) async fn changes_only(&self, address: Address, body: &[u8]) -> Result<String, Problem> {
-        let mut fields: serde_json::Map<_, _> =
-            serde_json::from_slice(body).map_err(|error| super::refuse(error, "bad-json"))?;
+        let correction: Correction = serde_json::from_slice(body).map_err(|error| super::refuse(error, "bad-json"))?;
+        let mut fields = serde_json::json!(correction);
         let household = self.checked_households([address].into()).await?.remove(&address);
         let present = serde_json::json!(household.map(|household| household.details).unwrap_or_default());
-        fields.retain(|name, value| present[name] != *value);
-        Ok(serde_json::Value::Object(fields).to_string())
+        for (name, value) in fields.as_object_mut().into_iter().flatten() {
+            if present[name] == *value {
+                value.take();
+            }
+        }
+        Ok(fields.to_string())
     }
 
     /// A correction without the details that are blank now and that it leaves blank.

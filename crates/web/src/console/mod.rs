@@ -104,7 +104,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(rounds::report))
         .routes(routes!(rounds::statement))
         .routes(routes!(books::settings, books::change_settings))
-        .routes(routes!(books::back_up, books::replace_backup))
+        .routes(routes!(books::back_up))
         .routes(routes!(books::restore))
         .routes(routes!(closings::list, closings::close))
         .routes(routes!(closings::one))

@@ -82,8 +82,8 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     api.post("recalls", recall, 200);
     api.put("books", json!({ "currency": "kes" }), 200);
     let backup = api.file("get /v1/books/backup", json!({}));
-    api.send(api.request("post /v1/books/backup").body(backup.clone()), 200);
-    api.check(api.request("post /v1/books/backup").body("no backup"), 422);
+    api.send(api.request("get /v1/books/backup").body(backup.clone()), 200);
+    api.check(api.request("get /v1/books/backup").body("no backup"), 422);
     api.check(api.request("post /v1/books/restore").body(backup), 200);
     assert_eq!(api.get("books", 200)["currency"], "KES");
 
