@@ -1,0 +1,118 @@
+// What the console shows of the books is what it pays. The tests of open faults are expected to fail at their last assertion.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { Office, agree, click } from "./office.js";
+import { sees, until } from "./rig.js";
+
+/** Two households with one ID number, at the agency's own desk, and money to pay them. */
+async function withTwins(t) {
+  const office = await new Office(t).install();
+  for (const name of ["first", "second"]) {
+    office.rig.run(`key new --key ${name}.key`);
+    await office.agency.call("enrolments", { key: office.rig.run(`key public --key ${name}.key`), household: { name, id_number: "1234", members: 1 } });
+  }
+  await office.mint("1000", "Tranche A");
+  await sees(office.desk, ".mint .note", "Minted");
+  return office;
+}
+
+/** Signs one approver in at the desk, and returns the other's page. */
+async function nameStaff(office) {
+  const hash = await office.agency.call("staff/password", { password: "a long password" });
+  await office.agency.call("staff", { people: ["A", "B"].map((name) => ({ name, role: "approver", ...hash })) });
+  const other = await office.console(office.agency);
+  for (const [page, name] of [[office.desk, "A"], [other, "B"]]) {
+    await sees(page, ".sign-in");
+    await page.getByLabel("Name").fill(name);
+    await page.getByLabel("Password").fill("a long password");
+    await click(page, "Sign in");
+    await sees(page, "header button", "Sign out");
+  }
+  await click(other, "Staff");
+  return other;
+}
+
+describe("the books", { concurrency: 3 }, () => {
+  test("a round pays no more than its approver saw", async (t) => {
+    const office = await withTwins(t);
+    const [other, { desk }] = [await nameStaff(office), office];
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await click(other, "Check it first");
+    await sees(other, ".proposal b", /would pay .?20\.00/);
+    await click(desk, "Households");
+    await click(desk, "Two households: pay both");
+    await sees(desk, ".doubts .note.good", "will be paid");
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note.bad", "Nothing was paid");
+    assert.equal((await office.agency.call("console")).money.reserve, 100_000);
+    await click(other, "Check it first");
+    await sees(other, ".proposal b", /would pay .?40\.00/);
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note.good", "All are paid");
+  });
+
+  test("a clerk is told that second details are not kept; expected to fail: Reports shows what a round paid", async (t) => {
+    const office = await withTwins(t);
+    const { desk } = office;
+    await click(desk, /^Enrol$/);
+    await desk.getByLabel("The phone’s public key").fill(office.rig.run("key public --key first.key"));
+    for (const name of ["name", "members"]) await desk.locator(`.enrol input[name=${name}]`).fill("7");
+    await desk.locator(".enrol button.main").click();
+    await sees(desk, ".voucher .note", "was not saved");
+
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?20\.00/);
+    await sees(desk, ".grants .note.good", "All are paid");
+    await click(desk, "Reports");
+    await sees(desk, ".rounds tr", "May");
+    const rounds = await desk.locator(".rounds").innerText();
+    assert.throws(() => assert.match(rounds, /20\.00/));
+  });
+
+  test("expected to fail: reversed dates are refused", async (t) => {
+    const { desk, agency } = await new Office(t).install();
+    await agency.ready();
+    await click(desk, "Reports");
+    await desk.getByLabel("Last day").fill("2020-01-01");
+    let isSaved = false;
+    desk.once("download", () => (isSaved = true));
+    await click(desk, "Save the statement");
+    await until(async () => isSaved || (await desk.locator(".statement .note.bad").count()));
+    assert.throws(() => assert.ok(!isSaved));
+  });
+
+  for (const [fault, name, wanted] of [["a mint that made nothing says so", "Tranche A", /Nothing new was made/], ["a similar name can be minted", "Tranche-A", /It is new money/]]) {
+    test(`expected to fail: with staff, ${fault}`, async (t) => {
+      const office = await withTwins(t);
+      const other = await nameStaff(office);
+      await office.mint("1000", name);
+      await click(other, /^Approve$/);
+      await sees(other, ".proposals .note");
+      const told = await other.locator(".proposals").innerText();
+      assert.throws(() => assert.match(told, wanted));
+    });
+  }
+
+  test("expected to fail: a batch's approver sees its bank accounts", async (t) => {
+    const office = await withTwins(t);
+    const { desk } = office;
+    const kiosk = await office.kiosk("Market", 5);
+    const stall = await office.phone("stall", kiosk, { name: "Stall", members: "1", bank: "0712000111" });
+    await office.carryList(kiosk.page);
+    await until(() => office.agency.call(`accounts/${stall.node.address}`));
+    await office.checkRound("May", "20", "0");
+    await click(desk, /^Pay .?40\.00/);
+    await click(stall.page, "Not now");
+    await sees(stall.page, ".part.final", "20.00");
+    await stall.node.pay({ address: (await office.agency.call("console")).agency }, 1000);
+    const other = await nameStaff(office);
+    await click(desk, "Cash out");
+    agree(desk);
+    await click(desk, /^Make a batch of .?10\.00/);
+    await sees(other, ".proposal", "10.00");
+    const shown = await other.locator(".proposal").innerText();
+    assert.throws(() => assert.match(shown, /0712000111/));
+  });
+});

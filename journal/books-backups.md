@@ -1,0 +1,12 @@
+# A backup replaced the only copy of the books
+**Found by** an independent test of the agency's tools, and a review. After a lost disk the daily backup overwrote the good one. Damaged books with staff could not be restored. New books refused calls that came together.
+
+**Causes.** The command replaced its file unseen. Only the staff's table was checked for damage. Several connections turned a new file to WAL at once.
+
+**Fix.** The command sends the earlier backup to the node, which refuses unless its books have every row's key. An id in the books would miss an old disk of the same books, and a list of
+backups' hashes would not know those from before the upgrade. Damage is `PRAGMA integrity_check`, or a file with no page. New books are renamed into place whole, and a restore empties the log before it moves it.
+The first try used a POST that needed only the token, which `one_person_mints_and_pays` rightly refused. The earlier backup is now the body of the GET.
+
+**Tests.** `agency/tests/backups.rs`, and the three reported cases. No test kills a real restore: one checks the file that such a kill would leave.
+
+**Cost.** Each backup also uploads and decrypts the last one, and reads every page. That was not measured.
