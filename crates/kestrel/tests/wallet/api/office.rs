@@ -81,7 +81,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
     api.post("recalls", recall, 200);
     api.put("books", json!({ "currency": "kes" }), 200);
-    let backup = api.file("get /v1/books/backup", json!({}));
+    let backup = api.send(api.request("get /v1/books/backup"), 200).0.bytes().unwrap().to_vec();
     api.send(api.request("get /v1/books/backup").body(backup.clone()), 200);
     api.check(api.request("get /v1/books/backup").body("no backup"), 422);
     api.check(api.request("post /v1/books/restore").body(backup), 200);
