@@ -30,6 +30,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import notaries
+
 # Bytes a second each way, round trip in seconds, and loss.
 RADIO = {
     "village": (100_000, 0.04, 0.02),
@@ -118,6 +120,7 @@ class Node:
             place,
         ]
         command += self.flags + ["--light"] * (self.kind == "light")
+        command += notaries.provide(command[command.index(self.mesh.args.kestrel) :])
         stdin = subprocess.PIPE if self.kind == "elsewhere" else subprocess.DEVNULL
         with open(f"{self.data}.log", "a") as log:
             self.process = subprocess.Popen(command, stdin=stdin, stdout=log, stderr=log)

@@ -19,6 +19,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+import notaries
 import rig
 
 PAGES = ["console", "session", "households", "households?find=amal", "households?find=a+village+5", "kiosks", "rounds"]
@@ -37,6 +38,7 @@ class Office:
     def start(self, role: str, key: str, data: str, *flags: str) -> None:
         words = [self.kestrel, role, "--network", "network.json", "--key", f"keys/{key}.key", "--data", data]
         words += ["--api", f"{rig.HOST}:0", *flags]
+        words += notaries.provide(words, self.folder)
         self.nodes.append(subprocess.Popen(words, cwd=self.folder, stderr=subprocess.DEVNULL))
 
     def start_agency(self) -> None:

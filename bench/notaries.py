@@ -1,6 +1,11 @@
 """Four real notaries for a ledger, on loopback (see ../docs/notaries.md)."""
 
+import atexit
+import contextlib
+import shutil
 import subprocess
+import threading
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import rig
@@ -34,3 +39,59 @@ def appoint(binary: str | Path, network: Path, agency_key: Path, roster: Path) -
     command = [binary, "appoint-notaries", roster, *members, "--network", network, "--key", agency_key]
     subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=True)
     return notaries
+
+
+def provide(command: Sequence[str | Path], folder: str | Path = ".") -> list[str]:
+    """The flags that give notaries to a command that starts a ledger, in `folder`, and names none.
+
+    The first call for a network appoints and starts them. They run until its folder is deleted, or this program ends.
+    """
+    binary, verb, *flags = map(str, command)
+    if verb != "ledger" or "--notaries" in flags:
+        return []
+    network = Path(folder, flags[flags.index("--network") + 1]).resolve()
+    roster = network.with_name("notaries.json")
+    with _LOCK:
+        _dismiss([it for it in _PROVIDED if not it.exists()])
+        if not roster.exists():
+            if subprocess.run([binary, "notary", "--help"], capture_output=True).returncode:
+                return []  # a release from before notaries
+            agency_keys = (network.parent / name for name in ("keys/0.key", "agency.key"))
+            _PROVIDED[roster] = appoint(binary, network, next(filter(Path.exists, agency_keys)), roster)
+            for notary in _PROVIDED[roster]:
+                notary.start()
+    return ["--notaries", str(roster)]
+
+
+def provided(folder: Path) -> list[Notary]:
+    """The notaries that `provide` has started for the network in this folder."""
+    return _PROVIDED[folder.resolve() / "notaries.json"]
+
+
+def lose_disks(folder: Path) -> None:
+    """Restarts all of those on empty disks. Nothing less lets a ledger forget a checkpoint."""
+    for notary in provided(folder):
+        notary.kill()
+        shutil.rmtree(notary.data, ignore_errors=True)
+        notary.start()
+
+
+@contextlib.contextmanager
+def away(folder: Path) -> Iterator[None]:
+    """Stops two of those for a while, so that nothing becomes final."""
+    for notary in provided(folder)[:2]:
+        notary.kill()
+    yield
+    for notary in provided(folder)[:2]:
+        notary.start()
+
+
+def _dismiss(rosters: Iterable[Path]) -> None:
+    for roster in list(rosters):
+        for notary in _PROVIDED.pop(roster):
+            notary.kill()
+
+
+_LOCK = threading.Lock()
+_PROVIDED: dict[Path, list[Notary]] = {}
+atexit.register(_dismiss, _PROVIDED)

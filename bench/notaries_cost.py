@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""What notaries add to the time from Pay to final, at the peak load. Exits 1 if that is over 100 ms at the p99.
+"""What distant notaries add to the time from Pay to final, at the peak load. Exits 1 if over 100 ms at the p99.
 
-It runs `kestrel sim` without notaries and with them in turn, on the same seeds, and prints one line of JSON.
+It runs `kestrel sim` with notaries at no distance and far away, on the same seeds, and prints one line of JSON.
 Use a quiet machine: on a busy one, each wake-up of a notary waits for a core.
 """
 
@@ -21,7 +21,6 @@ seconds = {seconds}
 phones = 2
 gateways = 6
 valleys = 1
-notaries = {has_notaries}
 [links]
 village = {{ rate = 1_000_000, delay_ms = 5, loss = 0 }}
 uplink = {{ rate = 1_000_000, delay_ms = 5, loss = 0 }}
@@ -33,12 +32,12 @@ grant = 1_000_000_000
 """
 
 
-def run(args: argparse.Namespace, has_notaries: bool, seed: int) -> dict[str, int]:
+def run(args: argparse.Namespace, round_trip_ms: float, seed: int) -> dict[str, int]:
     """The median and the p99 of one run, in milliseconds. The run checks every promise too."""
     with tempfile.TemporaryDirectory() as folder:
         scenario = Path(folder) / "cost.toml"
-        line = {"rate": args.mbit * 125_000, "delay_ms": args.round_trip / 2}
-        scenario.write_text(SCENARIO.format(seconds=args.seconds, has_notaries=json.dumps(has_notaries), **line))
+        line = {"rate": args.mbit * 125_000, "delay_ms": round_trip_ms / 2}
+        scenario.write_text(SCENARIO.format(seconds=args.seconds, **line))
         command = [args.kestrel, "sim", str(scenario), "--seed", str(seed), "--json"]
         printed = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
     report = json.loads(printed.splitlines()[-1])
@@ -55,9 +54,9 @@ def main() -> int:
     args = cli.parse_args()
 
     seeds = [random.randrange(2**32) for _ in range(args.runs)]
-    pairs = [(run(args, False, seed), run(args, True, seed)) for seed in seeds]
+    pairs = [(run(args, 0, seed), run(args, args.round_trip, seed)) for seed in seeds]
     added = {name: statistics.median(after[name] - before[name] for before, after in pairs) for name in ("p50", "p99")}
-    print(json.dumps({"without_and_with_ms": pairs, "added_ms": added}))
+    print(json.dumps({"near_and_far_ms": pairs, "added_ms": added}))
     return int(added["p99"] > MOST_ADDED_MS)
 
 

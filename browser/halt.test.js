@@ -3,7 +3,7 @@
 import { test } from "node:test";
 import { Rig, until } from "./rig.js";
 
-test("every console says that the ledger waits for a kiosk, until that is back", async (t) => {
+test("every console says that the ledger waits for its notaries, until they are back", async (t) => {
   const rig = new Rig(t);
   rig.forge(["0,all,0,1,100,1"], [0, 1]);
   const ledger = await rig.ledger();
@@ -18,11 +18,13 @@ test("every console says that the ledger waits for a kiosk, until that is back",
   const office = await open(agency);
   await notice(office, "no link to the ledger").waitFor();
 
+  const away = rig.notaries.slice(2);
+  for (const notary of away) notary.kill("SIGSTOP");
   await ledger.start();
   const pages = [office, await open(ledger)];
-  const waits = /Nothing can become final.*waits for a gateway/;
+  const waits = /Nothing can become final.*notaries answer/;
   for (const page of pages) await notice(page, waits).waitFor();
 
-  await kiosk.start([ledger]);
+  for (const notary of away) notary.kill("SIGCONT");
   for (const page of pages) await notice(page, waits).waitFor({ state: "detached" });
 });

@@ -27,6 +27,8 @@ export class Rig {
   dir = mkdtempSync(join(tmpdir(), "kestrel-browser-"));
   /** Whatever a page threw, or the browser refused it under its security policy. It fails the test. */
   errors = [];
+  /** The processes of the ledger's notaries. */
+  notaries = [];
   #processes = [];
   #logs = [];
   #browser;
@@ -71,6 +73,19 @@ export class Rig {
     return new Node(this, [`node --network net/network.json --key ${key}`, ...flags].join(" "), data).start(peers);
   }
 
+  /** Appoints and starts four notaries for the network in `net`, unless it has a roster. */
+  provideNotaries() {
+    if (existsSync(join(this.dir, "net/notaries.json"))) return;
+    const members = [1, 2, 3, 4].map((number) => {
+      const [name, at] = [`notary${number}`, ownAddress()];
+      const address = this.run(`key new --key ${name}.key`);
+      this.notaries.push(this.spawn(`notary --network net/network.json --key ${name}.key --data ${name} --listen ${at}`));
+      return `${address}@${at}`;
+    });
+    const agency = ["net/agency.key", "net/keys/0.key"].find((key) => existsSync(join(this.dir, key)));
+    this.run(`appoint-notaries net/notaries.json ${members.join(" ")} --network net/network.json --key ${agency}`);
+  }
+
   /** Starts the forged ledger. A phone that has it among its `peers` is a gateway. */
   ledger() {
     return new Node(this, "ledger --network net/network.json --key net/keys/ledger.key", "net/ledger").start();
@@ -108,10 +123,14 @@ export class Rig {
   }
 }
 
+/** A port on a loopback address of its own, so that no other test can have it. */
+function ownAddress() {
+  return `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}:${randomInt(20_000, 30_000)}`;
+}
+
 /** A phone or a ledger. */
 export class Node {
-  // A loopback address of its own, so that no other test can have its port.
-  at = `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}:${randomInt(20_000, 30_000)}`;
+  at = ownAddress();
 
   constructor(rig, command, data) {
     Object.assign(this, { rig, command, data, isLedger: command.startsWith("ledger") });
@@ -125,6 +144,7 @@ export class Node {
 
   /** Starts it, and does not wait. */
   spawn(peers) {
+    if (this.isLedger) this.rig.provideNotaries();
     const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
     // The worst restore takes the guard back with the data folder.
     for (const beside of [this.command.match(/--key (\S+)/)[1], this.data]) {

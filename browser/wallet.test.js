@@ -243,11 +243,6 @@ describe("the wallet", { concurrency: 3 }, () => {
 
     await ledger.start();
     const west = await rig.phone(5, { side: "west", peers: [ledger] });
-    // The restarted ledger waits for its first gateway, which stays away.
-    await until(async () => (await ledger.call("status")).blocks === (await west.call("status")).blocks);
-    await until(async () => (await ledger.call("status")).awaited_gateways.includes(shared.address));
-    assert.notEqual((await ledger.call("status")).settlement, "signing");
-    await until(() => rig.run("settlement overrule --data net/ledger") !== undefined);
     await until(async () => (await west.call("status")).provisional === 0);
     await west.stop();
     await west.start([ledger, stall]);

@@ -145,7 +145,6 @@ def only_the_ledgers_operator_raises_the_quota_of_closings(binary, trigger):
         agency.kill()
         ledger.flags[-1] = "2" if trigger else "1"
         ledger.restart()
-        need(lambda: mesh.run("settlement", "overrule", "--data", ledger.data).returncode == 0, "overrule")
         heir.see_final(heir.pay(agency, 1))
         return end_with({heir: (2 + trigger) * GRANT - 2})
 

@@ -27,6 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
+import notaries  # noqa: E402
 import rig
 
 GRANT, KEYS, GATEWAYS, STRANGER = 1_000_000, range(9), (1, 2), 9
@@ -151,6 +152,7 @@ class Phone(rig.Node):
             # It inherits that SIGXFSZ is ignored, so a limit on the size of its files is a full disk to it.
             env = {**os.environ, **(env or {})}
             rig.lose_guard(command)
+            command += notaries.provide(command)
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, restore_signals=False)
         rig.wait_for(lambda: self.status() or self.process.poll() is not None, 60, "start")
         said = Path(f"{self.data}.log").read_text().strip()
@@ -559,6 +561,7 @@ def light_history_hides_voided_payment(binary, trigger):
         customer.stop()
 
         if trigger:
+            notaries.lose_disks(mesh.forged)
             new, network = mesh.folder / "new", ["--network", mesh.forged / "network.json"]
             command = [binary, "replace-ledger", new, *network, "--key", mesh.forged / "keys/0.key", "--side", mesh.folder / "side"]
             subprocess.run(command, check=True, capture_output=True)

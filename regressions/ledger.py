@@ -28,6 +28,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
+import notaries  # noqa: E402
 import rig  # noqa: E402
 
 PATIENCE = 120
@@ -502,12 +503,14 @@ def a_backup_brings_back_a_gateway_that_was_given_up(world, trigger):
     survivor = world.gateway(2, "net/s2")
     world.settled(ledger, survivor)
     ledger.stop()
+    notaries.lose_disks(world.net)
     ledger = world.ledger()
     rig.wait_for(lambda: ledger.status()["awaited_gateways"] == [world.address[1]], PATIENCE, "wait for gateway 1")
     world.run("settlement", "overrule", "--data", "net/ledger")
     time.sleep(3)
     world.run("backup", "saved", "--data", "net/ledger")
     ledger.kill()
+    notaries.lose_disks(world.net)
     world.run("restore", "saved", "--data", "restored", "--no-new-gateways")
     ledger = world.ledger(data="restored")
     is_signing = holds_within(30, lambda: ledger.status()["settlement"] == "signing")
@@ -544,6 +547,7 @@ def overrule_is_refused_once_the_drowned_gateway_has_shown_a_checkpoint(world, t
     world.run("backup", "saved", "--data", "net/ledger")
     world.upload(ledger, 1, "s1")
     ledger.kill()
+    notaries.lose_disks(world.net)
     world.run("restore", "saved", "--data", "restored", "--gateway", world.address[1])
     ledger, survivor = world.ledger(data="restored"), world.gateway(2, "net/s2")
     if trigger:
@@ -751,6 +755,7 @@ def a_provisional_forfeit_is_paid(world, trigger):
 
     # The ledger restarts, and waits for the kiosk. The valley's copy of 1's payment to 2 arrives meanwhile.
     ledger.stop()
+    notaries.lose_disks(world.net)
     ledger = world.ledger()
     world.start("net/b", 6, "node", ["--peer", f"{rig.HOST}:{agency.port}"])
     rig.wait_for(lambda: ledger.call(f"payments/{sends['b']['id']}"), PATIENCE, "late money")
@@ -920,6 +925,7 @@ def changes_keep_a_dropped_payment(world, trigger):
     follow(), follow()
     (sale,) = [id for id, it in till["rows"].items() if it["amount"] == 500]
     ledger.stop()
+    notaries.lose_disks(world.net)
     sides = ["--side", "net/s2"]
     world.run("replace-ledger", "new", "--network", "net/network.json", "--key", "net/keys/0.key", *sides)
     shutil.copy(world.root / "new/ledger.key", world.net / "keys/new.key")

@@ -9,6 +9,10 @@ from rigs.programme import Programme
 from rigs.waiting import need, poll
 from rigs.world import running
 
+# isort: split
+# This is in bench/, which importing the rigs puts on the path.
+import notaries
+
 FINAL_WITHIN_S = 15
 
 
@@ -21,16 +25,16 @@ def settles_in_time(is_final, started):
 
 
 @case
-def restored_ledger_stops_for_good(binary, trigger, has_notaries=True):
+def restored_ledger_stops_for_good(binary, trigger):
     """The ledger's machine is lost while a gateway's slow uplink has brought the newest state root, and not yet
     that checkpoint."""
-    with running(binary, "a-G", has_notaries=has_notaries) as mesh:
+    with running(binary, "a-G") as mesh:
         ledger, a, gateway = mesh["L a G"]
         assert not mesh.run("backup", "backup", "--data", ledger.data).returncode
-        ledger.restart()
-        first = gateway.pay(a, 500)
-        need(lambda: ledger.payment(first), "upload")
-        mesh.cut("G-L")
+        with notaries.away(mesh.folder):
+            first = gateway.pay(a, 500)
+            need(lambda: ledger.payment(first), "upload")
+            mesh.cut("G-L")
         ledger.see_final(first)
         need(lambda: gateway.status()["peers"] == 1, "cut")
         mesh.links["G", "L"].delay_s, last = 0.6, ledger.status()["checkpoint"]
@@ -53,14 +57,9 @@ def restored_ledger_stops_for_good(binary, trigger, has_notaries=True):
 
 
 @case
-def restored_ledger_without_notaries_stops_for_good(binary, trigger):
-    return restored_ledger_stops_for_good(binary, trigger, has_notaries=False)
-
-
-@case
 def ledger_restart_with_one_gateway_away(binary, trigger):
     """A plain restart of the ledger, while one of two gateways has no satellite."""
-    with running(binary, "a-G b-G2", has_notaries=True) as mesh:
+    with running(binary, "a-G b-G2") as mesh:
         ledger, a, gateway = mesh["L a G"]
         a.see_final(a.pay(gateway, 1))
         mesh.cut("G2-L")

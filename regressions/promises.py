@@ -22,6 +22,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
+import notaries  # noqa: E402
 import rig
 import rule
 
@@ -359,10 +360,10 @@ def restored_ledger_signs_root_twice(binary, trigger):
     with running(binary, "a-G") as mesh:
         ledger, a, gateway = mesh["L a G"]
         subprocess.run([binary, "backup", mesh.folder / "backup", "--data", ledger.data], capture_output=True, check=True)
-        ledger.restart()  # it now listens for 6 s
-        first = gateway.pay(a, 500)
-        rig.wait_for(lambda: ledger.payment(first), START_S, "upload")
-        mesh.cut("G-L")
+        with notaries.away(mesh.folder):
+            first = gateway.pay(a, 500)
+            rig.wait_for(lambda: ledger.payment(first), START_S, "upload")
+            mesh.cut("G-L")
         ledger.see_final(first)
         rig.wait_for(lambda: gateway.status()["peers"] == 1, START_S, "cut")
         mesh.links["G", "L"].delay_s, last = 0.5, ledger.status()["checkpoint"]
@@ -592,11 +593,13 @@ def wiped_full_phone_waits_until_overruled(binary, trigger):
 
 @case
 def ledger_waits_until_overruled(binary, trigger):
-    """P83, P86. The ledger restarts while one gateway stays away. It waits, still answers a wiped wallet, and signs once it is overruled."""
+    """P83, P86. The ledger starts with empty notaries, as at the upgrade, while one gateway stays away. It waits, still answers a wiped wallet, and signs once it is overruled."""
     with running(binary, "a-G1 b-G2") as mesh:
         ledger, a, near, away = mesh["L a G1 G2"]
         a.see_final(a.pay(near, 500))
         mesh.switch("G2-L", up=not trigger)
+        ledger.kill()
+        notaries.lose_disks(mesh.folder)
         ledger.restart()
         a.restart("empty")
         second = a.pay(near, 7)
@@ -616,6 +619,7 @@ def run_command(mesh, *words):
 
 def overrule_ledger(mesh, awaited):
     ledger = mesh.nodes["L"]
+    notaries.lose_disks(mesh.folder)
     ledger.start()
     rig.wait_for(lambda: (ledger.status() or {}).get("awaited_gateways") == [awaited.address], START_S, "listening")
     run_command(mesh, "settlement", "overrule", "--data", ledger.data)

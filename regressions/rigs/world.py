@@ -18,7 +18,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
-import notaries
 import rig
 from rigs.waiting import need, poll
 
@@ -205,8 +204,11 @@ class Mesh:
 
 
 @contextlib.contextmanager
-def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = False, **more: Any) -> Iterator[Mesh]:
-    """A mesh whose devices are ready, except those named in `off`. With KEEP=1 its folder is not deleted."""
+def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = True, **more: Any) -> Iterator[Mesh]:
+    """A mesh whose devices are ready, except those named in `off`. With KEEP=1 its folder is not deleted.
+
+    Only an earlier release runs without notaries.
+    """
     rig.HOST = rig.own_host()
     with contextlib.ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="kestrel-world."))
@@ -215,12 +217,7 @@ def running(binary: Path | str, links: str, off: str = "", has_notaries: bool = 
         else:
             cleanup.callback(shutil.rmtree, folder)
         mesh = Mesh(Path(binary).resolve(), folder, links, **more)
-        if has_notaries:
-            roster, agency_key = mesh.folder / "notaries.json", mesh.folder / "keys/0.key"
-            for notary in notaries.appoint(mesh.binary, mesh.folder / "network.json", agency_key, roster):
-                cleanup.callback(notary.kill)
-                notary.start()
-            mesh.nodes["L"].flags += ["--notaries", roster]
+        mesh.nodes["L"].has_notaries = has_notaries
         try:
             nodes = [node for name, node in mesh.nodes.items() if name not in off.split()]
             for node in nodes:

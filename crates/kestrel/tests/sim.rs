@@ -222,26 +222,6 @@ fn the_promises_hold_in_chaos() {
     holds(&["chaos"], &[]);
 }
 
-fn holds_without_notaries(scenario: &str, figures: &[(&str, u64)]) {
-    let scratch = tempfile::tempdir().unwrap();
-    let file = scratch.path().join("no-notaries.toml");
-    std::fs::write(&file, scenario.replace("[topology]", "[topology]\nnotaries = false")).unwrap();
-    holds(&[file.to_str().unwrap()], figures);
-}
-
-#[test]
-fn the_promises_hold_in_chaos_without_notaries() {
-    holds_without_notaries(include_str!("../../../scenarios/chaos.toml"), &[]);
-}
-
-#[test]
-fn sixty_unreliable_gateways_settle_nothing_twice_without_notaries() {
-    holds_without_notaries(
-        include_str!("../../../scenarios/gateway-storm.toml"),
-        &[("processes", 123), ("disks_lost", 10)],
-    );
-}
-
 #[test]
 fn a_wallet_that_forgot_hears_the_one_neighbour_that_knows_better() {
     holds(&["hasty", "hasty-old", "hasty-lossy"], &[("disks_lost", 1), ("forked_accounts", 0)]);

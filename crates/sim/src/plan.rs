@@ -75,8 +75,6 @@ pub struct Plan {
     pub suspends: bool,
     /// The script that runs the ledgers' database, if that is PostgreSQL.
     pub postgres: Option<PathBuf>,
-    /// Whether the ledger has notaries.
-    pub has_notaries: bool,
     /// The links to them, if those are shaped.
     pub notary_link: Option<Profile>,
     /// Whether a second ledger runs, on a database of its own.
@@ -125,8 +123,7 @@ impl Plan {
         ensure!(full_nodes <= phones, "there are more full nodes than phones");
         ensure!(topology.uncertified <= full_nodes, "there are more uncertified phones than full nodes");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
-        let may_have_rival = topology.notaries && topology.postgres.is_none();
-        ensure!(!topology.rival_ledger || may_have_rival, "a `rival_ledger` needs `notaries`, and no `postgres`");
+        ensure!(!topology.rival_ledger || topology.postgres.is_none(), "a `rival_ledger` cannot have `postgres`");
         let has_one_ledger = !topology.rival_ledger && topology.postgres.is_none();
         ensure!(links.notary.is_none() || has_one_ledger, "only one ledger's links to its notaries can be shaped");
         let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
@@ -153,7 +150,6 @@ impl Plan {
             mirror: topology.mirror && topology.postgres.is_none(),
             suspends: false,
             postgres: topology.postgres.clone(),
-            has_notaries: topology.notaries,
             notary_link: links.notary,
             has_rival_ledger: topology.rival_ledger,
             backlog: None,

@@ -88,8 +88,6 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
-    /// Whether the ledger has four notaries. A run on many machines has none.
-    pub notaries: bool,
     /// Whether a second ledger runs too, with the same key and notaries, on a database of its own.
     pub rival_ledger: bool,
     /// More flags for every node and ledger.
@@ -395,7 +393,6 @@ impl Default for Topology {
             neighbours: 4,
             bridges: 2,
             mirror: true,
-            notaries: true,
             rival_ledger: false,
             apart: Vec::new(),
         }

@@ -127,7 +127,7 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
     let loses_disk = fault.action.loses_a_disk();
     ensure!(!fault.mirror || (loses_disk && nodes == [Plan::LEDGER]), "only the ledger has a mirror to lose");
     if let Some(number) = fault.notary {
-        ensure!(nodes == [Plan::LEDGER] && plan.has_notaries, "the target must be a ledger with notaries");
+        ensure!(nodes == [Plan::LEDGER], "the target must be the ledger");
         ensure!((1..=NOTARIES).contains(&number), "`notary` must be from 1 to {NOTARIES}");
         let is_possible = matches!(fault.action, Action::Kill | Action::Pause | Action::Wipe | Action::RollBack);
         ensure!(is_possible, "a notary can only be killed, paused, wiped or rolled back");
@@ -139,8 +139,8 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
     match fault.action {
         Action::MustSettle => ensure!(fault.within.is_some(), "`must-settle` needs `within`"),
         Action::LoseDatabase => {
-            let can_refill = nodes == [Plan::LEDGER] && plan.mirror && plan.has_notaries;
-            ensure!(can_refill, "the target must be a ledger with a mirror and notaries");
+            let can_refill = nodes == [Plan::LEDGER] && plan.mirror;
+            ensure!(can_refill, "the target must be a ledger with a mirror");
         }
         Action::DoubleSpend | Action::AnchorHigher => {
             ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");

@@ -84,8 +84,7 @@ impl Cluster {
         assert!(forge.output().unwrap().status.success());
         let accounts = fs::read_to_string(folder.path().join("net/accounts.csv")).unwrap();
         let addresses = accounts.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse().unwrap()).collect();
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        Self { binary, folder, host, addresses }
+        Self { binary, folder, host: own_host(), addresses }
     }
 
     /// What a node needs to make links. It has no certificate in it, so an attacker who has only this is uncertified.
@@ -169,6 +168,9 @@ impl Cluster {
         line += &format!(" --listen {address} --api {address} {flags}");
         line.extend(dials.iter().map(|to| format!(" --{} {}", if *to == 0 { "ledger" } else { "peer" }, place(*to))));
         lose_guard(&net, line.split_whitespace());
+        if node == 0 {
+            crate::notaries::appoint(&self.binary, &net);
+        }
         let log = fs::File::create(data.with_extension("log")).unwrap();
         let mut command = Command::new("sh");
         command
@@ -189,6 +191,11 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         print_logs_on_failure(&self.folder());
     }
+}
+
+/// A loopback address that no other test has, so that none can take a port while its node is down.
+pub fn own_host() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
 }
 
 /// Deletes the default guard of the node that these arguments start, as the worst restore would. A guard would hide every

@@ -23,5 +23,6 @@ pub mod flood_test;
 pub mod fuzz_targets;
 mod input;
 pub mod known_bugs;
+pub mod notaries;
 pub mod wire;
 mod world;

@@ -116,6 +116,7 @@ impl clap::FromArgMatches for Place {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { device, mirror, database, unreplicated, notaries, deadline, cheat_deadline, daily_closings } = args;
+    let notaries = notaries.or(Some(device.network.with_file_name("notaries.json")).filter(|file| file.exists()));
     let mut config = device.config(Vec::new())?;
     let network = &config.network;
     // Opening the database may repair it, which must not happen under a process that is using it.

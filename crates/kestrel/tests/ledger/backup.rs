@@ -1,4 +1,6 @@
 //! The ledger's database and its mirror both go back in time, and a gateway that lags is the first to link.
+//!
+//! The notaries know nothing, as when they first take over from the gateways.
 
 use std::fs;
 use std::process::Command;
@@ -6,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_adversary::cheat::Cheat;
 use kestrel_adversary::cluster::{Cluster, eventually};
+use kestrel_ledger::{Database, Note, Sqlite};
 use serde_json::{Value, json};
 
 use super::{PATIENCE, Valley, settled};
@@ -50,7 +53,7 @@ fn copy_both_disks(valley: &Valley) -> [Value; 2] {
 
 #[test]
 fn a_ledger_whose_folders_were_replaced_by_old_copies_waits_for_every_gateway() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     let checkpoints = copy_both_disks(&valley);
     valley.copy("old-ledger", "net/ledger");
     valley.copy("old-mirror", "mirror");
@@ -59,7 +62,7 @@ fn a_ledger_whose_folders_were_replaced_by_old_copies_waits_for_every_gateway() 
 
 #[test]
 fn a_ledger_whose_files_were_overwritten_in_place_waits_for_every_gateway() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     let checkpoints = copy_both_disks(&valley);
     for (old, folder) in [("old-ledger/.", "net/ledger"), ("old-mirror/.", "mirror")] {
         assert!(Command::new("cp").arg("-a").args([old, folder].map(|it| valley.path(it))).status().unwrap().success());
@@ -69,7 +72,7 @@ fn a_ledger_whose_files_were_overwritten_in_place_waits_for_every_gateway() {
 
 #[test]
 fn a_backup_of_a_running_ledger_is_restored_after_the_loss_of_both_disks() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.output("backup saved --data net/ledger").unwrap();
     assert!(valley.output("restore saved --data elsewhere").unwrap_err().contains("no gateway is known"));
     let checkpoints = go_on_after(&valley, |_running| {
@@ -80,6 +83,8 @@ fn a_backup_of_a_running_ledger_is_restored_after_the_loss_of_both_disks() {
     let before = valley.output("postings --data net/ledger").unwrap();
     assert!(valley.output("restore saved --data net/ledger").unwrap_err().contains("already has"));
     ["net/ledger", "mirror"].into_iter().for_each(|folder| fs::remove_dir_all(valley.path(folder)).unwrap());
+    // As in a backup from before there were notaries.
+    Sqlite::in_folder(&valley.path("saved")).unwrap().write_notes(&[(Note::Notaries, None)].into()).unwrap();
     assert!(valley.output("restore saved --data net/ledger").unwrap_err().contains("--no-new-gateways"));
     assert!(valley.output("postings --data net/ledger").unwrap_err().contains("there is no ledger"));
     assert!(valley.output("restore saved --data net/ledger --no-new-gateways").unwrap().contains(&valley.address(1)));
@@ -89,8 +94,8 @@ fn a_backup_of_a_running_ledger_is_restored_after_the_loss_of_both_disks() {
 }
 
 #[test]
-fn a_drowned_gateway_stops_a_restored_ledger_without_notaries_until_the_operator_overrules() {
-    let valley = Valley::forge();
+fn a_drowned_gateway_stops_a_restored_ledger_with_empty_notaries_until_the_operator_overrules() {
+    let valley = Valley::forge().with_empty_notaries();
     let survivor = valley.gateway(1);
     let ledger = valley.ledger(FLAGS);
     settled(&[&ledger, &survivor, &valley.gateway(2), &valley.gateway(3)]);
@@ -132,7 +137,7 @@ fn a_cheat_that_claims_later_checkpoints_stops_a_restarted_ledger_only_until_the
 /// Gateway 1 was linked when gateway 2 first came. Only gateway 2 has the later checkpoints, and it is cut off.
 #[test]
 fn a_snapshot_from_before_a_gateway_first_linked_waits_for_it() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     let (ledger, first) = (valley.ledger(""), valley.gateway(1));
     settled(&[&ledger, &first]);
     drop(ledger);
@@ -158,7 +163,7 @@ fn a_snapshot_from_before_a_gateway_first_linked_waits_for_it() {
 
 #[test]
 fn an_overrule_that_was_acknowledged_outlives_a_crash() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     settled(&[&valley.ledger(""), &valley.gateway(1)]);
     let ledger = valley.ledger("");
     PATIENCE.until(|| {
@@ -173,7 +178,7 @@ fn an_overrule_that_was_acknowledged_outlives_a_crash() {
 /// The kiosk has drowned, so the ledger listens for ever. A phone with an empty disk must still catch up from it.
 #[test]
 fn a_ledger_that_waits_for_a_gateway_still_lets_the_others_catch_up() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     settled(&[&valley.ledger(""), &valley.gateway(1), &valley.gateway(2)]);
     fs::remove_dir_all(valley.path("net/s2")).unwrap();
     let (ledger, wiped) = (valley.ledger(""), valley.gateway(2));
@@ -184,7 +189,7 @@ fn a_ledger_that_waits_for_a_gateway_still_lets_the_others_catch_up() {
 /// Gateway 1 got the first checkpoints and has drowned. The ledger was restored, and has signed those numbers again.
 #[test]
 fn a_block_log_from_before_a_restore_is_refused_and_raises_no_alarm() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.copy("net/ledger", "empty");
     settled(&[&valley.ledger(""), &valley.gateway(1)]);
     fs::copy(valley.path("net/ledger/blocks.log"), valley.path("old.log")).unwrap();
@@ -204,7 +209,7 @@ fn a_block_log_from_before_a_restore_is_refused_and_raises_no_alarm() {
 /// The same, but the database comes back with the log. The ledger then agrees with itself, as after any crash.
 #[test]
 fn a_whole_folder_from_before_a_restore_raises_no_alarm() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.copy("net/ledger", "empty");
     settled(&[&valley.ledger(""), &valley.gateway(1)]);
     valley.copy("net/ledger", "old");

@@ -53,7 +53,7 @@ const TWO_SIDES: &str = "0,all,0,1,1000,1\n0,all,0,2,1000,1\n0,all,0,3,1000,1\n0
 
 #[test]
 fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_the_two_conflict() {
-    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3,4,5,7,10");
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3,4,5,7,10").with_empty_notaries();
     // Phones archive after a few blocks, so that they must switch from an archive and a snapshot.
     let phone = |account: u16, gateway: u16| {
         let line = format!("node --segment-blocks 8 --peer {}:900{gateway}", valley.host);

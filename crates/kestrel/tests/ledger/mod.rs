@@ -14,7 +14,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::rig::{Node, Patience, Process, TRACE_HEADER, own_host};
+use crate::rig::{BINARY, Node, Patience, Process, TRACE_HEADER, own_host};
 
 const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 20 };
 const SIDES: u16 = 7;
@@ -22,6 +22,8 @@ const SIDES: u16 = 7;
 struct Valley {
     root: crate::rig::Folder,
     host: String,
+    /// Whether the notaries are empty at each start of a ledger, as at the upgrade. Only its gateways remember then.
+    has_empty_notaries: bool,
 }
 
 impl Valley {
@@ -37,10 +39,20 @@ impl Valley {
 
     fn of(trace: &str, keys: &str) -> Self {
         let host = own_host().to_string();
-        let valley = Self { root: crate::rig::Folder::new(), host };
+        let valley = Self { root: crate::rig::Folder::new(), host, has_empty_notaries: false };
         fs::write(valley.path("trace.csv"), trace).unwrap();
         valley.output(&format!("forge trace.csv net --keys {keys} --certify {keys}")).unwrap();
         valley
+    }
+
+    fn with_empty_notaries(self) -> Self {
+        Self { has_empty_notaries: true, ..self }
+    }
+
+    /// Leaves four notaries running that know nothing.
+    fn empty_the_notaries(&self) {
+        kestrel_adversary::notaries::appoint(BINARY.as_ref(), &self.path("net"));
+        kestrel_adversary::notaries::lose_disks(&self.path("net"));
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -69,6 +81,9 @@ impl Valley {
     }
 
     fn ledger(&self, flags: &str) -> Node {
+        if self.has_empty_notaries {
+            self.empty_the_notaries();
+        }
         self.start(&format!("ledger {flags}"), "ledger", "net/ledger", 9000)
     }
 
@@ -130,7 +145,7 @@ fn with_a_mirror_the_database_alone_makes_up_for_any_one_bad_disk() {
         |valley| fs::remove_dir_all(valley.path("net/ledger")).unwrap(),
         |valley| fs::remove_dir_all(valley.path("mirror")).unwrap(),
     ];
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.copy("net/ledger", "mirror");
     valley.copy("net/ledger", "old-ledger");
     valley.copy("net/ledger", "old-mirror");
@@ -160,7 +175,7 @@ fn with_a_mirror_the_database_alone_makes_up_for_any_one_bad_disk() {
 
 #[test]
 fn without_a_mirror_a_ledger_says_so_and_learns_from_a_gateway_what_it_forgot() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.copy("net/ledger", "old");
     settled(&[&valley.ledger(""), &valley.gateway(1)]);
     assert!(valley.ledger_log().contains("no mirror"));
@@ -181,6 +196,7 @@ fn a_ledger_is_never_made_by_accident() {
     let valley = Valley::forge();
     let refusal =
         |line: &str, key, data| valley.output(&format!("{line} {}", valley.flags(key, data, 9001))).unwrap_err();
+    valley.empty_the_notaries();
     fs::create_dir(valley.path("empty")).unwrap();
     for (line, data) in [("ledger", "missing"), ("ledger", "empty"), ("ledger --mirror missing", "empty")] {
         assert!(refusal(line, "ledger", data).contains("there is no ledger"));
@@ -207,6 +223,7 @@ fn two_ledgers_share_one_database_and_either_may_die() {
     let joint = if server.contains('?') { '&' } else { '?' };
     let (valley, database) = (Valley::forge(), format!("--database {server}{joint}options=-csearch_path%3D{schema}"));
     let refusal = || valley.output(&format!("ledger {database} {}", valley.flags("ledger", "a", 9000))).unwrap_err();
+    valley.empty_the_notaries();
     assert!(refusal().contains("there is no ledger"));
     valley.output(&format!("create-ledger --network net/network.json {database}")).unwrap();
     assert!(refusal().contains("waits for no standby"));
@@ -218,9 +235,6 @@ fn two_ledgers_share_one_database_and_either_may_die() {
     settled(&[&b, &one, &valley.gateway(3)]);
     drop((b, one, two));
     let (new, four) = (ledger("new", 9000), valley.gateway(4));
-    PATIENCE
-        .until(|| new.status().is_some_and(|it| it["awaited_gateways"].as_array().is_some_and(|all| all.len() == 3)));
-    PATIENCE.until(|| valley.output("settlement overrule --data new").is_ok());
     settled(&[&new, &four]);
     drop((new, four));
     let postings = valley.output(&format!("postings {database}")).unwrap();

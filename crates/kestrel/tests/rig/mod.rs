@@ -3,11 +3,12 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+pub use kestrel_adversary::cluster::own_host;
 use serde_json::Value;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
@@ -17,11 +18,6 @@ pub fn kestrel(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(dir).args(words.split_whitespace()).stdin(Stdio::null());
     command
-}
-
-/// A loopback address that no other test has, so that none can take a port while its node is down.
-pub fn own_host() -> Ipv4Addr {
-    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
 }
 
 /// Makes `to` a copy of the folder `from`.
@@ -55,7 +51,9 @@ pub struct Process(pub Child);
 impl Process {
     pub fn start(command: &mut Command) -> Self {
         let arguments = command.get_args().filter_map(|argument| argument.to_str()).flat_map(str::split_whitespace);
-        kestrel_adversary::cluster::lose_guard(command.get_current_dir().unwrap_or(Path::new("")), arguments);
+        let (arguments, folder) = (Vec::from_iter(arguments), command.get_current_dir().unwrap_or(Path::new("")));
+        kestrel_adversary::cluster::lose_guard(folder, arguments.iter().copied());
+        kestrel_adversary::notaries::provide(Path::new(BINARY), folder, &arguments);
         Self(command.spawn().unwrap())
     }
 }

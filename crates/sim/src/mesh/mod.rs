@@ -25,8 +25,7 @@ pub(crate) use self::disks::{Disk, DiskImage, MOST_IMAGES};
 pub(crate) use self::forge::{Forged, forge};
 pub use self::network::Cut;
 use self::network::Network;
-pub(crate) use self::notaries::NOTARIES;
-use self::notaries::Notaries;
+pub(crate) use self::notaries::{NOTARIES, Notaries};
 pub(crate) use self::usage::UsageMeter;
 use crate::history::{Event, Recorder};
 use crate::locked;
@@ -92,8 +91,7 @@ impl Mesh {
     /// Forges a network in an empty folder, with a grant for each account, and starts every process.
     pub fn start(binary: &Path, folder: &Path, plan: Plan, grant: u64, seed: u64) -> Result<Self> {
         forge(binary, folder, &plan, grant, seed)?;
-        let mut sockets = machine::free_addresses(plan.nodes.len() + NOTARIES)?;
-        let notary_sockets = sockets.split_off(plan.nodes.len());
+        let sockets = machine::free_addresses(plan.nodes.len())?;
         let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
         let mut mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
         mesh.database = mesh.plan.postgres.as_deref().map(Database::start).transpose()?;
@@ -101,9 +99,7 @@ impl Mesh {
             let mut create = mesh.launcher.command("create-ledger");
             machine::output(create.arg("--network").arg(mesh.network_file()).args(["--database", &database.url]))?;
         }
-        if mesh.plan.has_notaries {
-            mesh.found_notaries(notary_sockets)?;
-        }
+        mesh.start_notaries()?;
         mesh.here().into_par_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
         Ok(mesh)
     }
@@ -160,6 +156,9 @@ impl Mesh {
             clocks: if plan.suspends { Some(suspend::Clocks::build(&folder.join("clocks"))?) } else { None },
             plan,
         };
+        if here[Plan::LEDGER] {
+            mesh.notaries = Some(Notaries::appoint(&mesh.launcher, &mesh.forge_folder, mesh.plan.notary_link, seed)?);
+        }
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {
             mesh.record(
                 node,

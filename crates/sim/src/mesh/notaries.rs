@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -15,14 +15,20 @@ use super::Mesh;
 use super::processes::signal;
 use crate::client::sleep;
 use crate::history::Event;
+use crate::machine::Launcher;
+use crate::shape::Profile;
 use crate::relay::Relays;
 use crate::scenario::{Action, Fault};
 use crate::{locked, machine};
 
 pub(crate) const NOTARIES: usize = 4;
+/// Where the ledger looks for the roster, beside the network's file.
+const ROSTER: &str = "notaries.json";
+/// Where they listen. The roster has the addresses of their relays, if their links are shaped.
+const SOCKETS: &str = "notary-sockets.json";
 
 /// Dropping it ends their processes.
-pub(super) struct Notaries {
+pub(crate) struct Notaries {
     sockets: Vec<SocketAddr>,
     processes: [Mutex<Option<Child>>; NOTARIES],
     _relays: Option<Relays>,
@@ -36,32 +42,37 @@ impl Drop for Notaries {
     }
 }
 
-impl Mesh {
-    /// Makes their keys, has the agency appoint them, and starts them at these addresses.
-    pub(super) fn found_notaries(&mut self, sockets: Vec<SocketAddr>) -> Result<()> {
+impl Notaries {
+    /// Has the agency of a forged network appoint them, unless it has already. None is started.
+    ///
+    /// They listen on loopback, so in a run on many machines they are on the ledger's.
+    pub(crate) fn appoint(launcher: &Launcher, forged: &Path, link: Option<Profile>, seed: u64) -> Result<Self> {
+        if forged.join(ROSTER).exists() {
+            let sockets = serde_json::from_slice(&fs::read(forged.join(SOCKETS))?)?;
+            return Ok(Self { sockets, processes: Default::default(), _relays: None });
+        }
+        let sockets = machine::free_addresses(NOTARIES)?;
+        fs::write(forged.join(SOCKETS), serde_json::to_vec(&sockets)?)?;
         let (mut dialled, mut relays) = (sockets.clone(), None);
-        if let Some(profile) = self.plan.notary_link {
+        if let Some(profile) = link {
             let links = Vec::from_iter(sockets.iter().map(|socket| Some((*socket, profile))));
-            let shaped = relays.insert(Relays::start(sockets[0].ip(), &links, self.seed)?);
+            let shaped = relays.insert(Relays::start(sockets[0].ip(), &links, seed)?);
             dialled = shaped.wires.iter().map(|wire| wire.address).collect();
         }
-        let mut appoint = self.launcher.command("appoint-notaries");
-        appoint.arg(self.roster_file()).arg("--network").arg(self.network_file());
-        appoint.arg("--key").arg(self.forge_folder.join("keys/0.key"));
+        let mut appoint = launcher.command("appoint-notaries");
+        appoint.arg(forged.join(ROSTER)).arg("--network").arg(forged.join("network.json"));
+        appoint.arg("--key").arg(forged.join("keys/0.key"));
         for (notary, socket) in dialled.iter().enumerate() {
-            let mut new_key = self.launcher.command("key");
-            let address = machine::output(new_key.args(["new", "--key"]).arg(self.notary_key(notary)))?;
+            let mut new_key = launcher.command("key");
+            let address = machine::output(new_key.args(["new", "--key"]).arg(key_file(forged, notary)))?;
             appoint.arg(format!("{}@{socket}", address.trim()));
         }
         machine::output(&mut appoint)?;
-        self.notaries = Some(Notaries { sockets, processes: Default::default(), _relays: relays });
-        self.start_notaries()
+        Ok(Self { sockets, processes: Default::default(), _relays: relays })
     }
+}
 
-    pub(super) fn roster_file(&self) -> PathBuf {
-        self.folder.join("notaries.json")
-    }
-
+impl Mesh {
     /// Does a fault to one notary, counted from 0, and undoes it.
     pub(crate) async fn strike_notary(&self, notary: usize, fault: &Fault) -> Result<()> {
         let disk = self.notary_disk(notary);
@@ -97,7 +108,7 @@ impl Mesh {
     }
 
     /// Starts those that are stopped.
-    pub(super) fn start_notaries(&self) -> Result<()> {
+    pub(crate) fn start_notaries(&self) -> Result<()> {
         (0..self.notary_count()).try_for_each(|notary| self.start_notary(notary))
     }
 
@@ -110,7 +121,7 @@ impl Mesh {
     }
 
     fn running_notaries(&self) -> Result<&Notaries> {
-        self.notaries.as_ref().context("the ledger has no notaries")
+        self.notaries.as_ref().context("the notaries are on the ledger's machine")
     }
 
     fn start_notary(&self, notary: usize) -> Result<()> {
@@ -118,7 +129,7 @@ impl Mesh {
         let process = &mut *locked(&notaries.processes[notary]);
         if process.is_none() {
             let (mut command, log) = (self.launcher.command("notary"), self.open_log(&name(notary))?);
-            command.arg("--network").arg(self.network_file()).arg("--key").arg(self.notary_key(notary));
+            command.arg("--network").arg(self.network_file()).arg("--key").arg(key_file(&self.forge_folder, notary));
             command.arg("--data").arg(self.notary_disk(notary));
             command.arg("--listen").arg(notaries.sockets[notary].to_string());
             *process = Some(command.stdout(log.try_clone()?).stderr(log).spawn().context("starting a notary")?);
@@ -146,13 +157,13 @@ impl Mesh {
         Ok(())
     }
 
-    fn notary_key(&self, notary: usize) -> PathBuf {
-        self.forge_folder.join("keys").join(format!("{}.key", name(notary)))
-    }
-
     fn notary_disk(&self, notary: usize) -> PathBuf {
         self.folder.join("data").join(name(notary))
     }
+}
+
+fn key_file(forged: &Path, notary: usize) -> PathBuf {
+    forged.join("keys").join(format!("{}.key", name(notary)))
 }
 
 fn name(notary: usize) -> String {

@@ -40,9 +40,6 @@ impl Mesh {
         if !is_ledger(node) {
             command.arg("--guard").arg(self.guard(node));
         }
-        if is_ledger(node) && self.notaries.is_some() {
-            command.arg("--notaries").arg(self.roster_file());
-        }
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
         }
