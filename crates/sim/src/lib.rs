@@ -108,7 +108,11 @@ pub fn run(args: Args, afterwards: impl FnOnce(Arc<Mesh>) -> Result<()>) -> Resu
     let steps = faults::timeline(&scenario, &plan, seed)?;
     let scratch = tempfile::Builder::new().prefix("kestrel-sim-").tempdir()?;
     let folder = args.out.clone().unwrap_or_else(|| scratch.path().to_owned());
-    println!("Scenario {name}, seed {seed}: {} processes and four notaries, {} links.", plan.nodes.len(), plan.links.len());
+    println!(
+        "Scenario {name}, seed {seed}: {} processes and four notaries, {} links.",
+        plan.nodes.len(),
+        plan.links.len()
+    );
     let runtime = runtime()?;
     let played = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -19,7 +19,7 @@ fn advice(phone: &Node) -> Value {
 
 #[test]
 fn the_alarm_reaches_a_phone_that_never_meets_the_ledger_and_outlives_its_restart() {
-    let valley = Valley::forge();
+    let valley = Valley::forge().with_empty_notaries();
     valley.copy("net/ledger", "old");
     let stall = || valley.start(&format!("node --peer {}:9001", valley.host), "3", "net/all", 9003);
     let (ledger, near, phone) = (valley.ledger(""), valley.gateway(1), stall());
@@ -131,7 +131,7 @@ fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_
 
 #[test]
 fn light_wallets_hear_the_alarm_and_judge_their_final_payments_again_under_the_new_key() {
-    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,7,10");
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,7,10").with_empty_notaries();
     let light = |account: u16, peer: u16| {
         let line = format!("node --light --peer {}:{}", valley.host, 9000 + peer);
         valley.start(&line, &account.to_string(), &format!("light{account}"), 9000 + account)
@@ -213,6 +213,7 @@ fn miss_a_side(valley: &Valley) -> String {
     drop(ledger);
     let (dump, payer) = (valley.output("dump --data missed").unwrap(), valley.address(1));
     let send = dump.lines().find(|row| row.starts_with(&payer) && row.contains(",send,")).unwrap();
+    valley.empty_the_notaries();
     valley.output("replace-ledger new --network net/network.json --key net/keys/0.key --side net/s2").unwrap();
     format!("GET /v1/payments/{}", send.split(',').next().unwrap())
 }
@@ -309,7 +310,7 @@ fn a_new_ledger_has_each_last_signature_whatever_the_order_of_the_sides() {
 
 #[test]
 fn a_gateway_that_is_changing_ledger_keys_has_an_export_wait() {
-    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3");
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3").with_empty_notaries();
     valley.copy("net/ledger", "old");
     valley.copy("net/all", "missed");
     // This gateway gets one side's payments once they are final, and so without their signatures.

@@ -91,7 +91,12 @@ impl Share {
     async fn play(&self, steps: Vec<Step>, aimed: &[Aimed]) -> Result<()> {
         let (mesh, first) = (&self.mesh, self.until(|_| true).await?);
         block_in_place(|| self.prepare_disks(&first))?;
-        let start_nodes = || block_in_place(|| { mesh.start_notaries()?; mesh.here().into_par_iter().try_for_each(|node| mesh.restart(node)) });
+        let start_nodes = || {
+            block_in_place(|| {
+                mesh.start_notaries()?;
+                mesh.here().into_par_iter().try_for_each(|node| mesh.restart(node))
+            })
+        };
         if first.stage == Stage::Starting {
             start_nodes()?;
         }

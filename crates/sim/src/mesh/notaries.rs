@@ -16,9 +16,9 @@ use super::processes::signal;
 use crate::client::sleep;
 use crate::history::Event;
 use crate::machine::Launcher;
-use crate::shape::Profile;
 use crate::relay::Relays;
 use crate::scenario::{Action, Fault};
+use crate::shape::Profile;
 use crate::{locked, machine};
 
 pub(crate) const NOTARIES: usize = 4;
