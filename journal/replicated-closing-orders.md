@@ -1,22 +1,29 @@
-# Closing orders in the replicated entries (not merged)
+# Closing orders outlived their reasons
 
-**Found by** independent tests of the agency's and the operator's tools. A recall closed an account that had come into use. A restore of either side, or a second ledger process, closed an account to a corrected heir. A restore renewed the quota.
+**Found by** independent tests of the agency's and the operator's tools.
 
-**Cause.** Orders and the quota are notes beside the entries, which notaries do not keep. An order has no condition, and is dated by its disk's last checkpoint.
+| How it showed | Case |
+|---|---|
+| A recall closed an account that had come into use, and took all its money. | `waiting_recall_closes_an_account_that_has_come_into_use`, `recall_on_a_node_that_is_behind_closes_an_account_in_use` |
+| An account was closed to a corrected heir, after a restore of either side or by a second ledger process. | `corrected_heir_is_ignored_after_a_restore`, `restore_closes_to_the_heir…`, `second_process_closes_to_the_heir…` |
+| The same happened if the first order's entry waited for notaries that were away. | `correction_during_an_outage_of_notaries_is_ignored` |
+| A restore renewed the daily quota. | `restore_renews_the_quota_of_closings` |
 
-## The design, on the branch `replicated-closing-orders`
+**Cause.** Orders and the quota were notes beside the entries, and notaries keep no notes. An order had no condition, and was dated by its disk's last checkpoint.
+
+## Fix
 - The agency signs *terms* with each order: its clock, raised past the order before, and for a recall the uncollected cents. Blocks do not change.
-- An entry records new orders and closings, and names the last entry that did. A process follows those links before it signs. A waiting order may need an empty checkpoint.
-- The ledger tells the agency's node which orders it holds. A new ledger key carries one out only once that node has given it again.
+- An entry records new orders and closings, and names the last entry that did. A process follows those links before it signs.
+- The ledger tells the agency's node which orders it holds. That node signs again past a later date if its own order was given since it started, so a wrong clock does not decide.
+- A proposal that is still in phase 1 is withdrawn when a closing in it loses its reason. In phase 2 it may have been chosen, so a correction is `correcting` until an entry has it.
+- A new ledger key may start from an old backup, so it carries a waiting order out only once the agency's node has given it again.
+
+`crates/ledger/tests/closing/latest_order.rs` compares random orders, replays, refills and changes of process with a naive model.
 
 Two options were not built. Dropping the notes at a restore loses the order while the agency's node is off. Orders as blocks of the agency's chain fork when its disk is restored.
 
-## Where it stands
-The six reported cases held with their controls, in one run each. Of the ledger's 75 tests, 71 pass. Three of the failures are tests of the database's format, whose number has changed.
-The fourth is `money_follows_a_line_of_heirs_and_no_circle_is_ever_closed`, probably because its undated order no longer replaces a refused one. No other tests have run.
-
-Still to do:
-- Raise the protocol and folder versions, and update the golden files and documents. Run the simulation, and test empty checkpoints, a new ledger key and the migration of waiting orders.
-- Say `sent` only once an entry has the order. Withdraw a proposal that no notary has voted for, when a correction comes.
-- Refuse a recall that exceeds the sum that was shown.
-- Record the upgrade's write-off in an entry in the same way.
+## Costs, and what remains
+- Protocol 5 and database format 5. Once a network has had an order, each entry has up to six more bytes. An order that waits takes one empty checkpoint.
+- A checkpoint that carries out recalls reads every unclaimed send.
+- A correction that has not reached the ledger cannot stop it. Nor can the ledger know that a recalled account was used in a valley that is cut off.
+- If the agency's clock and disk both go back, and its node restarts between a correction and its next link, the earlier order wins. The list of closings then shows that one.

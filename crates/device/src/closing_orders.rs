@@ -3,18 +3,23 @@
 //! The agency's node keeps each order on its disk, and gives it to every ledger process that it links to until the `close` is
 //! anchored. So a ledger that was restored, or has a new key, gets it again. A `close` carries its order, so any gateway does the
 //! same for a closing that a new ledger key has voided.
+//!
+//! The ledger tells the agency's node which orders its entries hold, so a node on an old disk learns of later ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kestrel_lattice::{Address, BlockStore, ClosingOrder, Lattice, Unclosable};
+use kestrel_lattice::{Address, BlockStore, ClosingInstruction, ClosingOrder, ClosingTerms, Lattice, Unclosable};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::Peer;
 
 use crate::any_role::AnyRole;
-use crate::message::closing::{ClosingMessage, MOST_A_MESSAGE};
+use crate::message::closing::{ClosingMessage, HeldOrder, MOST_A_MESSAGE};
 use crate::{Context, Device, Message, Offence};
 
-const FILE: &str = "closing-orders.log";
+const FILE: &str = "closing-instructions.log";
+/// Up to folder format 9, orders had no terms. This file is only read.
+const FILE_WITHOUT_TERMS: &str = "closing-orders.log";
 /// An order lapses after so many checkpoints, which is a week for a busy ledger.
 const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
 
@@ -23,25 +28,36 @@ const VALID_CHECKPOINTS: u64 = 7 * 24 * 3600;
 pub enum ClosingState {
     /// The `close` is anchored.
     Closed,
-    /// The ledger has the order, and should carry it out within seconds.
+    /// The order has gone to the ledger, which should carry it out within seconds.
     Sent,
+    /// It has gone there to replace one with another heir. No entry has it yet, so that one may still be carried out.
+    Correcting,
     /// The order goes when this node next has a link to the ledger.
     NoUplink,
     /// The ledger has the order, and has closed as many accounts in the last day as it may.
     OverQuota,
     /// The order has lapsed, or its heir has been closed. It must be given again.
     Lapsed,
+    /// It is a recall, and the account has been used or paid since. It stays open.
+    InUse,
 }
 
 impl ClosingState {
+    /// Whether the ledger will not carry the order out.
+    pub fn is_dropped(self) -> bool {
+        matches!(self, Self::Lapsed | Self::InUse)
+    }
+
     /// Its name over HTTP.
     pub fn name(self) -> &'static str {
         match self {
             Self::Closed => "closed",
             Self::Sent => "sent",
+            Self::Correcting => "correcting",
             Self::NoUplink => "no-uplink",
             Self::OverQuota => "over-quota",
             Self::Lapsed => "lapsed",
+            Self::InUse => "in-use",
         }
     }
 }
@@ -63,8 +79,13 @@ pub enum ClosingRefusal {
 #[derive(Default)]
 pub(crate) struct ClosingOrders {
     /// On the agency's node, the latest order for each account. On the ledger, those that its settlement has yet to take.
-    orders: BTreeMap<Address, ClosingOrder>,
-    /// On a gateway, its links to the ledger. On the ledger, the links that have brought orders.
+    orders: BTreeMap<Address, ClosingInstruction>,
+    /// On the agency's node, the accounts whose orders have named more than one heir.
+    corrected: BTreeSet<Address>,
+    /// The accounts whose order was given since this node started, and which the ledger has yet to record. Such an order is
+    /// later than any that this disk has lost, whatever the clock says.
+    just_given: BTreeSet<Address>,
+    /// On a gateway, its links to the ledger. On the ledger, its links to the agency's node.
     links: BTreeMap<Peer, Link>,
 }
 
@@ -74,27 +95,59 @@ struct Link {
     sent_at_reset: Option<u32>,
     /// What the ledger has last said on it.
     is_over_quota: bool,
+    held: Arc<BTreeMap<Address, HeldOrder>>,
 }
 
 impl ClosingOrders {
     pub fn open(disk: &mut impl Disk) -> Result<Self, Error> {
-        let orders = RecordLog::read::<(Address, ClosingOrder)>(disk, FILE)?.sound.into_iter().collect();
-        Ok(Self { orders, links: BTreeMap::new() })
+        let earlier = RecordLog::read(disk, FILE_WITHOUT_TERMS)?;
+        let earlier = earlier.sound.into_iter().chain(earlier.after_damage.unwrap_or_default());
+        let earlier = earlier.map(|(account, order)| ClosingInstruction::without_terms(account, order));
+        let stored = RecordLog::read::<ClosingInstruction>(disk, FILE)?;
+        let all = earlier.chain(stored.sound).chain(stored.after_damage.unwrap_or_default());
+        let mut orders = Self::default();
+        all.for_each(|order| orders.keep(order));
+        Ok(orders)
     }
 
-    pub fn receive<D: Disk>(&mut self, role: &AnyRole<D>, peer: Peer, message: ClosingMessage) -> Result<(), Offence> {
+    fn keep(&mut self, order: ClosingInstruction) {
+        let replaced = self.orders.insert(order.account, order);
+        if replaced.is_some_and(|replaced| replaced.order.heir != order.order.heir) {
+            self.corrected.insert(order.account);
+        }
+    }
+
+    fn is_news(&self, order: &ClosingInstruction) -> bool {
+        self.orders.get(&order.account).is_none_or(|held| order.replaces(held))
+    }
+
+    pub fn receive<D: Disk>(
+        &mut self,
+        role: &AnyRole<D>,
+        cx: &mut Context<D>,
+        peer: Peer,
+        message: ClosingMessage,
+    ) -> Result<(), Offence> {
         let AnyRole::Full(full) = role else { return Ok(()) };
         match (message, full.settlement().is_some()) {
             (ClosingMessage::Orders(orders), true) => {
-                self.links.entry(peer).or_default();
-                for (account, order) in orders.into_iter().filter(|(account, _)| !full.lattice.is_closed(account)) {
-                    if !order.closes(role.network(), &account) {
+                for order in orders.into_iter().filter(|order| !full.lattice.is_closed(&order.account)) {
+                    if !order.is_authentic(role.network()) {
                         return Err(Offence::ClosingOrder);
                     }
-                    if self.orders.get(&account).is_none_or(|held| held.last_checkpoint < order.last_checkpoint) {
-                        self.orders.insert(account, order);
+                    if self.is_news(&order) {
+                        self.orders.insert(order.account, order);
                     }
                 }
+            }
+            (ClosingMessage::Held(held), false) if cx.identity.key.public() == *role.network().agency() => {
+                if cx.neighbours.get(&peer).is_none_or(|it| it.key != *role.network().ledger()) {
+                    return Ok(());
+                }
+                if !held.iter().all(|it| it.instruction.is_authentic(role.network())) {
+                    return Err(Offence::ClosingOrder);
+                }
+                self.hear_held(&full.lattice, cx, peer, &held);
             }
             (ClosingMessage::OverQuota(is_over_quota), false) => {
                 self.links.entry(peer).and_modify(|link| link.is_over_quota = is_over_quota);
@@ -104,13 +157,54 @@ impl ClosingOrders {
         Ok(())
     }
 
+    /// On the agency's node, compares its orders with those that the ledger's entries hold.
+    fn hear_held<D: Disk>(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        cx: &mut Context<D>,
+        peer: Peer,
+        held: &[HeldOrder],
+    ) {
+        let link = self.links.entry(peer).or_default();
+        Arc::make_mut(&mut link.held).extend(held.iter().map(|it| (it.instruction.account, *it)));
+        let mut later = Vec::new();
+        for theirs in held.iter().map(|it| it.instruction) {
+            let (account, ours) = (theirs.account, self.orders.get(&theirs.account).copied());
+            if ours.is_some_and(|ours| ours.order.heir != theirs.order.heir) {
+                self.corrected.insert(account);
+            }
+            if self.is_news(&theirs) {
+                later.push((theirs, ours));
+            } else if ours == Some(theirs) {
+                self.just_given.remove(&account);
+            }
+        }
+        // A full disk is no error, since the ledger says this again on every link.
+        if !later.is_empty() {
+            _ = save(cx, &Vec::from_iter(later.iter().map(|(theirs, _)| *theirs)));
+        }
+        for (theirs, ours) in later {
+            self.keep(theirs);
+            let was_just_given = self.just_given.remove(&theirs.account);
+            if was_just_given && let Some(ours) = ours {
+                // If it is refused, the list of closings shows the ledger's order.
+                _ = self.give(lattice, cx, ours.account, ours.order.heir, ours.terms());
+                // Otherwise two nodes with the agency's key would outbid each other for ever.
+                self.just_given.remove(&ours.account);
+            }
+        }
+        let unconfirmed = held.iter().filter(|it| !it.is_confirmed).map(|it| self.orders[&it.instruction.account]);
+        send_orders(cx, peer, &Vec::from_iter(unconfirmed));
+    }
+
     pub fn poll<D: Disk>(&mut self, role: &AnyRole<D>, cx: &mut Context<D>) {
         let AnyRole::Full(full) = role else { return };
         self.links.retain(|peer, _| cx.neighbours.contains_key(peer));
         if let Some(report) = full.settlement() {
-            for (peer, link) in self.links.iter_mut().filter(|(_, link)| link.is_over_quota != report.is_over_quota) {
-                link.is_over_quota = report.is_over_quota;
-                cx.send(*peer, Message::Closing(ClosingMessage::OverQuota(report.is_over_quota)));
+            let agencies =
+                cx.neighbours.iter().filter(|(peer, it)| it.key == *role.network().agency() && !peer.is_circuit());
+            for peer in Vec::from_iter(agencies.map(|(peer, _)| *peer)) {
+                self.links.entry(peer).or_default().tell_agency(cx, peer, report);
             }
             return;
         }
@@ -123,15 +217,15 @@ impl ClosingOrders {
                 continue;
             }
             link.sent_at_reset = reset;
-            for orders in self.unfulfilled(&full.lattice).chunks(MOST_A_MESSAGE) {
-                cx.send(peer, Message::Closing(ClosingMessage::Orders(orders.to_vec())));
-            }
+            send_orders(cx, peer, &self.unfulfilled(&full.lattice));
         }
     }
 
-    fn unfulfilled(&self, lattice: &Lattice<impl BlockStore>) -> Vec<(Address, ClosingOrder)> {
-        let own = self.orders.iter().filter(|(account, _)| !lattice.is_closed(account));
-        own.map(|(account, order)| (*account, *order)).chain(lattice.closings_to_repeat()).collect()
+    fn unfulfilled(&self, lattice: &Lattice<impl BlockStore>) -> Vec<ClosingInstruction> {
+        let own = self.orders.values().filter(|order| !lattice.is_closed(&order.account));
+        let voided =
+            lattice.closings_to_repeat().map(|(account, order)| ClosingInstruction::without_terms(account, order));
+        own.copied().chain(voided).collect()
     }
 
     fn give<D: Disk>(
@@ -140,12 +234,12 @@ impl ClosingOrders {
         cx: &mut Context<D>,
         account: Address,
         heir: Address,
+        mut terms: ClosingTerms,
     ) -> Result<(), ClosingRefusal> {
+        // An order that is given again is dated again, since this disk may lack one that came in between.
         let earlier = self.orders.get(&account);
-        if earlier.is_some_and(|order| order.heir == heir && lattice.check_closing(&account, order).is_ok()) {
-            return Ok(());
-        }
-        let after_earlier = earlier.map_or(0, |order| order.last_checkpoint + 1);
+        terms.given = terms.given.max(earlier.map_or(1, |it| it.terms().given.saturating_add(1)));
+        let after_earlier = earlier.map_or(0, |it| it.order.last_checkpoint.saturating_add(1));
         let last_checkpoint = after_earlier.max(lattice.last_checkpoint().0 + VALID_CHECKPOINTS);
         let order = ClosingOrder::sign(lattice.network(), &cx.identity.key, account, heir, last_checkpoint);
         if !order.closes(lattice.network(), &account) && account != heir {
@@ -157,63 +251,127 @@ impl ClosingOrders {
             checked => _ = checked?,
         }
 
-        let opened = RecordLog::open::<(Address, ClosingOrder)>(&mut cx.disk, FILE.into());
-        let (mut file, _) = opened.map_err(|_| ClosingRefusal::StorageFull)?;
-        file.append(&[(account, order)]).map_err(|_| ClosingRefusal::StorageFull)?;
-        cx.note_sync(file.sync());
-        self.orders.insert(account, order);
+        let order = ClosingInstruction::sign(lattice.network(), &cx.identity.key, account, order, terms);
+        if !self.is_news(&order) {
+            return Err(ClosingRefusal::NotAllowed);
+        }
+        save(cx, &[order])?;
+        self.keep(order);
+        self.just_given.insert(account);
         for peer in self.links.keys() {
-            cx.send(*peer, Message::Closing(ClosingMessage::Orders(vec![(account, order)])));
+            send_orders(cx, *peer, &[order]);
         }
         Ok(())
     }
 
-    fn state(&self, lattice: &Lattice<impl BlockStore>, account: &Address) -> Option<(Address, ClosingState)> {
+    fn outdated(&self, lattice: &Lattice<impl BlockStore>) -> BTreeSet<Address> {
+        lattice.outdated_recalls(self.orders.values())
+    }
+
+    fn state(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        account: &Address,
+        is_outdated: bool,
+    ) -> Option<(Address, ClosingState)> {
         if let Some(heir) = lattice.account(account).and_then(|account| lattice.heir(account)) {
             return Some((lattice.address(heir), ClosingState::Closed));
         }
-        let order = self.orders.get(account)?;
+        let order = &self.orders.get(account)?.order;
+        let recorded_by = Vec::from_iter(self.links.values().filter(|link| link.holds(account, order)));
         let state = match lattice.check_closing(account, order) {
+            _ if is_outdated => ClosingState::InUse,
             Err(Unclosable::Lapsed | Unclosable::BadHeir) => ClosingState::Lapsed,
             _ if self.links.is_empty() => ClosingState::NoUplink,
-            _ if self.links.values().any(|link| link.is_over_quota) => ClosingState::OverQuota,
+            _ if recorded_by.is_empty() && self.corrected.contains(account) => ClosingState::Correcting,
+            _ if recorded_by.iter().any(|link| link.is_over_quota) => ClosingState::OverQuota,
             _ => ClosingState::Sent,
         };
         Some((order.heir, state))
     }
 }
 
+impl Link {
+    /// Sends what has changed in the ledger's report.
+    fn tell_agency<D>(&mut self, cx: &mut Context<D>, peer: Peer, report: &crate::SettlementReport) {
+        if !Arc::ptr_eq(&self.held, &report.closing_orders) {
+            let changed =
+                report.closing_orders.values().filter(|it| self.held.get(&it.instruction.account) != Some(it));
+            for held in Vec::from_iter(changed.copied()).chunks(MOST_A_MESSAGE) {
+                cx.send(peer, Message::Closing(ClosingMessage::Held(held.to_vec())));
+            }
+            self.held = report.closing_orders.clone();
+        }
+        if self.is_over_quota != report.is_over_quota {
+            self.is_over_quota = report.is_over_quota;
+            cx.send(peer, Message::Closing(ClosingMessage::OverQuota(report.is_over_quota)));
+        }
+    }
+
+    /// On the agency's node, whether the ledger has recorded this order.
+    fn holds(&self, account: &Address, order: &ClosingOrder) -> bool {
+        self.held.get(account).is_some_and(|held| held.instruction.order == *order)
+    }
+}
+
+fn save<D: Disk>(cx: &mut Context<D>, orders: &[ClosingInstruction]) -> Result<(), ClosingRefusal> {
+    let opened = RecordLog::open::<ClosingInstruction>(&mut cx.disk, FILE.into());
+    let (mut file, _) = opened.map_err(|_| ClosingRefusal::StorageFull)?;
+    file.append(orders).map_err(|_| ClosingRefusal::StorageFull)?;
+    cx.note_sync(file.sync());
+    Ok(())
+}
+
+fn send_orders<D>(cx: &mut Context<D>, peer: Peer, orders: &[ClosingInstruction]) {
+    for orders in orders.chunks(MOST_A_MESSAGE) {
+        cx.send(peer, Message::Closing(ClosingMessage::Orders(orders.to_vec())));
+    }
+}
+
 impl<D: Disk> Device<D> {
     /// Signs an order to close an account, makes it durable, and sends it to the ledger. This device must be the agency's.
-    /// An order that names another heir replaces an earlier one, unless the ledger has carried that out.
-    pub fn order_closing(&mut self, account: Address, heir: Address) -> Result<(), ClosingRefusal> {
+    /// It replaces an earlier order, unless the ledger has carried that out.
+    pub fn order_closing(
+        &mut self,
+        account: Address,
+        heir: Address,
+        terms: ClosingTerms,
+    ) -> Result<(), ClosingRefusal> {
         let AnyRole::Full(full) = &self.role else { return Err(ClosingRefusal::NotAllowed) };
-        if self.closing(&account) == Some((heir, ClosingState::Closed)) {
+        if self.closing_orders.state(&full.lattice, &account, false) == Some((heir, ClosingState::Closed)) {
             return Ok(());
         }
         self.sleep.has_news = true;
-        self.closing_orders.give(&full.lattice, &mut self.cx, account, heir)
+        self.closing_orders.give(&full.lattice, &mut self.cx, account, heir, terms)
     }
 
     /// On a full node, the heir of an account that is closed or that this node has ordered closed, and how far that has got.
     pub fn closing(&self, account: &Address) -> Option<(Address, ClosingState)> {
-        self.closing_orders.state(self.lattice_if_full()?, account)
+        let lattice = self.lattice_if_full()?;
+        let is_outdated = !lattice.outdated_recalls(self.closing_orders.orders.get(account)).is_empty();
+        self.closing_orders.state(lattice, account, is_outdated)
     }
 
-    /// The accounts that this node has ordered closed.
-    pub fn ordered_closings(&self) -> impl Iterator<Item = Address> {
-        self.closing_orders.orders.keys().copied()
+    /// The same for every account that this node has ordered closed, and that is still open.
+    pub fn ordered_closings(&self) -> BTreeMap<Address, (Address, ClosingState)> {
+        let Some(lattice) = self.lattice_if_full() else { return BTreeMap::new() };
+        let (orders, outdated) = (&self.closing_orders, self.closing_orders.outdated(lattice));
+        let open = orders.orders.keys().filter(|account| !lattice.is_closed(account));
+        open.filter_map(|account| Some((*account, orders.state(lattice, account, outdated.contains(account))?)))
+            .collect()
     }
 
     /// Each account, with its heir, that this node's own order or a standing says is to be closed, and whose `close` it lacks.
     pub fn unconfirmed_closings(&self) -> impl Iterator<Item = (Address, Address)> {
-        let ordered = self.closing_orders.orders.iter().map(|(account, order)| (*account, order.heir));
+        let mut ordered = self.ordered_closings();
+        ordered.retain(|account, (_, state)| !(state.is_dropped() && self.closing_orders.orders[account].is_recall()));
+        let ordered = ordered.into_iter().map(|(account, (heir, _))| (account, heir));
         let heard = self.standings().iter().filter_map(|it| Some((it.account(), it.finding.order.as_ref()?.heir)));
         ordered.chain(heard).filter(|(account, _)| !self.lattice_if_full().is_some_and(|it| it.is_closed(account)))
     }
 
     /// On the ledger, the orders that have come since the last call. The agency has signed each.
-    pub fn take_closing_orders(&mut self) -> BTreeMap<Address, ClosingOrder> {
-        std::mem::take(&mut self.closing_orders.orders)
+    pub fn take_closing_orders(&mut self) -> Vec<ClosingInstruction> {
+        std::mem::take(&mut self.closing_orders.orders).into_values().collect()
     }
 }

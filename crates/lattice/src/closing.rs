@@ -1,8 +1,10 @@
 //! The agency's order to close an account.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Domain, Hash, Network, SecretKey, Signature};
+use crate::{Acct, Address, Domain, Hash, Network, SecretKey, Signature};
 
 /// Lets the ledger close one account and forward its money to an heir. An order alone changes nothing on any node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,4 +34,14 @@ impl ClosingOrder {
     fn subject(&self, network: &Network, account: &Address) -> Hash {
         network.subject(&[&account.0[..], &self.heir.0, &self.last_checkpoint.to_le_bytes()].concat())
     }
+}
+
+/// An account, its heir, that one's heir and so on, even if they form a circle.
+pub fn line_of_heirs(first: Acct, heir_of: impl Fn(Acct) -> Option<Acct>) -> BTreeSet<Acct> {
+    let (mut line, mut next) = (BTreeSet::new(), Some(first));
+    while let Some(account) = next.filter(|account| !line.contains(account)) {
+        line.insert(account);
+        next = heir_of(account);
+    }
+    line
 }

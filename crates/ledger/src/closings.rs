@@ -1,24 +1,115 @@
 //! The agency's orders to close accounts, and the daily quota on carrying them out.
 //!
-//! A thief of the agency's key could otherwise close every account to himself at once. The orders and the day's closings
-//! are notes in the database, so a restart neither forgets an order nor renews the quota.
+//! A thief of the agency's key could otherwise close every account to himself at once. Both follow from the entries
+//! (`decisions.rs`), so whichever process signs the next checkpoint, on whatever disk, knows the latest orders and the day's closings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kestrel_lattice::{Address, BlockStore, ClosingOrder, EstateProposal, Estates, Lattice, Unclosable};
+use kestrel_lattice::{Address, BlockStore, Body, ClosingInstruction, EstateProposal, Estates, Lattice, Network};
+use kestrel_node::HeldOrder;
 
-use crate::Settings;
 use crate::database::{Note, NoteCache};
+use crate::decisions::{ClosingRecord, Decisions, DecisionsRead};
+use crate::{Database, DatabaseError, Entry, Notes, Settings};
 
-const MINUTES_A_DAY: u64 = 24 * 60;
+const MINUTES_A_DAY: u32 = 24 * 60;
+
+/// The latest order for each account, and the closings that count against the quota.
+#[derive(Default)]
+pub struct ClosingBook {
+    orders: BTreeMap<Address, HeldOrder>,
+    /// When each was closed, in minutes since 1970.
+    closed: BTreeMap<Address, u32>,
+}
+
+impl ClosingBook {
+    /// Adds what the database of an earlier ledger key has. That may be an old backup, so the agency must confirm each order.
+    pub fn inherit(&mut self, database: &mut dyn Database) -> Result<(), DatabaseError> {
+        let tip = database.tip()?.number;
+        let recorded = DecisionsRead::from_database(database, 0, tip)?.closings.into_iter().map(|(_, record)| record);
+        for record in recorded.chain([from_notes(&database.notes()?, database.network())]) {
+            for order in record.orders {
+                let account = order.instruction.account;
+                let merged = merge(self.orders.get(&account), order);
+                self.orders.insert(account, HeldOrder { is_confirmed: false, ..merged });
+            }
+            self.closed.extend(record.closed);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record(&self, first_needed: u64) -> Option<ClosingRecord> {
+        if self.is_empty() {
+            return None;
+        }
+        let (orders, closed) = (self.orders.values().copied().collect(), self.closed.clone().into_iter().collect());
+        Some(ClosingRecord { orders, closed, first_needed })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.orders.is_empty() && self.closed.is_empty()
+    }
+
+    fn forget_what_is_over<S: BlockStore>(&mut self, lattice: &Lattice<S>, minute: u32) {
+        self.orders.retain(|account, held| !lattice.is_closed(account) && lattice.last_checkpoint().0 < held.until);
+        // A clock that was once far ahead must not use up the quota for years.
+        self.closed.retain(|_, closed| closed.abs_diff(minute) < MINUTES_A_DAY);
+    }
+}
+
+/// What to hold after an order has come. An order that cannot be carried out is held too, so that none which it has
+/// replaced can come back.
+fn merge(held: Option<&HeldOrder>, new: HeldOrder) -> HeldOrder {
+    let Some(held) = held else { return new };
+    // A voided `close` has lost its date, but a correction always lapses later than the order that the agency knew of.
+    let may_be_later = new.instruction.terms().given == 0
+        && new.instruction.order.last_checkpoint >= held.instruction.order.last_checkpoint
+        && !held.instruction.is_recall();
+    let is_taken = new.instruction == held.instruction
+        || new.instruction.replaces(&held.instruction)
+        || !held.is_confirmed && may_be_later;
+    HeldOrder { until: held.until.max(new.until), ..if is_taken { new } else { *held } }
+}
+
+fn confirmed(instruction: ClosingInstruction) -> HeldOrder {
+    HeldOrder { instruction, until: instruction.order.last_checkpoint, is_confirmed: true }
+}
+
+/// What a database of format 4 has in its notes.
+fn from_notes(notes: &Notes, network: &Network) -> ClosingRecord {
+    let mut record = ClosingRecord::default();
+    for (note, value) in notes.range(Note::Closed(Address::default())..) {
+        match *note {
+            Note::Closed(account) => record.closed.push((account, *value as u32)),
+            // A `close` that no node admits would stop its checkpoint from ever counting, so a note is not taken on trust.
+            Note::Closing(account, order) if order.closes(network, &account) => {
+                record.orders.push(confirmed(ClosingInstruction::without_terms(account, order)));
+            }
+            _ => {}
+        }
+    }
+    record
+}
 
 pub(crate) struct Closings {
     quota: usize,
     most_blocks: usize,
     /// The ledger's clock, in minutes since 1970.
     pub minute: u32,
-    /// For each account that is still open, the latest order.
-    orders: BTreeMap<Address, ClosingOrder>,
+    /// The last entry that this process has followed, and the last that has a record.
+    pub read_through: u64,
+    last_record: u64,
+    /// What the entries say.
+    recorded: ClosingBook,
+    /// For each account in that, the last entry that has a record of it.
+    recorded_in: BTreeMap<Address, u64>,
+    /// Its orders, as the device shares them.
+    shared_orders: Arc<BTreeMap<Address, HeldOrder>>,
+    /// What the next entry is to add.
+    unrecorded: ClosingBook,
+    /// The recalls that were found not to hold. Finding that reads every unclaimed send, so it is done once.
+    outdated: BTreeMap<Address, ClosingInstruction>,
     estates: Estates,
     is_over_quota: bool,
 }
@@ -29,18 +120,45 @@ impl Closings {
             quota: settings.daily_closings,
             most_blocks: settings.most,
             minute: 0,
-            orders: BTreeMap::new(),
+            read_through: 0,
+            last_record: 0,
+            recorded: ClosingBook::default(),
+            recorded_in: BTreeMap::new(),
+            shared_orders: Arc::default(),
+            unrecorded: ClosingBook::default(),
+            outdated: BTreeMap::new(),
             estates: Estates::default(),
             is_over_quota: false,
         }
     }
 
-    /// Takes an order that the agency has signed. Of two for one account, the one that lapses later is the correction.
-    pub fn add(&mut self, account: Address, order: ClosingOrder) {
-        let held = self.orders.entry(account).or_insert(order);
-        if (order.last_checkpoint, order) > (held.last_checkpoint, *held) {
-            *held = order;
+    /// Takes an order that the agency has signed.
+    pub fn add(&mut self, instruction: ClosingInstruction) {
+        let merged = merge(self.unrecorded.orders.get(&instruction.account), confirmed(instruction));
+        self.unrecorded.orders.insert(instruction.account, merged);
+    }
+
+    /// Takes the records of entries that are in the database.
+    pub fn follow(&mut self, read: &DecisionsRead, tip: u64) {
+        (self.read_through, self.last_record) = (tip, read.last);
+        if read.starts_anew {
+            self.recorded = ClosingBook::default();
         }
+        for (number, record) in read.closings.iter().rev() {
+            for held in &record.orders {
+                self.recorded.orders.insert(held.instruction.account, *held);
+                self.recorded_in.insert(held.instruction.account, *number);
+            }
+            for (account, minute) in &record.closed {
+                self.recorded.closed.insert(*account, *minute);
+                self.recorded_in.insert(*account, *number);
+            }
+        }
+    }
+
+    /// The orders that the entries held at the last review.
+    pub fn recorded_orders(&self) -> Arc<BTreeMap<Address, HeldOrder>> {
+        self.shared_orders.clone()
     }
 
     /// Whether the last proposal left out an order for want of quota.
@@ -48,54 +166,100 @@ impl Closings {
         self.is_over_quota
     }
 
-    /// Makes the notes and the orders agree, and forgets what is over.
+    /// Whether an entry is needed even if there is nothing to anchor.
+    pub fn has_unrecorded(&self) -> bool {
+        !self.unrecorded.is_empty()
+    }
+
+    /// Forgets what is over, takes over the notes of format 4, and works out what the entries lack.
     pub fn review<S: BlockStore>(&mut self, lattice: &Lattice<S>, cache: &mut NoteCache) {
-        let notes =
-            Vec::from_iter(cache.notes.range(Note::Closed(Address::default())..).map(|(note, it)| (*note, *it)));
-        for (note, _) in &notes {
-            // A `close` that no node admits would stop its checkpoint from ever counting, so a note is not taken on trust.
-            if let Note::Closing(account, order) = note
-                && self.orders.get(account) != Some(order)
-                && order.closes(lattice.network(), account)
-            {
-                self.add(*account, *order);
-            }
+        let noted = from_notes(&cache.notes, lattice.network());
+        noted.orders.iter().for_each(|held| self.add(held.instruction));
+        self.unrecorded.closed.extend(noted.closed);
+
+        let (recorded, unrecorded) = (&mut self.recorded, &mut self.unrecorded);
+        recorded.forget_what_is_over(lattice, self.minute);
+        for (account, order) in &mut unrecorded.orders {
+            *order = merge(recorded.orders.get(account), *order);
         }
-        self.orders.retain(|account, order| {
-            matches!(lattice.check_closing(account, order), Ok(_) | Err(Unclosable::NotEnrolled))
-        });
-        for (note, value) in notes {
-            match note {
-                Note::Closing(account, order) if self.orders.get(&account) != Some(&order) => cache.remove(note),
-                // A clock that was once far ahead must not use up the quota for years.
-                Note::Closed(_) if value.abs_diff(self.minute.into()) >= MINUTES_A_DAY => cache.remove(note),
-                _ => {}
-            }
+        unrecorded.orders.retain(|account, order| recorded.orders.get(account) != Some(order));
+        unrecorded.closed.retain(|account, _| !recorded.closed.contains_key(account));
+        unrecorded.forget_what_is_over(lattice, self.minute);
+        self.recorded_in.retain(|it, _| recorded.orders.contains_key(it) || recorded.closed.contains_key(it));
+        self.outdated.retain(|account, _| recorded.orders.contains_key(account));
+        if *self.shared_orders != recorded.orders {
+            self.shared_orders = Arc::new(recorded.orders.clone());
         }
-        for (account, order) in &self.orders {
-            cache.set(Note::Closing(*account, *order), 0);
+        if unrecorded.is_empty() {
+            let migrated = cache.notes.range(Note::Closed(Address::default())..).map(|(note, _)| *note);
+            Vec::from_iter(migrated).into_iter().for_each(|note| cache.remove(note));
         }
     }
 
-    /// What the next checkpoint is to do for closed accounts. Each closing is charged to the quota, even if it must be proposed again.
-    pub fn propose<'a, S: BlockStore>(
-        &mut self,
-        lattice: &'a Lattice<S>,
-        cache: &mut NoteCache,
-    ) -> EstateProposal<'a, S> {
+    /// What the next checkpoint is to do for closed accounts.
+    ///
+    /// While the device `is_admitting` a bundle, recalls wait, since a slice to come may show that an account is in use.
+    pub fn propose<'a, S: BlockStore>(&mut self, lattice: &'a Lattice<S>, is_admitting: bool) -> EstateProposal<'a, S> {
         let mut proposal = self.estates.propose(lattice, self.most_blocks);
         let mut charged =
-            cache.notes.range(Note::Closed(Address::default())..=Note::Closed(Address([u8::MAX; 32]))).count();
+            BTreeSet::from_iter(self.recorded.closed.keys().chain(self.unrecorded.closed.keys()).copied());
+        let mut due = self.due(lattice);
+        due.retain(|it| !(is_admitting && it.is_recall()));
+        // A stolen phone does not wait for a day's quota behind recalls.
+        due.sort_by_key(ClosingInstruction::is_recall);
+        if charged.len() < self.quota || due.iter().any(|it| charged.contains(&it.account)) {
+            let outdated = lattice.outdated_recalls(&due);
+            self.outdated.extend(due.iter().filter(|it| outdated.contains(&it.account)).map(|it| (it.account, *it)));
+        }
         self.is_over_quota = false;
-        for (&account, &order) in &self.orders {
-            let is_charged = cache.has(Note::Closed(account));
-            if !is_charged && charged >= self.quota {
+        for instruction in due.iter().filter(|it| self.outdated.get(&it.account) != Some(it)) {
+            if !charged.contains(&instruction.account) && charged.len() >= self.quota {
                 self.is_over_quota = true;
-            } else if proposal.len() < self.most_blocks && proposal.close(account, order) && !is_charged {
-                cache.set(Note::Closed(account), self.minute.into());
-                charged += 1;
+            } else if proposal.len() < self.most_blocks && proposal.close(instruction.account, instruction.order) {
+                charged.insert(instruction.account);
             }
         }
         proposal
+    }
+
+    /// Whether each `close` in an entry still has the latest order for its account, and that order's condition holds.
+    pub fn still_justify<S: BlockStore>(&self, lattice: &Lattice<S>, entry: &Entry) -> bool {
+        let closes = BTreeMap::from_iter(entry.blocks().filter_map(|block| match &block.body {
+            Body::Close(order) => Some((block.account, **order)),
+            _ => None,
+        }));
+        if closes.is_empty() {
+            return true;
+        }
+        let mut due = self.due(lattice);
+        due.retain(|it| closes.get(&it.account) == Some(&it.order));
+        due.len() == closes.len() && lattice.outdated_recalls(&due).is_empty()
+    }
+
+    /// The latest orders, without those that are known to be held up by anything but the quota.
+    fn due<S: BlockStore>(&self, lattice: &Lattice<S>) -> Vec<ClosingInstruction> {
+        let latest = BTreeMap::from_iter(self.recorded.orders.iter().chain(&self.unrecorded.orders));
+        let mut due = Vec::from_iter(latest.values().filter(|held| held.is_confirmed).map(|held| held.instruction));
+        let heirs = BTreeSet::from_iter(latest.values().map(|held| held.instruction.order.heir));
+        due.retain(|it| lattice.check_closing(&it.account, &it.order).is_ok());
+        due.retain(|it| self.outdated.get(&it.account) != Some(it) && !(it.is_recall() && heirs.contains(&it.account)));
+        due
+    }
+
+    /// The record for the entry with this number, which closes these accounts.
+    ///
+    /// An entry that `is_adopted` stands for one that is lost, and that may have corrected an order.
+    pub fn decisions(&self, number: u64, closed: impl Iterator<Item = Address>, is_adopted: bool) -> Decisions {
+        let mut book = ClosingBook { orders: BTreeMap::new(), closed: self.unrecorded.closed.clone() };
+        book.closed.extend(closed.map(|account| (account, self.minute)));
+        if is_adopted {
+            for (account, held) in self.recorded.orders.iter().filter(|(_, held)| held.is_confirmed) {
+                book.orders.insert(*account, HeldOrder { is_confirmed: false, ..*held });
+            }
+        } else {
+            book.orders.extend(self.unrecorded.orders.iter().take(self.most_blocks));
+        }
+        let first_needed = self.recorded_in.values().copied().fold(number, u64::min);
+        Decisions { earlier: self.last_record, closings: book.record(first_needed) }
     }
 }

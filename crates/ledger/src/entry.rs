@@ -8,6 +8,7 @@ use kestrel_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::decisions::{Decisions, Trailer};
 use crate::signatures::Signatures;
 use crate::{DatabaseError, Tip};
 
@@ -33,8 +34,7 @@ pub(crate) struct Content {
     /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
     /// that prove them. Parents come first. Then some anchored blocks once more, with their [`Signatures`].
     pub evidence: Vec<(Block, Option<Proof>)>,
-    /// The evidence in entries before this number has no loser that could still win once this checkpoint counts.
-    pub evidence_from: u64,
+    pub trailer: Trailer,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl Content {
     /// For a checkpoint that anchors only the ledger's own blocks. Those rest on nothing but earlier entries.
     pub fn of_estates(checkpoint: Checkpoint, blocks: Vec<(Block, Posting)>) -> Self {
         let anchored = blocks.into_iter().map(|(block, posting)| Anchored::new(block, &posting)).collect();
-        Self { checkpoint, anchored, evidence: Vec::new(), evidence_from: 1 }
+        Self { checkpoint, anchored, evidence: Vec::new(), trailer: Trailer::default() }
     }
 
     pub fn sign(mut self, network: &Network, key: &SecretKey) -> Entry {
@@ -119,12 +119,17 @@ impl Entry {
 
     /// How many blocks and checkpoints it holds: the measure of the work that it makes.
     pub(crate) fn weight(&self) -> usize {
-        1 + self.content.anchored.len() + self.content.evidence.len()
+        let orders = self.decisions().closings.as_ref().map_or(0, |record| record.orders.len());
+        1 + orders + self.content.anchored.len() + self.content.evidence.len()
     }
 
     /// The first entry that a ledger must have read before it signs the one after this.
     pub(crate) fn evidence_from(&self) -> u64 {
-        self.content.evidence_from
+        self.content.trailer.evidence_from
+    }
+
+    pub(crate) fn decisions(&self) -> &Decisions {
+        &self.content.trailer.decisions
     }
 
     /// Its evidence.

@@ -70,7 +70,12 @@ pub fn gather<S: BlockStore>(
     let mut evidence = Vec::from_iter(parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))));
     evidence.extend(signatures.missing(lattice, postings));
     let anchored = |(at, posting): &(Ref, Posting)| Anchored::new(lattice.block(*at), posting);
-    let content = Content { checkpoint, anchored: postings.iter().map(anchored).collect(), evidence, evidence_from: 1 };
+    let content = Content {
+        checkpoint,
+        anchored: postings.iter().map(anchored).collect(),
+        evidence,
+        trailer: Default::default(),
+    };
     (content, past)
 }
 

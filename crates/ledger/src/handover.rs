@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
-    BlockId, BlockStore, Chain, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey, Successor,
-    Verdict,
+    Acct, BlockId, BlockStore, Chain, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey,
+    Successor, Verdict, line_of_heirs,
 };
 
+use crate::closings::ClosingBook;
 use crate::gather::{Kept, gather};
 use crate::signatures::Signatures;
 use crate::{Database, DatabaseError};
@@ -111,6 +112,7 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
         merged.update();
         for (side, at) in &self.repeats {
             let ((number, prev), heads) = (merged.last_checkpoint(), self.sides[*side].store().checkpoint(*at).heads);
+            let heads = without_circular_closings(merged, heads);
             merged.insert_checkpoint(&Checkpoint::sign(network, key, number + 1, prev, heads));
             merged.update();
         }
@@ -160,20 +162,56 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
     }
 }
 
+/// Two sides may have closed accounts to each other, and their money would then reach nobody. The closing that would
+/// complete the circle is not repeated, so its account stays open and inherits from the others.
+fn without_circular_closings(merged: &Lattice<impl BlockStore>, heads: Vec<BlockId>) -> Vec<BlockId> {
+    let (mut repeated, mut new_heirs) = (Vec::new(), BTreeMap::new());
+    for head in heads {
+        if let Some(at) = merged.find(&head)
+            && let Some(heir) = merged.heir_on_branch(at)
+            && !merged.is_closed(&head.account)
+        {
+            let account = merged.fields(at).account;
+            let heir_of = |closed: Acct| merged.heir(closed).or_else(|| new_heirs.get(&closed).copied());
+            if line_of_heirs(heir, heir_of).contains(&account) {
+                continue;
+            }
+            if !merged.status(at).is_final {
+                new_heirs.insert(account, heir);
+            }
+        }
+        repeated.push(head);
+    }
+    repeated
+}
+
 /// Writes all the checkpoints that `merged` counts into an empty database.
 pub fn record_checkpoints(
     merged: &Lattice<impl BlockStore>,
     key: &SecretKey,
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
+    record_checkpoints_with(merged, key, database, &ClosingBook::default())
+}
+
+/// The same, and the last entry records the decisions that the ledger has inherited.
+pub fn record_checkpoints_with(
+    merged: &Lattice<impl BlockStore>,
+    key: &SecretKey,
+    database: &mut dyn Database,
+    inherited: &ClosingBook,
+) -> Result<(), DatabaseError> {
     let (mut history, mut kept) = (PostingHistory::default(), Kept::new());
     let mut signatures = Signatures::default();
     database.append_all(&mut std::iter::from_fn(|| {
         let next = history.next(merged)?;
         let postings = history.postings(merged, &next);
-        let (content, keeps) =
+        let (mut content, keeps) =
             gather(merged, next.clone(), &postings, |account| history.height(account), &kept, &signatures);
         kept.extend(keeps);
+        if next.number == merged.last_checkpoint().0 {
+            content.trailer.decisions.closings = inherited.record(next.number);
+        }
         history.pass(merged, &next);
         let entry = content.sign(merged.network(), key);
         signatures.note_written(merged, &entry);

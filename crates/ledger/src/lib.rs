@@ -23,6 +23,7 @@ mod api;
 mod closings;
 mod database;
 mod deadline;
+mod decisions;
 mod driver;
 mod entry;
 mod evidence;
@@ -35,13 +36,14 @@ mod settlement;
 mod signatures;
 mod witnesses;
 
+pub use closings::ClosingBook;
 pub use database::{
     Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up,
     back_up_range, create, gateways, open, restore, restore_folder, restore_postgres,
 };
 pub use driver::run;
 pub use entry::Entry;
-pub use handover::{Change, HandoverPlan, record_checkpoints};
+pub use handover::{Change, HandoverPlan, record_checkpoints, record_checkpoints_with};
 pub use kestrel_node::SettlementState as State;
 pub use notary::net::client::RosterFile;
 pub use notary::net::server::{ServeError, serve_notary};

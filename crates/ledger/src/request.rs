@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use kestrel_lattice::{BlockStore, Lattice};
 
+use crate::decisions::DecisionsRead;
 use crate::notary::BATCH_BLOCKS;
 use crate::signatures::Signatures;
 use crate::{Database, DatabaseError, Entry, Member, NoteChanges, Notes, Tip};
@@ -30,6 +31,8 @@ pub(crate) enum Task {
         counted: u64,
         shown: u64,
         read_through: u64,
+        /// The last entry whose decisions the ledger knows.
+        decided_through: u64,
         most: usize,
     },
 }
@@ -59,7 +62,7 @@ pub(crate) enum Done {
     Committed(Box<Entry>),
     Appended,
     Backfill(Member, Vec<Entry>),
-    Read(Tip, Vec<Entry>),
+    Read(Tip, Vec<Entry>, Option<DecisionsRead>),
 }
 
 impl Request {
@@ -88,13 +91,17 @@ impl Task {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
             Self::Append(entries) => database.append_all(&mut entries.into_iter().map(Ok)).map(|()| Done::Appended),
             Self::Backfill(notary, numbers) => Ok(Done::Backfill(notary, read_backfill(database, numbers)?)),
-            Self::Read { is_confirmed, counted, shown, read_through, most } => {
+            Self::Read { is_confirmed, counted, shown, read_through, decided_through, most } => {
                 let mut tip = database.tip()?;
                 // From a lower tip the ledger would conclude that the database has gone back in time.
                 if is_confirmed || tip.number < shown {
                     tip = database.confirmed_tip()?;
                 }
-                Ok(Done::Read(tip, read(database, tip, counted, read_through, most)?))
+                let mut decisions = None;
+                if tip.number != decided_through {
+                    decisions = Some(DecisionsRead::from_database(database, decided_through, tip.number)?);
+                }
+                Ok(Done::Read(tip, read(database, tip, counted, read_through, most)?, decisions))
             }
         }
     }

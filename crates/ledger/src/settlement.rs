@@ -1,6 +1,6 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
-use kestrel_lattice::{Address, BlockId, ClosingOrder};
+use kestrel_lattice::{Address, BlockId, Body, ClosingInstruction};
 use kestrel_node::{GatewayAnswer, SettlementReport};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use kestrel_node::SettlementState as State;
 use crate::closings::Closings;
 use crate::database::{Note, NoteCache, awaited_version, gateway_list};
 use crate::deadline::Deadline;
+use crate::decisions::DecisionsRead;
 use crate::entry::{Content, Entry};
 use crate::evidence::Evidence;
 use crate::gather::{Kept, gather, is_proved};
@@ -154,6 +155,7 @@ impl Settlement {
             is_caught_up: self.is_caught_up,
             may_be_restored: self.is_restored() || !self.has_read_notes,
             confirmed_questions: if others_may_sign { Some(self.confirmed_questions) } else { None },
+            closing_orders: self.closings.recorded_orders(),
             is_over_quota: self.closings.is_over_quota(),
             waiting_sends: self.waiting_sends().len(),
             longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
@@ -191,10 +193,10 @@ impl Settlement {
     }
 
     /// Takes orders that the agency has signed, and the time of day in minutes since 1970, by which their quota goes.
-    pub fn hear_closing_orders(&mut self, orders: impl IntoIterator<Item = (Address, ClosingOrder)>, minute: u32) {
+    pub fn hear_closing_orders(&mut self, orders: impl IntoIterator<Item = ClosingInstruction>, minute: u32) {
         self.closings.minute = minute;
-        for (account, order) in orders {
-            self.closings.add(account, order);
+        for order in orders {
+            self.closings.add(order);
         }
     }
 
@@ -324,6 +326,7 @@ impl Settlement {
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
                 }
+                self.closings.follow(&DecisionsRead::of(&entry), tip.number);
                 self.evidence.add(lattice, &entry);
                 self.signatures.note_written(lattice, &entry);
                 self.kept.extend(away.keeps);
@@ -336,7 +339,10 @@ impl Settlement {
                 self.notaries().expect("only notaries ask for that").backfill(&notary, entries);
                 false
             }
-            Ok(Done::Read(tip, entries)) => {
+            Ok(Done::Read(tip, entries, decisions)) => {
+                if let Some(decisions) = decisions {
+                    self.closings.follow(&decisions, tip.number);
+                }
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
                     self.signatures = Signatures::default();
@@ -386,6 +392,7 @@ impl Settlement {
             self.witnesses.hear_gateway(&mut self.notes, *gateway, answer.as_ref());
         }
         self.closings.review(lattice, &mut self.notes);
+        self.withdraw_outdated_closings(lattice);
         // In the middle of a bundle, sends wait for slices that are about to come.
         if !is_admitting {
             // While it listens, the gateway that it waits for may be the one that has the money.
@@ -446,6 +453,7 @@ impl Settlement {
             counted: self.counted_at_read,
             shown: self.shown_at_read,
             read_through: self.evidence.read_through(),
+            decided_through: self.closings.read_through,
             most: self.settings.most,
         })
     }
@@ -458,7 +466,7 @@ impl Settlement {
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<(Entry, Away)> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
         // Closings go first, so that no more of a thief's blocks are anchored.
-        let estates = self.closings.propose(lattice, &mut self.notes);
+        let estates = self.closings.propose(lattice, is_admitting);
         if !estates.is_empty() {
             let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, estates.heads());
             let content = Content::of_estates(checkpoint, estates.into_blocks());
@@ -471,7 +479,7 @@ impl Settlement {
             lattice.propose_forcing(self.settings.most, |send| self.deadline.forcing(lattice, &self.notes, send))
         };
         self.deadline.note_postponed(lattice, &proposal.postponed);
-        if proposal.postings.is_empty() {
+        if proposal.postings.is_empty() && !self.closings.has_unrecorded() {
             self.has_commit_failed = false;
             return None;
         }
@@ -528,8 +536,12 @@ impl Settlement {
         }
         // An adopted entry must not excuse a fork that only a later checkpoint decides.
         if content.checkpoint.number >= lattice.last_checkpoint().0 {
-            content.evidence_from = self.evidence.first_needed(lattice);
+            content.trailer.evidence_from = self.evidence.first_needed(lattice);
         }
+        let (number, counted) = (content.checkpoint.number, lattice.last_checkpoint().0);
+        let closes = content.anchored.iter().filter(|it| matches!(it.block.body, Body::Close(_)));
+        *content.trailer.decisions =
+            self.closings.decisions(number, closes.map(|it| it.block.account), number <= counted);
         let away = Away { keeps, has_backlog, is_commit: true, ..Away::default() };
         Some((content.sign(lattice.network(), &self.key), away))
     }
@@ -547,6 +559,16 @@ impl Settlement {
         self.proposed = Some((entry.signature(), away));
         notaries.propose(entry);
         None
+    }
+
+    /// A proposal waits as long as too many notaries are away, and the reason for a closing in it may end meanwhile.
+    /// Each is withdrawn at most once, since one that comes back has a notary's vote and must be finished.
+    fn withdraw_outdated_closings<S: BlockStore>(&mut self, lattice: &Lattice<S>) {
+        let (Some(notaries), Some((own, _))) = (&mut self.witnesses.notaries, &self.proposed) else { return };
+        if notaries.preparing().is_some_and(|it| it.signature() == *own && !self.closings.still_justify(lattice, it)) {
+            notaries.withdraw();
+            self.proposed = None;
+        }
     }
 
     /// What cannot wait for the next interval: committing what the notaries have chosen, and reading what one lacks.

@@ -1,5 +1,8 @@
 //! The ledger closes accounts on the agency's order, and forwards their money.
 
+mod circles;
+mod latest_order;
+
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::*;
 use kestrel_ledger::*;
@@ -12,9 +15,16 @@ const HEIR: u64 = 2;
 const STALL: u64 = 3;
 const MINUTE: u32 = 30_000_000;
 
-fn order(fixture: &Fixture, account: u64, heir: u64, last_checkpoint: u64) -> (Address, ClosingOrder) {
+fn order(fixture: &Fixture, account: u64, heir: u64, last_checkpoint: u64) -> ClosingInstruction {
     let (account, heir) = (fixture.address(account), fixture.address(heir));
-    (account, ClosingOrder::sign(&fixture.network, &fixture.key(0), account, heir, last_checkpoint))
+    ClosingInstruction::without_terms(
+        account,
+        ClosingOrder::sign(&fixture.network, &fixture.key(0), account, heir, last_checkpoint),
+    )
+}
+
+fn with_terms(fixture: &Fixture, order: ClosingInstruction, terms: ClosingTerms) -> ClosingInstruction {
+    ClosingInstruction::sign(&fixture.network, &fixture.key(0), order.account, order.order, terms)
 }
 
 /// A ledger on which accounts 0 to 4 are open, and the owner has 500 settled cents.
@@ -22,12 +32,14 @@ struct Office {
     fixture: Fixture,
     ledger: Process,
     database: Sqlite,
+    orders_given: u64,
 }
 
 impl Office {
     fn new() -> Self {
         let fixture = Fixture::new(1);
-        let mut office = Self { ledger: Process::new(&fixture), database: in_memory(&fixture.network), fixture };
+        let mut office =
+            Self { ledger: Process::new(&fixture), database: in_memory(&fixture.network), fixture, orders_given: 0 };
         for account in 0..5 {
             let open = office.fixture.open(account);
             office.ledger.lattice.insert(&office.fixture.network.id(&open), &open, None);
@@ -57,7 +69,10 @@ impl Office {
     }
 
     fn order(&mut self, account: u64, heir: u64) {
-        self.ledger.settlement.hear_closing_orders([order(&self.fixture, account, heir, 1000)], MINUTE);
+        self.orders_given += 1;
+        let order = order(&self.fixture, account, heir, 1000);
+        let terms = ClosingTerms { given: self.orders_given, uncollected: None };
+        self.ledger.settlement.hear_closing_orders([with_terms(&self.fixture, order, terms)], MINUTE);
     }
 
     fn finish(&mut self) {
@@ -155,7 +170,7 @@ fn a_restart_neither_renews_the_quota_nor_forgets_the_orders_that_wait_for_it() 
 #[test]
 fn an_order_that_was_altered_in_the_database_is_dropped() {
     let mut office = Office::new();
-    let (account, genuine) = order(&office.fixture, OWNER, HEIR, 1000);
+    let ClosingInstruction { account, order: genuine, .. } = order(&office.fixture, OWNER, HEIR, 1000);
     let altered = Note::Closing(account, ClosingOrder { heir: office.fixture.address(STALL), ..genuine });
     office.database.write_notes(&[(altered, Some(0))].into()).unwrap();
     office.restart(1, MINUTE);

@@ -1,6 +1,6 @@
 //! The agency orders the accounts of cheats and accomplices closed. They go on signing, and others go on paying them.
 
-use kestrel_lattice::ClosingOrder;
+use kestrel_lattice::{ClosingInstruction, ClosingOrder, ClosingTerms};
 
 use crate::Checked;
 use crate::world::World;
@@ -17,7 +17,12 @@ impl World {
         let (network, agency) = (&self.fixture.network, self.fixture.key(0));
         let order = ClosingOrder::sign(network, &agency, account, heir, self.oracle.released() + lifetime);
         trace!(self, "THE AGENCY CLOSES {account:?} to {heir:?}, by checkpoint {}", order.last_checkpoint);
-        self.oracle.closing_orders.entry(account).or_default().push(order);
+        let orders = self.oracle.closing_orders.entry(account).or_default();
+        orders.push(order);
+        let terms = ClosingTerms { given: orders.len() as u64, uncollected: None };
+        self.oracle
+            .closing_instructions
+            .insert(account, ClosingInstruction::sign(network, &agency, account, order, terms));
         Ok(())
     }
 }

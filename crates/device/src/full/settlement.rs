@@ -1,5 +1,7 @@
 //! What a ledger's device knows of its database, which the crate above keeps.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Lattice};
@@ -83,6 +85,8 @@ pub struct SettlementReport {
     /// If another process may sign with the same database or notaries: how many of [`Device::questions_about_heads`] had come
     /// before this one last made sure that it lacks nothing. No clock can stand in for that, since a memory image's stands still.
     pub confirmed_questions: Option<u64>,
+    /// The orders to close accounts that its entries hold.
+    pub closing_orders: Arc<BTreeMap<Address, crate::HeldOrder>>,
     /// Whether its daily quota is holding up orders to close accounts.
     pub is_over_quota: bool,
     /// How many sends it cannot anchor, because their money has not come.
@@ -114,6 +118,7 @@ impl From<SettlementState> for SettlementReport {
             is_caught_up: state == SettlementState::Signing,
             may_be_restored: false,
             confirmed_questions: None,
+            closing_orders: Arc::default(),
             is_over_quota: false,
             waiting_sends: 0,
             longest_wait: Duration::ZERO,

@@ -29,12 +29,19 @@ pub fn close(Args { account, heir, node }: &Args) -> Result<()> {
         "closed" => {
             println!("Closed. {} has gone to {heir}, and so will all later payments.", amount(&closing["forwarded"]))
         }
-        "no-uplink" => println!("Ordered, and not closed yet. The order goes when this node has a link to the ledger."),
+        "no-uplink" => println!(
+            "Ordered, and not closed yet. The order goes when this node has a link to the ledger. Until then the \
+             ledger may carry out an earlier order for that account."
+        ),
         "over-quota" => println!(
             "Ordered, and not closed yet. The ledger has closed as many accounts as it may in a day. It goes on when that \
              day has passed, or when its operator raises --daily-closings."
         ),
         "sent" => println!("Ordered, and not closed yet. The ledger has the order: see `kestrel closings`."),
+        "correcting" => bail!(
+            "the ledger has yet to record this correction, so it may still close the account to the earlier heir. The order \
+             stays on this node: see `kestrel closings`"
+        ),
         _ => bail!("the heir has just been closed itself, so name another"),
     }
     Ok(())

@@ -26,6 +26,14 @@ impl<S: BlockStore> Lattice<S> {
         }
     }
 
+    /// The heir in the `close` that a block is or follows, whether or not that is anchored.
+    pub fn heir_on_branch(&self, at: Ref) -> Option<Acct> {
+        self.lineage(at).take_while(|at| self.is_past_close(*at)).find_map(|at| match self.fields(at).body {
+            LocalBody::Close { heir } => Some(heir),
+            _ => None,
+        })
+    }
+
     /// The accounts whose `close` is anchored.
     pub fn closed_accounts(&self) -> impl Iterator<Item = Acct> {
         self.past_close.iter().filter(|(account, at)| self.close(*account) == Some(*at)).map(|(account, _)| *account)
@@ -53,11 +61,19 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// The orders of the closings that a new ledger key has voided, or may be about to.
+    ///
+    /// One that may be a recall is left to the agency's node, since a `close` does not keep its condition.
     pub fn closings_to_repeat(&self) -> impl Iterator<Item = (Address, ClosingOrder)> {
         let held = self.past_close.iter().map(|(_, at)| *at);
         let in_doubt =
             held.filter(|at| self.is_changing_key() || !self.is_anchored(*at)).chain(self.void.iter().copied());
-        in_doubt.filter_map(|at| Some((self.address(self.fields(at).account), self.closing_order(at)?)))
+        let may_be_recall = |at: Ref| {
+            let fields = self.fields(at);
+            fields.seq == 1 && matches!(fields.body, LocalBody::Close { heir } if Some(heir) == self.succession.agency)
+        };
+        in_doubt
+            .filter(move |at| !may_be_recall(*at))
+            .filter_map(|at| Some((self.address(self.fields(at).account), self.closing_order(at)?)))
     }
 
     /// [`Lattice::is_past_close`] for a block that is about to arrive.

@@ -11,6 +11,7 @@ use super::claims::Source;
 use super::lien::LateMoney;
 use crate::{
     Acct, Address, Amount, Block, BlockId, BlockStore, Body, ClosingOrder, LateCredit, LocalBody, Posting, Ref,
+    line_of_heirs,
 };
 
 /// A forwarding send has no date, so that a closing which is repeated keeps its ids.
@@ -67,6 +68,8 @@ impl Estates {
             income.sort_by_cached_key(|send| lattice.id(*send));
             if (lattice.final_balance(account) > 0 || !income.is_empty())
                 && let Some(heir) = lattice.heir(account)
+                // An earlier version's handover could anchor a circle. Forwarding round it would leave no checkpoint for payments.
+                && !line_of_heirs(heir, |closed| lattice.heir(closed)).contains(&account)
             {
                 proposal.forward(account, heir, &income);
             }

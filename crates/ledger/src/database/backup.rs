@@ -167,6 +167,8 @@ fn restored_notes(mut notes: Notes, newer: Option<&[Address]>) -> Result<Notes, 
     for gateway in newer.unwrap_or_default() {
         notes.insert(Note::Gateway(*gateway), awaited_version(&notes, *gateway));
     }
+    // The agency may have corrected an order since the backup. Its node gives the latest again.
+    notes.retain(|note, _| !matches!(note, Note::Closing(..)));
     notes.insert(Note::Restored, 0);
     if notes.contains_key(&Note::Notaries) {
         return Ok(notes);

@@ -22,8 +22,8 @@ pub(crate) use sqlite::sync_write_ahead_log;
 use crate::Entry;
 
 /// The version of the schemas and of the entries' encoding. The first had no number, and followed another rule.
-pub(crate) const FORMAT: u32 = 4;
-/// Format 4 only adds kinds of blocks and of notes. So this one is read as it is, and is relabelled at its first write.
+pub(crate) const FORMAT: u32 = 5;
+/// Later formats only add kinds of blocks, notes and entries. So this one is read as it is, and is relabelled at its first write.
 const OLDEST_FORMAT: u32 = 3;
 
 /// An append-only chain of entries, and a few notes beside it.
@@ -65,7 +65,7 @@ pub trait Database {
     /// All the notes.
     fn notes(&mut self) -> Result<Notes, DatabaseError>;
 
-    /// At least the notes of witnesses, forced sends and the day's closings. The others may be too many to read every second.
+    /// At least the notes of witnesses and forced sends. The others may be too many to read every second.
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
         self.notes()
     }

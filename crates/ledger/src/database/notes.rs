@@ -20,9 +20,10 @@ pub enum Note {
     Waiting(BlockId),
     /// The agency has said to anchor this send without waiting any longer.
     Forced(BlockId),
-    /// The closing of this account counts against the daily quota. The value is when, in minutes since 1970.
+    /// From format 4, and removed once an entry has it: the closing of this account counts against the daily quota.
+    /// The value is when, in minutes since 1970.
     Closed(Address),
-    /// The agency has ordered this account closed, and that is not done yet.
+    /// Likewise: the agency has ordered this account closed, and that is not done yet.
     Closing(Address, ClosingOrder),
 }
 
@@ -140,13 +141,13 @@ impl NoteCache {
         }
     }
 
-    /// The same for the sends and accounts that another process may have forced or closed, and for the witnesses.
+    /// The same for the sends that another process may have forced, and for the witnesses.
     pub fn refresh_operator_notes(&mut self, stored: &Notes) {
         if let Some(serial) = stored.get(&Note::Notaries) {
             self.raise(Note::Notaries, *serial);
         }
         for (note, value) in stored {
-            if matches!(note, Note::Forced(_) | Note::Closed(_)) && !self.unsaved.contains_key(note) {
+            if matches!(note, Note::Forced(_)) && !self.unsaved.contains_key(note) {
                 self.notes.insert(*note, *value);
             }
         }

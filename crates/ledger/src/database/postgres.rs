@@ -196,9 +196,8 @@ impl Database for Postgres {
     }
 
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
-        self.session.run(ANSWER_WITHIN, async |primary| {
-            read_notes(primary, "kind IN ('gateway', 'notaries', 'forced', 'closed')").await
-        })
+        self.session
+            .run(ANSWER_WITHIN, async |primary| read_notes(primary, "kind IN ('gateway', 'notaries', 'forced')").await)
     }
 
     fn is_shared(&self) -> bool {

@@ -218,7 +218,7 @@ impl Database for Sqlite {
     fn operator_notes(&mut self) -> Result<Notes, DatabaseError> {
         read_notes(
             &self.connection,
-            "SELECT kind, subject, value FROM notes WHERE kind IN ('gateway', 'notaries', 'forced', 'closed')",
+            "SELECT kind, subject, value FROM notes WHERE kind IN ('gateway', 'notaries', 'forced')",
         )
     }
 

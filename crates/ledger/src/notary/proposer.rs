@@ -215,6 +215,16 @@ impl Proposer {
         self.attempt = Attempt::Preparing(Signed::new(&self.network, &self.key, prepare), entry);
     }
 
+    /// The entry that is in phase 1. No notary has been asked to accept it under this ballot.
+    pub(crate) fn preparing(&self) -> Option<&Entry> {
+        if let Attempt::Preparing(_, entry) = &self.attempt { Some(entry) } else { None }
+    }
+
+    /// Gives up the present ballot, as a crash would.
+    pub(crate) fn withdraw(&mut self) {
+        self.attempt = Attempt::Idle;
+    }
+
     /// The entries that may now be committed and released.
     pub(crate) fn take_chosen(&mut self) -> Vec<Entry> {
         std::mem::take(&mut self.chosen)

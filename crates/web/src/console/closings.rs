@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kestrel_lattice::{Address, Unclosable};
+use kestrel_lattice::{Address, ClosingTerms, Unclosable};
 use kestrel_node::api::Problem;
 use kestrel_node::{ClosingRefusal, ClosingState, Device};
 use kestrel_store::Folder;
@@ -33,7 +33,9 @@ pub(super) struct ClosingRequest {
 pub(super) struct Closing {
     account: String,
     heir: String,
-    /// `closed`; or `sent`, `no-uplink` or `over-quota`, which end by themselves; or `lapsed`, which needs a new order.
+    /// `closed`; or `sent`, `no-uplink` or `over-quota`, which end by themselves; or `lapsed`, which needs a new order;
+    /// or `correcting`, while the ledger may still carry out the order that this one replaces;
+    /// or `in-use`, for a recall that is dropped because the account has been used or paid since.
     state: &'static str,
     /// The cents that the ledger has forwarded to the heir.
     forwarded: u64,
@@ -66,11 +68,12 @@ pub(super) async fn close(
     let (account, heir): (Address, Address) = (request.account.trim().parse()?, request.heir.trim().parse()?);
     let ordered = console.handle.with(move |device| {
         has_history(device)?;
-        device.order_closing(account, heir).map_err(problem)
+        device.order_closing(account, heir, terms(None)).map_err(problem)
     });
     ordered.await??;
     for _ in 0..LOOKS {
-        if console.handle.with(move |device| device.closing(&account)).await? != Some((heir, ClosingState::Sent)) {
+        let closing = console.handle.with(move |device| device.closing(&account)).await?;
+        if !matches!(closing, Some((_, ClosingState::Sent | ClosingState::Correcting))) {
             break;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -104,9 +107,9 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Clo
         has_history(device)?;
         let lattice = device.lattice();
         let closes = BTreeSet::from_iter(lattice.closed_accounts().map(|account| (lattice.close(account), account)));
-        let waiting = device.ordered_closings().filter(|account| !lattice.is_closed(account));
-        let accounts = waiting.chain(closes.iter().rev().map(|(_, account)| lattice.address(*account)));
-        let closings = accounts.take(MOST_LISTED).filter_map(|account| Closing::of(device, account)).collect();
+        let closed = closes.iter().rev().map(|(_, account)| lattice.address(*account));
+        let all = device.ordered_closings().into_iter().chain(closed.filter_map(|it| Some((it, device.closing(&it)?))));
+        let closings = all.take(MOST_LISTED).map(|(account, order)| Closing::new(device, account, order)).collect();
         let open = lattice.void_vouchers().filter(|account| lattice.heir(*account).is_none());
         let void_vouchers = open.take(MOST_LISTED).map(|account| lattice.address(account).to_string()).collect();
         Ok(Json(Closings { closed: closes.len(), closings, void_vouchers }))
@@ -116,10 +119,19 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Clo
 
 impl Closing {
     fn of(device: &Device<Folder>, account: Address) -> Option<Self> {
-        let ((heir, state), lattice) = (device.closing(&account)?, device.lattice());
-        let forwarded = lattice.account(&account).map_or(0, |account| lattice.forwarded(account));
-        Some(Self { account: account.to_string(), heir: heir.to_string(), state: state.name(), forwarded })
+        Some(Self::new(device, account, device.closing(&account)?))
     }
+
+    fn new(device: &Device<Folder>, account: Address, (heir, state): (Address, ClosingState)) -> Self {
+        let lattice = device.lattice();
+        let forwarded = lattice.account(&account).map_or(0, |account| lattice.forwarded(account));
+        Self { account: account.to_string(), heir: heir.to_string(), state: state.name(), forwarded }
+    }
+}
+
+/// The terms of an order that is given now. A recall states the `uncollected` cents.
+pub(super) fn terms(uncollected: Option<u64>) -> ClosingTerms {
+    ClosingTerms { given: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64, uncollected }
 }
 
 pub(super) fn problem(refusal: ClosingRefusal) -> Problem {

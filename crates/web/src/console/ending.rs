@@ -16,8 +16,7 @@ use utoipa::ToSchema;
 use super::exports::{CSV, may_export};
 use super::{Console, now, refuse};
 
-/// As many as the ledger closes in a day, unless its operator has allowed more. An order that waited for days could close an
-/// account that has come into use.
+/// As many as the ledger closes in a day, unless its operator has allowed more.
 const MOST_AT_ONCE: usize = 200;
 
 #[derive(Deserialize, ToSchema)]
@@ -66,18 +65,18 @@ pub(super) async fn check(
 ) -> Result<Json<Recallable>, Problem> {
     console.require_agency()?;
     let all = console.handle.with(move |device| unordered(device, before)).await??;
-    let cents = |accounts: &[(Address, u64)]| accounts.iter().map(|(_, cents)| *cents).fold(0, u64::saturating_add);
     let first = &all[..all.len().min(MOST_AT_ONCE)];
-    let next = Recall { before, accounts: first.iter().map(|(it, _)| it.to_string()).collect(), cents: cents(first) };
-    Ok(Json(Recallable { accounts: all.len(), cents: cents(&all), next }))
+    let next = Recall { before, accounts: first.iter().map(|(it, _)| it.to_string()).collect(), cents: total(first) };
+    Ok(Json(Recallable { accounts: all.len(), cents: total(&all), next }))
 }
 
 /// Close unused accounts to the agency, which gets their grants back
 ///
-/// The body is the `next` of a check. An account that has been used or paid since is left out.
+/// The body is the `next` of a check. An account that has been used or paid since is left out, and the ledger
+/// checks that again when it closes.
 #[utoipa::path(post, path = "/v1/recalls", operation_id = "recall", responses(
     (status = 200, description = "These are ordered: see `GET /v1/closings`", body = Recall),
-    (status = 422, description = "Earlier orders wait for the ledger, or these are too many"),
+    (status = 422, description = "Earlier orders wait for the ledger, these are too many, or they hold more than `cents`"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn recall(
@@ -85,15 +84,26 @@ pub(super) async fn recall(
     Json(wanted): Json<Recall>,
 ) -> Result<Json<Recall>, Problem> {
     console.require_agency()?;
-    let (before, agency) = (wanted.before, console.agency);
+    let (before, shown, agency) = (wanted.before, wanted.cents, console.agency);
     let wanted = wanted.accounts.iter().map(|it| it.parse()).collect::<Result<Vec<Address>, _>>()?;
     let ordered = console.handle.with(move |device| {
-        if device.halt().is_some() || device.unconfirmed_closings().count() + wanted.len() > MOST_AT_ONCE {
+        let waiting = device.ordered_closings().values().filter(|(_, state)| !state.is_dropped()).count();
+        if device.halt().is_some() || waiting + wanted.len() > MOST_AT_ONCE {
             return Err(refuse("the ledger must be in reach, and first carry out the orders that wait", "orders-wait"));
         }
         let mut ordered = Recall { before, accounts: Vec::new(), cents: 0 };
-        for (account, cents) in unordered(device, before)?.into_iter().filter(|(account, _)| wanted.contains(account)) {
-            device.order_closing(account, agency).map_err(super::closings::problem)?;
+        let mut due = unordered(device, before)?;
+        due.retain(|(account, _)| wanted.contains(account));
+        if total(&due) > shown {
+            return Err(refuse(
+                "these accounts have been granted more since the check, so check again",
+                "grants-changed",
+            ));
+        }
+        for (account, cents) in due {
+            device
+                .order_closing(account, agency, super::closings::terms(Some(cents)))
+                .map_err(super::closings::problem)?;
             ordered.accounts.push(account.to_string());
             ordered.cents = ordered.cents.saturating_add(cents);
         }
@@ -108,4 +118,8 @@ fn unordered(device: &Device<Folder>, before: u64) -> Result<Vec<(Address, u64)>
         device.unconfirmed_closings().flat_map(|(account, heir)| [account, heir]),
     );
     Ok(recallable(device.lattice(), before).into_iter().filter(|(account, _)| !ordered.contains(account)).collect())
+}
+
+fn total(accounts: &[(Address, u64)]) -> u64 {
+    accounts.iter().map(|(_, cents)| *cents).fold(0, u64::saturating_add)
 }

@@ -108,7 +108,10 @@ fn order_of_agency(input: &mut Input, named: BlockId) -> Message {
     if input.below(2) == 0 {
         let (heir, last_checkpoint) = mutated(input, (WORLD.people[0].address(), 9));
         let order = ClosingOrder::sign(network, agency, named.account, heir, last_checkpoint);
-        return Message::Closing(ClosingMessage::Orders(vec![(named.account, order)]));
+        return Message::Closing(ClosingMessage::Orders(vec![kestrel_lattice::ClosingInstruction::without_terms(
+            named.account,
+            order,
+        )]));
     }
     let write_off = mutated(input, WriteOff::of(&WORLD.lattice(usize::MAX)));
     let signature = agency.sign(Domain::WriteOff, &write_off.digest(network));

@@ -231,8 +231,10 @@ column-heir = Heir
 column-forwarded = Forwarded
 closing-closed = Closed
 closing-sent = Not closed yet. The ledger has the order.
+closing-correcting = Not closed yet. The ledger has yet to record this correction, and may still close the account to the earlier heir.
 closing-no-uplink = Not closed yet. The order goes when this node has a link to the ledger.
 closing-over-quota = Not closed yet. The ledger’s daily quota is used up, and only its operator can raise it.
+closing-in-use = Not closed. The account has been used or paid since the recall, so it keeps its money.
 closing-lapsed = Not closed. The order has lapsed, or its heir was closed. Give it again.
 problem-own-account = The agency’s own account cannot be closed.
 problem-already-closed = That account is closed already, with another heir.
@@ -528,6 +530,7 @@ recall-found = Unused accounts: { $count }. Their grants: { $amount }. The ledge
 recall = Take back { $amount }
 recall-confirm = Close these accounts for good, and take back { $amount }? Accounts: { $count }. Be sure that none is in a valley that is still cut off.
 recalled = Ordered closed: { $count }. { $amount } comes back to the reserve.
+problem-grants-changed = These accounts have been granted more meanwhile. Check again.
 problem-orders-wait = The ledger must be in reach, and first carry out the orders that wait.
 
 ## Staff

@@ -231,8 +231,10 @@ column-heir = Héritier
 column-forwarded = Transmis
 closing-closed = Fermé
 closing-sent = Pas encore fermé. Le grand livre a l’ordre.
+closing-correcting = Pas encore fermé. Le grand livre n’a pas encore enregistré cette correction, et peut encore fermer le compte au profit de l’héritier précédent.
 closing-no-uplink = Pas encore fermé. L’ordre partira quand ce nœud sera relié au grand livre.
 closing-over-quota = Pas encore fermé. Le quota quotidien du grand livre est épuisé, et seul son opérateur peut l’augmenter.
+closing-in-use = Non fermé. Le compte a été utilisé ou payé depuis le rappel, et garde donc son argent.
 closing-lapsed = Non fermé. L’ordre a expiré, ou son héritier a été fermé. Donnez-le de nouveau.
 problem-own-account = Le compte de l’agence ne peut pas être fermé.
 problem-already-closed = Ce compte est déjà fermé, avec un autre héritier.
@@ -528,6 +530,7 @@ recall-found = Comptes inutilisés : { $count }. Leurs aides : { $amount }. Le
 recall = Reprendre { $amount }
 recall-confirm = Fermer définitivement ces comptes et reprendre { $amount } ? Comptes : { $count }. Assurez-vous qu’aucun n’est dans une vallée encore isolée.
 recalled = Fermetures ordonnées : { $count }. { $amount } reviennent à la réserve.
+problem-grants-changed = Ces comptes ont reçu d’autres aides entre-temps. Vérifiez de nouveau.
 problem-orders-wait = Le grand livre doit être joignable, et exécuter d’abord les ordres en attente.
 
 ## Staff
