@@ -260,6 +260,9 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | B32 | [A head query froze a relay in the middle of a merge](b32-head-query-in-a-merge.md) |
 | | [A payment that counted just as the last link went was accepted with no wait](check-as-the-last-link-goes.md) |
 | | [A payer's newer leaf undid a failed check](check-undone-by-a-newer-leaf.md) |
+| | [Closing orders outlived their reasons](replicated-closing-orders.md) |
+| | [Closings in a circle stopped all settlement](closings-in-a-circle.md) |
+| | [Gossip asked for one long run again and again](long-run-asked-again.md) |
 | | [What has no cure offline](no-cure-offline.md) |
 | | [The promises, checked from outside after the fixes](promise-check-1.md) |
 | | [The promises, checked again](promise-check-2.md) |

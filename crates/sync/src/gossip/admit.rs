@@ -34,7 +34,7 @@ impl<S: BlockStore> Admission<'_, S> {
         for (name, answer) in answers {
             let (clock, is_guess) = (self.clock, matches!(answer, Answer::Compact(_)));
             let is_put_off = answer == Answer::Again;
-            self.link().requests.answered(clock, &name);
+            self.link().answered(clock, &name);
             let run = match answer {
                 Answer::Compact(compact) => compact.expand(self.lattice, &name.slot().0, name.slot().1, &mut earlier),
                 Answer::Full(run) | Answer::ForPayee(run) => Some(run),

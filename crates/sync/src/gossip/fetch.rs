@@ -16,6 +16,9 @@ use super::{BACKLOG, Form, Message, Name, WINDOW, Want};
 use crate::cap::{Capped, Reserves};
 use crate::{Clock, Peer, Requests, Run, Timer};
 
+/// An answer with so many blocks can take a slow link longer than [`Timer::BlockRequest`].
+const LONG_RUN: u32 = 128;
+
 #[derive(Default)]
 pub(super) struct Fetcher {
     pub links: BTreeMap<Peer, Link>,
@@ -40,6 +43,15 @@ pub(super) struct Link {
     /// What the peer has announced, with its hops, and has not been asked for yet.
     offered: VecDeque<(Name, u8)>,
     pub requests: Requests<Name>,
+    /// The long runs that have been asked for and have not come, by their first slot. These outlast their requests.
+    long_runs: BTreeMap<Slot, LongRun>,
+}
+
+struct LongRun {
+    name: Name,
+    asked_at: Duration,
+    /// The requests that were not sent, since their answers would have begun with the same blocks.
+    postponed: BTreeSet<Name>,
 }
 
 /// An announced slot that is being fetched.
@@ -56,6 +68,37 @@ impl Link {
         if self.needed.len() < BACKLOG {
             self.needed.insert(name, from);
         }
+    }
+
+    /// Closes a request, and queues those that have waited for its answer.
+    pub fn answered(&mut self, clock: &Clock, name: &Name) {
+        self.requests.answered(clock, name);
+        let account = name.slot().0;
+        let come = self.long_runs.extract_if((account, 0)..=(account, u32::MAX), |_, run| run.name == *name);
+        for postponed in Vec::from_iter(come.flat_map(|(_, run)| run.postponed)) {
+            self.requests.answered(clock, &postponed);
+            self.need(postponed, None);
+        }
+    }
+
+    /// Opens a request, and says whether to send it. A link loses nothing, so a second copy of a long run would only queue
+    /// behind the first, and make every later request time out too.
+    fn ask(&mut self, clock: &Clock, want: &Want) -> bool {
+        if !self.requests.ask(clock, want.name) {
+            return false;
+        }
+        let (account, seq) = want.name.slot();
+        if let Some(run) = self.long_runs.get_mut(&(account, want.from)) {
+            if want.name != run.name && run.postponed.len() < WINDOW {
+                run.postponed.insert(want.name);
+            }
+            return false;
+        }
+        if seq.saturating_sub(want.from) >= LONG_RUN && self.long_runs.len() < WINDOW {
+            let run = LongRun { name: want.name, asked_at: clock.now(), postponed: BTreeSet::new() };
+            self.long_runs.insert((account, want.from), run);
+        }
+        true
     }
 
     /// Takes the next needed block that may be asked for now.
@@ -97,10 +140,10 @@ impl Fetcher {
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        let (orphans, needed, asking, offered) = Default::default();
+        let (orphans, needed, asking, offered, long_runs) = Default::default();
         self.links.insert(
             peer,
-            Link { address, orphans, needed, asking, offered, requests: Requests::new(Timer::BlockRequest) },
+            Link { address, orphans, needed, asking, offered, long_runs, requests: Requests::new(Timer::BlockRequest) },
         );
     }
 
@@ -151,6 +194,7 @@ impl Fetcher {
         for link in self.links.values_mut() {
             // An answer that comes later is still taken, or a very slow link would carry nothing.
             link.requests.expired(clock);
+            link.long_runs.retain(|_, run| !clock.expired(Timer::LongRun, run.asked_at));
             link.asking.retain(|_, id| link.requests.contains(&Name::Whole(*id)));
             if link.orphans.weight() > 0 && clock.expired(Timer::Orphans, link.orphans.added_at) {
                 link.orphans = Orphans::default();
@@ -177,7 +221,7 @@ impl Fetcher {
                 } else {
                     break;
                 };
-                wants.extend(want.filter(|want| link.requests.ask(clock, want.name)));
+                wants.extend(want.filter(|want| link.ask(clock, want)));
             }
             out.extend((!wants.is_empty()).then_some((peer, Message::Want(wants))));
         }

@@ -238,3 +238,19 @@ fn a_key_over_its_budget_brings_other_accounts_and_not_its_own() {
     pair.taker.allowance = 0;
     assert_eq!([own, other].map(|id| pair.fetches(id)), [false, true]);
 }
+
+#[test]
+fn a_long_run_that_is_slow_to_come_is_asked_for_once() {
+    let mut pair = Pair::new();
+    let ids = pair.giver.extend(pair.giver.open(CHEAT), vec![pair.pay(1); 2000], Some(CHEAT));
+    let mut wants = Vec::new();
+    for turn in 0..10 {
+        pair.taker.gossip.fetch(GIVER, ids[1999 - turn % 2]);
+        let said = pair.taker.poll(5.0 * turn as f64, None).into_iter().map(|(_, message)| message);
+        wants.extend(said.filter(|message| matches!(message, Message::Want(_))));
+    }
+    assert_eq!(wants.len(), 1);
+    pair.tenths = 450;
+    pair.giver.hear(TAKER, &wants[0]);
+    assert!(pair.run(60, |taker| taker.find(&ids[1999]).is_some()));
+}
