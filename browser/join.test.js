@@ -94,3 +94,23 @@ test("a resident joins at a cut-off kiosk, pays with her PIN, and is restored fr
   await sees(second.page, ".balance .total", "38.00");
   assert.equal((await second.node.call("wallet")).limit, 0);
 });
+
+test("a restart shows the same words, and a wallet that was made by mistake can be set aside", async (t) => {
+  const office = await new Office(t).install();
+  const { node, page } = await office.switchOn("amal", office.agency);
+  await click(page, "Make my wallet");
+  await sees(page, ".phrase li");
+  const written = (await page.locator(".phrase li").allInnerTexts()).map((text) => text.replace(/^\d+\s*/, ""));
+  await node.stop("SIGKILL");
+  node.spawn([office.agency]);
+  await until(() => node.call("join"));
+  await page.goto("about:blank");
+  await page.goto(node.link);
+  assert.deepEqual(await office.makeKey(page), written);
+
+  const { key } = await node.call("join");
+  await click(page, "Start again");
+  await sees(page, "button", "I have my 24 words");
+  assert.ok(existsSync(join(office.rig.dir, `amal/key.${key.address}`)));
+  assert.notDeepEqual(await office.makeKey(page), written);
+});

@@ -1,7 +1,9 @@
 //! A node whose key file is missing, or has no voucher yet. It has no device and no links, and only serves a page.
 //!
-//! The key file is written as soon as there is an [`Applicant`], so a restart goes on from the kiosk's step.
+//! The key file is written as soon as there is an [`Applicant`], so a restart goes on from the kiosk's step. Until
+//! then a new key is kept in `KEY.draft`, so that a restart shows the words that its owner may have written down.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +14,8 @@ use kestrel_lattice::{Network, SecretKey};
 use kestrel_phone::enrolment::EnrolmentText;
 use kestrel_phone::{Applicant, JoinError, KeyOrigin, NewKey};
 use kestrel_store::Folder;
+use kestrel_wallet::Identity;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
 use crate::api::{Port, Site};
@@ -75,16 +79,25 @@ impl FirstRun {
         })
     }
 
-    /// Serves `site` until the key has its voucher. It calls `is_up` once clients can connect.
+    /// Serves `site` until the key has its voucher. It calls `is_up` once clients can connect. None if SIGTERM or
+    /// Ctrl-C has come first.
     ///
     /// The port is never let go of, so the page's token stays good for [`crate::Node::start_on`].
-    pub fn run(&self, api: SocketAddr, data: &Path, site: Site, is_up: impl FnOnce()) -> Result<Port, Error> {
+    pub fn run(
+        self: &Arc<Self>,
+        api: SocketAddr,
+        data: &Path,
+        site: Site,
+        is_up: impl FnOnce(),
+    ) -> Result<Option<Port>, Error> {
         // A second process must not replace this one's token.
         let _lock = Folder::create(data).map_err(|error| kestrel_phone::StartError::Store(data.into(), error))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let port = runtime.block_on(async {
+            let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             let port = Port::open(api, data, &SecretKey::from_seed(rand::random()))?;
             is_up();
+            self.ask_peers();
             let joined = async {
                 self.joined.notified().await;
                 #[expect(clippy::disallowed_methods, reason = "a sleep only puts off the wallet's start")]
@@ -94,9 +107,11 @@ impl FirstRun {
                 served = port.serve(site) => served?,
                 () = joined => {}
                 () = self.enrolled_elsewhere() => {}
+                _ = terminate.recv() => return Ok(None),
+                _ = interrupt.recv() => return Ok(None),
             }
             self.has_ended.store(true, Ordering::SeqCst);
-            Ok(port)
+            Ok(Some(port))
         });
         runtime.shutdown_background();
         port
@@ -110,10 +125,13 @@ impl FirstRun {
         }
     }
 
-    /// Makes a key in memory, unless it has one. Returns its phrase, and the positions of the words to give back.
+    /// Makes a key, unless it has one. Returns its phrase, and the positions of the words to give back.
     pub fn new_key(&self) -> Result<(Vec<&'static str>, Vec<usize>), StepError> {
         let Stage::NoKey(key) = &mut *self.stage() else { return Err(StepError::OtherStep) };
-        let key = key.get_or_insert_with(|| NewKey::generate().into());
+        let key = match key {
+            Some(key) => key,
+            None => key.insert(self.draft()?.into()),
+        };
         Ok((key.phrase(), key.asked()))
     }
 
@@ -129,10 +147,29 @@ impl FirstRun {
     pub fn restore(self: &Arc<Self>, phrase: &str) -> Result<(), StepError> {
         let mut stage = self.stage();
         let Stage::NoKey(_) = &*stage else { return Err(StepError::OtherStep) };
-        let applicant = Applicant::restore(phrase)?;
-        let (key, this) = (applicant.identity().key.clone(), self.clone());
-        self.store(&mut stage, applicant)?;
-        std::thread::spawn(move || this.fetch_voucher(&key));
+        self.store(&mut stage, Applicant::restore(phrase)?)?;
+        drop(stage);
+        self.ask_peers();
+        Ok(())
+    }
+
+    /// Whether the stored key may have been enrolled before, so that the peers are asked for its voucher.
+    pub fn is_restoring(&self) -> bool {
+        self.applicant(|_| !unused_key::is_marked(&self.key_file)).unwrap_or(false)
+    }
+
+    /// Goes back to the first step. A kiosk may have enrolled the key by now, so it is kept as `KEY.ADDRESS`.
+    pub fn start_again(&self) -> Result<(), StepError> {
+        let mut stage = self.stage();
+        let Stage::HasKey(applicant) = &*stage else { return Ok(()) };
+        let _lock = files::lock(&self.key_file)?;
+        if KeyFile::read(&self.key_file)?.enrolment.is_some() {
+            return Err(StepError::OtherStep);
+        }
+        let (limit, address) = (limit_copy::path(&self.key_file)?, applicant.identity().address());
+        files::at(&self.key_file, || fs::rename(&self.key_file, self.beside_key(&address.to_string())))?;
+        _ = fs::rename(limit, self.beside_key(&format!("{address}.limit")));
+        *stage = Stage::NoKey(None);
         Ok(())
     }
 
@@ -163,8 +200,31 @@ impl FirstRun {
         }
     }
 
+    fn beside_key(&self, extension: &str) -> PathBuf {
+        self.key_file.with_added_extension(extension)
+    }
+
+    /// The new key of an earlier run, or else a fresh one.
+    fn draft(&self) -> Result<NewKey, BadFile> {
+        let (path, passphrase) = (self.beside_key("draft"), self.passphrase.as_deref());
+        if let Some(identity) = KeyFile::read(&path).ok().and_then(|file| file.open(passphrase.unwrap_or_default()))
+            && unused_key::is_marked(&path)
+        {
+            return Ok(NewKey::of(identity.key));
+        }
+        let identity = Identity { key: SecretKey::from_seed(rand::random()), enrolment: None };
+        _ = fs::remove_file(&path);
+        KeyFile::new(&identity, passphrase).create(&path)?;
+        // A draft that comes back from a backup may have run since.
+        unused_key::mark(&path)?;
+        Ok(NewKey::of(identity.key))
+    }
+
     fn store(&self, stage: &mut Stage, applicant: Applicant) -> Result<(), StepError> {
         KeyFile::new(applicant.identity(), self.passphrase.as_deref()).create(&self.key_file)?;
+        for extension in ["draft.unused", "draft"] {
+            _ = fs::remove_file(self.beside_key(extension));
+        }
         let origin = applicant.origin();
         *stage = Stage::HasKey(applicant.into());
         if origin == KeyOrigin::New {
@@ -174,8 +234,18 @@ impl FirstRun {
         }
     }
 
+    fn ask_peers(self: &Arc<Self>) {
+        if let Some(key) = self.applicant(|applicant| applicant.identity().key.clone())
+            && self.is_restoring()
+        {
+            let this = self.clone();
+            std::thread::spawn(move || this.fetch_voucher(&key));
+        }
+    }
+
     fn fetch_voucher(&self, key: &SecretKey) {
-        while !self.peers.is_empty() && !self.has_ended.load(Ordering::SeqCst) {
+        let is_stored = || self.applicant(|applicant| applicant.identity().key.public()) == Some(key.public());
+        while !self.peers.is_empty() && is_stored() && !self.has_ended.load(Ordering::SeqCst) {
             let failure = match kestrel_phone::fetch_voucher(&self.network, key, &self.peers, ASK_PEERS_FOR) {
                 Ok(None) => continue,
                 Ok(Some(voucher)) => self.accept(EnrolmentText::Voucher(voucher.into())).err().map(|it| it.to_string()),
@@ -197,6 +267,9 @@ impl FirstRun {
 pub fn store_answers(key_file: &Path, applicant: &Applicant) -> Result<(), BadFile> {
     let _lock = files::lock(key_file)?;
     let mut file = KeyFile::read(key_file)?;
-    (file.enrolment, file.node_certificate) = (applicant.identity().enrolment.clone(), applicant.certificate());
+    // `kestrel key accept` may have stored either since the applicant was read.
+    file.enrolment = applicant.identity().enrolment.clone().or(file.enrolment);
+    let certificates = [file.node_certificate, applicant.certificate()];
+    file.node_certificate = certificates.into_iter().flatten().max_by_key(|certificate| certificate.expires);
     unused_key::rewrite(key_file, &file)
 }

@@ -24,7 +24,7 @@ pub(crate) fn choose(key_file: &Path, guard: Option<&Path>, data: &Path, owner: 
     Ok(copy)
 }
 
-fn path(key_file: &Path) -> Result<PathBuf, BadFile> {
+pub(crate) fn path(key_file: &Path) -> Result<PathBuf, BadFile> {
     files::beside_key(key_file, ".limit")
 }
 

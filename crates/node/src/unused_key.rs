@@ -25,6 +25,12 @@ pub fn mark(key_file: &Path) -> Result<(), BadFile> {
     files::at(&marker, || files::replace(&marker, 0o600, fingerprint(key_file)?.as_bytes()))
 }
 
+/// Whether the marker shows that the key is unused.
+pub(crate) fn is_marked(key_file: &Path) -> bool {
+    let Ok(marker) = files::beside_key(key_file, ".unused") else { return false };
+    matches!((fs::read_to_string(marker), fingerprint(key_file)), (Ok(recorded), Ok(actual)) if recorded == actual)
+}
+
 /// Removes the marker durably, and returns whether it showed that the key is unused.
 ///
 /// A marker that cannot be removed is an error, since it would count at a later start.

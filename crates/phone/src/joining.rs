@@ -14,7 +14,7 @@ use crate::{Config, Recovered, StartError, minute};
 
 const WORDS_ASKED: usize = 3;
 
-/// A key whose owner has yet to show that she has written down its phrase. Keep it in memory only.
+/// A key whose owner has yet to show that she has written down its phrase.
 pub struct NewKey {
     key: SecretKey,
     asked: BTreeSet<usize>,
@@ -64,7 +64,11 @@ pub enum JoinError {
 impl NewKey {
     /// A random key.
     pub fn generate() -> Self {
-        let key = SecretKey::from_seed(rand::random());
+        Self::of(SecretKey::from_seed(rand::random()))
+    }
+
+    /// A key that has never run.
+    pub fn of(key: SecretKey) -> Self {
         let positions = rand::seq::index::sample(&mut rand::rng(), keystore::phrase(&key).len(), WORDS_ASKED);
         Self { key, asked: positions.into_iter().map(|index| index + 1).collect() }
     }

@@ -8,7 +8,7 @@ use axum::routing::any;
 use axum::{Json, Router};
 use kestrel_node::api::{Problem, Site};
 use kestrel_node::first_run::{FirstRun, StepError};
-use kestrel_phone::{JoinError, KeyOrigin};
+use kestrel_phone::JoinError;
 use kestrel_wallet::keystore::BadPhrase;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 pub fn site(first_run: Arc<FirstRun>, is_gateway: bool) -> Site {
     let calls = OpenApiRouter::new()
         .routes(routes!(progress))
-        .routes(routes!(new_key))
+        .routes(routes!(new_key, start_again))
         .routes(routes!(confirm))
         .routes(routes!(restore))
         .routes(routes!(accept))
@@ -52,7 +52,7 @@ struct StoredKey {
     address: String,
     /// `kestrel-key:...`, to show to a kiosk.
     text: String,
-    /// Whether it has just come from its phrase.
+    /// Whether it may have been enrolled before, so that the peers are asked for its voucher.
     restored: bool,
 }
 
@@ -78,10 +78,11 @@ struct Text {
 /// How far joining has got. Once the wallet runs, this call is gone
 #[utoipa::path(get, path = "/v1/join", responses((status = 200, description = "As of now", body = Progress)))]
 async fn progress(State(joining): State<Joining>) -> Json<Progress> {
+    let restored = joining.first_run.is_restoring();
     let key = joining.first_run.applicant(|applicant| StoredKey {
         address: applicant.identity().address().to_string(),
         text: applicant.application().to_string(),
-        restored: applicant.origin() == KeyOrigin::Restored,
+        restored,
     });
     Json(Progress { gateway: joining.is_gateway, key })
 }
@@ -94,6 +95,16 @@ async fn progress(State(joining): State<Joining>) -> Json<Progress> {
 async fn new_key(State(joining): State<Joining>) -> Result<Json<Phrase>, Problem> {
     let (words, asked) = joining.first_run.new_key().map_err(problem)?;
     Ok(Json(Phrase { words, asked }))
+}
+
+/// Set the stored key aside, and go back to the first step
+#[utoipa::path(delete, path = "/v1/join/key", responses(
+    (status = 200, description = "No key is stored", body = Progress),
+    (status = 409, description = "The key has its voucher already"),
+))]
+async fn start_again(joining: State<Joining>) -> Result<Json<Progress>, Problem> {
+    joining.first_run.start_again().map_err(problem)?;
+    Ok(progress(joining).await)
 }
 
 /// Give back the words that were asked for, and store the key

@@ -110,6 +110,8 @@ function showCode(key, left) {
     qrCode([key.text.toUpperCase()], left),
     h("button.main", { onclick: () => open((left) => scanAnswer(key, left)) }, icon("scan"), t("scan-answer")),
     h("details", {}, h("summary", {}, t("as-text")), h("p.code.soft.application", {}, key.text)),
+    h("button", { onclick: handler(async () => resume(await call("join/key", { method: "DELETE" }))) }, t("start-again")),
+    complaint,
   ];
 }
 

@@ -21,6 +21,7 @@ show-kiosk = اعرض هذا في الكشك
 show-agency = اعرض هذا على الوكالة
 scan-answer = امسح رمزهم
 as-text = كنص، لإرساله في رسالة
+start-again = ابدأ من جديد
 paste-answer = أو الصق ردّهم
 starting = تم القبول. جارٍ البدء…
 problem-wrong-word = هذه ليست الكلمة { $number }. ارجع وقارن ورقتك بالشاشة.

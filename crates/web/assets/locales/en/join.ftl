@@ -21,6 +21,7 @@ show-kiosk = Show this at a kiosk
 show-agency = Show this to the agency
 scan-answer = Scan their code
 as-text = As text, to send in a message
+start-again = Start again
 paste-answer = Or paste their answer
 starting = Accepted. Starting…
 problem-wrong-word = That is not word { $number }. Go back, and compare your paper with the screen.

@@ -21,6 +21,7 @@ show-kiosk = Montrez ceci à un kiosque
 show-agency = Montrez ceci à l’agence
 scan-answer = Scanner leur code
 as-text = En texte, à envoyer par message
+start-again = Recommencer
 paste-answer = Ou collez leur réponse
 starting = Accepté. Démarrage…
 problem-wrong-word = Ce n’est pas le mot { $number }. Revenez, et comparez votre papier avec l’écran.
