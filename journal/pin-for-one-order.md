@@ -14,3 +14,6 @@ Sending the PIN with each order would need no state, but would break programs th
 `agency_pays_grants_without_its_pin` and `owner_with_a_pin_cannot_pay_a_price_again_after_a_lost_disk`. The dialog has no test on the console, and the PIN none with staff.
 
 **Cost.** A script that pays grants from a wallet with a PIN must unlock each call.
+
+## What an independent test of the fix found
+An unlock that named no order went to the last refused one, even a day later. A refusal now counts for a minute. Test: `unlock_goes_to_an_order_that_was_abandoned_a_day_ago`.

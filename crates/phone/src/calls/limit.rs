@@ -47,6 +47,11 @@ impl Setting {
         // Earlier builds wrote a total here. Nothing says which losses that was for, so they count again.
         Some(Self { cents, written_off: words.filter_map(|word| word.parse().ok()).collect() })
     }
+
+    fn write(&self, path: &Path) -> io::Result<()> {
+        let lines = [self.cents.to_string()].into_iter().chain(self.written_off.iter().map(BlockId::to_string));
+        atomic_file::replace(path, 0o600, Vec::from_iter(lines).join("\n").as_bytes())
+    }
 }
 
 /// Records in a [`crate::Config::limit_copy`] that the owner's limit is unknown, as it is for a key that has just been restored
@@ -88,16 +93,21 @@ impl LimitFile {
     fn set(&self, cents: u64, losses: Vec<BlockId>) -> io::Result<()> {
         let path = self.path.blocking_lock();
         let written_off = BTreeSet::from_iter(self.get().written_off.iter().copied().chain(losses));
-        let lines = Vec::from_iter([cents.to_string()].into_iter().chain(written_off.iter().map(BlockId::to_string)));
-        if let Some(copy) = self.copy.as_ref().filter(|copy| !copy.exists()) {
+        let (old, new) = (self.get(), Setting { cents, written_off });
+        if let Some(copy) = self.copy.as_ref().filter(|copy| Setting::read(copy).is_none_or(|it| it.cents > old.cents))
+        {
             // Until both files have the new limit, one must have the old.
-            atomic_file::replace(copy, 0o600, self.get().cents.to_string().as_bytes())?;
+            atomic_file::replace(copy, 0o600, old.cents.to_string().as_bytes())?;
         }
-        atomic_file::replace(&path, 0o600, lines.join("\n").as_bytes())?;
-        if let Some(copy) = &self.copy {
-            atomic_file::replace(copy, 0o600, cents.to_string().as_bytes())?;
+        new.write(&path)?;
+        if let Some(copy) = &self.copy
+            && let Err(error) = atomic_file::replace(copy, 0o600, cents.to_string().as_bytes())
+        {
+            // The owner is told that the old limit stands.
+            old.write(&path)?;
+            return Err(error);
         }
-        self.current.send_replace(Arc::new(Setting { cents, written_off }));
+        self.current.send_replace(Arc::new(new));
         Ok(())
     }
 }

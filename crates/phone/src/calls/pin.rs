@@ -94,8 +94,8 @@ struct State {
     wrong_tries: u32,
     last_try: Instant,
     unlock: Option<Unlock>,
-    /// The last order that was refused for want of the PIN, until the PIN is given.
-    last_refused: Option<LockedOrder>,
+    /// The last order that was refused for want of the PIN, and when, until the PIN is given.
+    last_refused: Option<(LockedOrder, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -140,7 +140,7 @@ impl PinLock {
     }
 
     pub(crate) fn refuse(&self, order: LockedOrder) -> PinRefusal {
-        self.state().last_refused = Some(order);
+        self.state().last_refused = Some((order, self.clock.now()));
         PinRefusal::Needed(order)
     }
 
@@ -225,9 +225,11 @@ impl Phone {
         self.unlock_for(pin, Some(order)).await
     }
 
-    /// The same for the last order that needed the PIN. If none has since the last unlock, it is for the next order.
+    /// The same for the last order that needed the PIN. If none has in the last minute and since the last unlock, it
+    /// is for the next order.
     pub async fn unlock(&self, pin: String) -> Result<(), Error> {
-        let order = self.pin.state().last_refused;
+        let refused = self.pin.state().last_refused.filter(|(_, at)| self.pin.clock.now() < *at + UNLOCKED_FOR);
+        let order = refused.map(|(order, _)| order);
         self.unlock_for(pin, order).await
     }
 
