@@ -13,6 +13,8 @@ use kestrel_wallet::HeadReply;
 use super::Full;
 use crate::{Context, Offence};
 
+/// A head reply brings at most so many of the blocks that their owner lacks, unless more are not yet durable.
+const MOST_UNASKED_BLOCKS: u32 = 64;
 /// A witness asks for so many sources on behalf of one link's requests.
 const MOST_SOURCES: usize = 4096;
 
@@ -99,7 +101,9 @@ impl<D: Disk> Full<D> {
             let unsynced = lattice.lineage(proved).take_while(|at| at.0 >= self.durable_len).count();
             let prover = FullProver::new(lattice, None);
             let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
-            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&lattice.id(proved), unsynced as u32));
+            // An owner who asks by a QR code cannot fetch the blocks in between.
+            let tail = (seq(&proved) + 1 - lowest).min(MOST_UNASKED_BLOCKS).max(unsynced as u32);
+            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&lattice.id(proved), tail));
             reply.evidence = builder.finish_message();
         } else if lattice.anchored(account) > height
             && let Some(chain) = lattice.last_anchor(account)

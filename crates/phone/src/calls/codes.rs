@@ -22,7 +22,7 @@ pub enum Scanned {
         /// How many it has.
         of: usize,
     },
-    /// A payment to the owner, which is now on her disk. That is no advice: the till gives that, as for any payment.
+    /// A payment to the owner, which her history now lists. That is no advice: the till gives that, as for any payment.
     Payment {
         /// The id of its send.
         #[serde(serialize_with = "text")]
@@ -30,7 +30,8 @@ pub enum Scanned {
         id: BlockId,
         /// Whether this device had it before. Tell the owner so, since a payer can show an old code again.
         was_known: bool,
-        /// The frames of the receipt, to show to the payer.
+        /// The frames of the receipt, to show to the payer. There are none if this phone cannot be the payment's witness,
+        /// as when the payment is settled and has come without its signature.
         reply: Vec<String>,
     },
     /// A receipt. The owner's payment is now saved.
@@ -107,8 +108,13 @@ impl Phone {
                 _ => {}
             }
         }
-        let (Some(receipt), true) = (receipt, is_listed().await?) else { return Err(BadCode::NotKept.into()) };
-        let reply = self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt })).await?;
+        if !is_listed().await? {
+            return Err(BadCode::NotKept.into());
+        }
+        let reply = match receipt {
+            Some(receipt) => self.show(move |_| Ok(Content::Receipt { receipt, note: note_receipt })).await?,
+            None => Vec::new(),
+        };
         Ok(Scanned::Payment { id, was_known, reply })
     }
 

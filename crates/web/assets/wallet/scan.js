@@ -39,7 +39,7 @@ export function scan({ only, ...origin }, { left }) {
     });
     if (left.aborted) return;
     if (scanned.kind === "partly") return show(progress, h("label", {}, t("code-reading"), h("progress", { max: scanned.of, value: scanned.read })));
-    if (!scanned.reply) return location.replace(backTo({ id: scanned.id }));
+    if (!scanned.reply?.length) return location.replace(backTo(scanned.kind === "payment" ? { ...origin, id: scanned.id } : { id: scanned.id }));
     sessionStorage.setItem("reply", JSON.stringify(scanned));
     location.replace(to("reply", origin));
   };
@@ -60,7 +60,7 @@ export function reply(origin, { left }) {
     scanned.was_known && note("care", "warning", t("code-known")),
     qrCode(scanned.reply, left),
     h("p", {}, t(`code-${what}-means`)),
-    h("button.main", { onclick: () => location.replace(backTo(origin)) }, t("next")),
+    h("button.main", { onclick: () => location.replace(backTo({ ...origin, id: scanned.id ?? origin.id })) }, t("next")),
   ];
 }
 

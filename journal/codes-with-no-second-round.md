@@ -1,0 +1,8 @@
+# A QR code has no second round
+
+**Found by** an independent test of the clients.
+
+- **A stall was told not to count a final payment that she had claimed.** A scan failed whenever it earned no receipt, and a settled block comes without the signature that a witness needs.
+  A scan now succeeds if the history lists the payment, and the receipt may be empty. Test: `stall_is_told_not_to_count_a_final_payment_that_it_has_claimed`.
+- **A full node's code did not catch up an old disk.** Its head reply proved only the last block, and left the others to a fetch. It now brings up to 64 of those that their owner lacks.
+  That costs bytes only when an owner is behind. Test: `full_stalls_code_does_not_catch_up_an_old_disk`.
