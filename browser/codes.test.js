@@ -101,7 +101,7 @@ test("a restarted phone catches up, pays and gets its receipt through cameras al
 
 test("a damaged, foreign or oversized code gets its own message", async (t) => {
   const [rig, resident, stall, other] = await apart(t, [1, 2, 3]);
-  const { id } = await resident.pay(other, 300);
+  const { id } = await resident.payCode((await other.call("request?amount=300")).text);
   const { frames } = await resident.call(`history/${id}/code`);
   const [till, screen] = await Promise.all([rig.open(stall.link), rig.open(resident.link, PHONE)]);
   await tap(till, "Get paid");

@@ -103,6 +103,7 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
     await sees(purse, "[role=alert]", "No answer came");
     await tap(purse, "Cancel");
     await tap(purse, "Cash out");
+    await purse.locator("input.amount").fill("5");
     await tap(purse, "Next");
     await sign(purse);
     await sees(purse, "dialog.pin");
@@ -137,7 +138,7 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
     assert.equal(pointerEvents, "none");
   });
 
-  test("expected to fail: a served sale is an earlier one in the history", async (t) => {
+  test("a served sale is an earlier one in the history", async (t) => {
     const { resident, till, code } = await sale(t, "2");
     await resident.payCode(code);
     await tap(till, "Next customer");
@@ -145,25 +146,33 @@ describe("a sale", { concurrency: AT_ONCE }, () => {
     await tap(till, "Back");
     await till.locator(".history li.final a", { hasText: "+2.00" }).tap();
     await sees(till, ".banner", "2.00");
-    const shown = await headline(till);
-    assert.throws(() => assert.equal(shown, "Earlier sale"));
+    assert.equal(await headline(till), "Earlier sale");
   });
 
-  test("expected to fail: a payment that comes while the stall restarts counts at her till", async (t) => {
+  test("a payment that comes while the stall restarts counts at her till", async (t) => {
     const { gateway, stall, resident, till } = await market(t, LIGHT);
     const code = await ask(till, "2");
     await stall.stop("SIGKILL");
     const { id } = await resident.payCode(code);
     await until(async () => (await gateway.call(`payments/${id}`)).final);
     await stall.start([gateway]);
-    await sees(till, "main a .note, .banner.accept", "2.00");
-    const shown = await headline(till);
-    assert.throws(() => assert.equal(shown, "Hand it over"));
+    await sees(till, ".banner.accept", "2.00");
+  });
+
+  test("cashing out fills in no amount, and warns at the last step", async (t) => {
+    const { purse } = await sale(t, "2");
+    await tap(purse, "Cash out");
+    assert.equal(await purse.locator("input.amount").inputValue(), "");
+    await purse.locator("input.amount").fill("5");
+    await tap(purse, "Next");
+    await sees(purse, ".note.care", "it cannot pay you");
+    assert.equal(await purse.getByText("New to you").count(), 0);
   });
 
   test("expected to fail: a household with no bank account cannot cash out", async (t) => {
     const { resident, purse } = await sale(t, "2");
     await tap(purse, "Cash out");
+    await purse.locator("input.amount").fill("5");
     await tap(purse, "Next");
     await sign(purse);
     await sees(purse, "main [role=alert] .note, .banner");

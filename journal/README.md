@@ -280,3 +280,23 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Clearing an honest owner who has forked](standing.md) |
 | | [Work for each flush that grew with a cheat's chain](work-for-each-flush.md) |
 | | [Holes in the write-off at the upgrade](upgrade-write-off.md) |
+| | [An approval paid what nobody had seen](approvals-bind-payees.md) |
+| | [A backup replaced the only copy of the books](books-backups.md) |
+| | [Bounds on memory changed the till's answers](bounds-of-the-till.md) |
+| | [A QR code has no second round](codes-with-no-second-round.md) |
+| | [Why a collapsed catchment stays collapsed](collapse-trace.md) |
+| | [The register depended on the order of arrival](derived-register.md) |
+| | [A full node's doubts ended with a link or a timer](doubts-that-expired.md) |
+| | [The first run had dead ends](first-run-dead-ends.md) |
+| | [A word in a title was dropped unread](grant-titles.md) |
+| | [A restored data folder forked its account under default settings](guard-by-default.md) |
+| | [A kiosk that knew less overruled what a stall held](kiosks-that-knew-less.md) |
+| | [A killed backup could not be opened, and `postings` printed a damaged sum](ledger-tools-trusted-the-file.md) |
+| | [An old folder raised the limit of a service](limit-of-a-service.md) |
+| | [One request was paid twice](one-request-paid-twice.md) |
+| | [Open finds at a973a480](open-finds.md) |
+| | [A PIN allowed any order, and some orders needed none](pin-for-one-order.md) |
+| | [A renewed quota voided a kiosk's first households](renewed-quota.md) |
+| | [Sends at one price were taken for each other](sends-at-one-price.md) |
+| | [A payment to an address that nobody has enrolled was lost](unenrolled-payee.md) |
+| | [Waiting for finality while the ledger is in reach](waiting-for-finality.md) |

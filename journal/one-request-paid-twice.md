@@ -30,3 +30,9 @@ These were weighed, and not built.
 | A deleted note was sent | An empty field fell back on the stored note. | the same |
 | A fresh payment was an "Earlier sale" | Only opening a new code made a sale the tab's current one. Showing an unpaid code now does too. | the same |
 | A double tap opened a till for any amount | "Let them choose" took taps at once. | the same |
+
+## What an independent test of the fix found
+- After a restored folder the page overrode `maybe-paid` by itself, since it had shown the earlier payment, and so paid a code again. It now does so only if this browser has tried no order for that request.
+- An order for a request was taken for the retry of an unanswered one with no request, and lost its name. It is now always another sale.
+
+`browser/paid-codes.test.js` has both.

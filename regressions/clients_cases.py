@@ -434,5 +434,44 @@ def agency_pays_grants_without_its_pin(binary, trigger):
         return not gain, f"the status is {status}, and the resident gains {gain}"
 
 
+@case
+def unlock_goes_to_an_order_that_was_abandoned_a_day_ago(binary, trigger):
+    """Somebody without the PIN orders 900.00, and is refused. A day later the owner's program unlocks and then orders
+    1.00, as a973a480 documents. The first order is then sent again. In the control it had not been sent before."""
+    with running(binary, "p-G s-G x-G") as mesh:
+        payer, stall, other = mesh["p s x"]
+        assert payer.ask("wallet/pin", {"pin": PIN}, method="PUT")[0] == 200
+        if trigger:
+            assert payer.order(other, 90_000, "old", until=(403,))[0] == 403
+        mesh.pass_hours(24)
+        assert payer.ask("wallet/unlock", {"pin": PIN})[0] == 200
+        hers = payer.order(stall, 100, "tea", until=(201, 403))[0]
+        old = payer.order(other, 90_000, "old", until=(201, 403))[0]
+        return (hers, old) == (201, 403), f"her 1.00 gets {hers}, and the 900.00 gets {old}"
+
+
+@case
+def till_counts_a_rejected_part_as_paid(binary, trigger):
+    """A cheat pays 5.00 of a request for 20.00, and that loses. Another customer then pays 15.00 and 5.00. In the
+    control the cheat's payment names no request."""
+    with running(binary, "p-s p-G s-G p'-G h-s") as mesh:
+        cheat, copy, s, honest, gateway = mesh["p p' s h G"]
+        mesh.cut("p-G s-G")
+        name = show_request(s, cheat, "rice", 2000)
+        part = cheat.pay(s, 500, request=name if trigger else None)
+        need(lambda: till(s, "rice", 2000)["paid"] == 500 * trigger, "first part")
+        copy.see_final(copy.pay(gateway, GRANT))
+        cheat.kill()
+        copy.kill()
+        mesh.heal()
+        s.see_final(part)
+        show_request(s, honest, "rice", 2000)
+        s.see_final(honest.pay(s, 1500, request=name))
+        so_far = till(s, "rice", 2000)
+        s.see_final(honest.pay(s, 500, request=name))
+        answers = [(it["paid"], it["advice"]) for it in (so_far, tills_answer(s, "rice", 2000))]
+        return answers == [(1500, None), (2000, "accept")], f"the till says {answers}"
+
+
 if __name__ == "__main__":
     main()

@@ -254,20 +254,20 @@ def light_wallet_pays_nobody(binary, trigger):
 
 @case
 def retry_hides_that_the_payee_is_unchecked(binary, trigger):
-    """P84. A light wallet that can ask nobody pays a stranger. Trigger: the answer is lost, and the wallet restarts."""
+    """P31, P84. A light wallet that can ask nobody is told to pay a stranger. Trigger: the answer is lost, and the wallet restarts."""
     with running(binary, "a-w w-G") as mesh:
         subprocess.run([binary, "key", "new", "--key", mesh.folder / "nobody.key"], capture_output=True, check=True)
         nobody = subprocess.run([binary, "key", "address", "--key", mesh.folder / "nobody.key"], capture_output=True, text=True).stdout.strip()
         (payer,) = mesh["a"]
         mesh.cut("w-G")
         time.sleep(20)
-        answers = [payer.order(nobody, 500)]
+        answers = [payer.ask("payments", {"to": nobody, "amount": 500}, "k500")]
         if trigger:
             payer.restart()
-            answers = [payer.order(nobody, 500), payer.ask("orders/find", {"to": nobody, "amount": 500}, "k500")]
-        rule.require(all("id" in answer for _, answer in answers), f"it answered {answers}")
-        if not all(answer.get("payee_unchecked") for _, answer in answers):
-            return "nobody has that address, and an answer has no `payee_unchecked`"
+            time.sleep(20)
+            answers.append(payer.ask("payments", {"to": nobody, "amount": 500}, "k500"))
+        if any(answer.get("code") != "unchecked-payee" for _, answer in answers):
+            return f"nobody has that address, and it answered {answers}"
 
 
 def stale_balance(binary, trigger, payer):

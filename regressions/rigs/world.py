@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import rig
+from printed_codes import printed_code
 from rigs.waiting import need, poll
 
 Json = dict[str, Any]
@@ -45,6 +46,7 @@ class Phone(rig.Node):
         launcher = mesh.folder / f"run-{name}"
         super().__init__(launcher, mesh.folder, data, key, role)
         self.name = name
+        self.keys = mesh.folder / "keys"
         self.address: str = mesh.addresses.get(key, "")
         # How far its calendar is wrong, from the next `Mesh.pass_hours` on.
         self.calendar_s = 0
@@ -81,7 +83,15 @@ class Phone(rig.Node):
         """Repeats one order until its status is among `until`. `more` adds fields to its body."""
         key = key or f"k{next(SERIALS)}"
         body = {"to": payee if isinstance(payee, str) else payee.address, "amount": amount, **more}
-        return poll(lambda: self.ask("payments", body, key), lambda answer: answer[0] in until, seconds)
+
+        def try_once() -> Answer:
+            answer = self.ask("payments", body, key)
+            if answer[1].get("code") != "unchecked-payee":
+                return answer
+            self.ask("request/read", {"text": printed_code(self.keys, str(body["to"]))})
+            return self.ask("payments", body, key)
+
+        return poll(try_once, lambda answer: answer[0] in until, seconds)
 
     def pay(self, payee: "Phone | str", amount: int, key: str | None = None, **more: Any) -> str:
         """Returns the payment's id once it is saved."""

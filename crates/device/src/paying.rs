@@ -18,7 +18,6 @@ use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, Re
 use crate::finality::EarlierFinality;
 use crate::full::Full;
 use crate::head_query::HeadQueries;
-use crate::requests::Requests;
 use crate::role::NewPayments;
 use crate::{Action, Context, Device};
 
@@ -56,7 +55,6 @@ pub(crate) struct Account<F> {
     unlogged_receipts: BTreeMap<BlockId, Address>,
     /// Her requests for receipts whose evidence could not be made yet.
     pub unsent: Vec<KeepRequest>,
-    pub requests: Requests,
 }
 
 impl<F: File> Account<F> {
@@ -132,7 +130,7 @@ impl<D: Disk> Device<D> {
             Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
             _ => {}
         }
-        self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
+        self.look_up_payee(order.to);
         self.claim_batch_for(order)?;
         let offered = self.day_offered_by(order.to, request);
         let entry = match self.propose(|owner, view| owner.pay(view, &owner.date(view, order, offered))) {
@@ -141,12 +139,10 @@ impl<D: Disk> Device<D> {
             Err(Refusal::CheckingPayee) if self.is_look_up_stalled(&order.to) => return Err(Refusal::NotReady),
             proposed => proposed?,
         };
-        self.check_room(order)?;
         if !self.is_payee_checked(&order.to) {
-            let account = self.account.as_mut().expect("only an owner proposes");
-            let warning = LogEntry::UncheckedPayee(order.request);
-            account.write(self.role.network(), warning).map_err(|_| Refusal::StorageFull)?;
+            return Err(Refusal::UncheckedPayee);
         }
+        self.check_room(order)?;
         if let Some(sale) = sale {
             self.log_sale(sale, &entry, order.amount)?;
         }
@@ -157,10 +153,20 @@ impl<D: Disk> Device<D> {
         Ok(id)
     }
 
-    /// Begins to find out whether an address may be paid. None while a certified node is being asked.
+    /// Begins to find out whether an address is enrolled. None while a certified node is being asked, and false if one
+    /// denies it. Paying it also needs [`Device::is_payee_checked`].
     pub fn look_up_payee(&mut self, payee: Address) -> Option<bool> {
+        let is_known = payee == self.network().agency_address() || self.owner().is_some_and(|it| it.has_paid(&payee));
+        if is_known && let Some(wallet) = self.role.wallet_mut() {
+            wallet.note_enrolled(payee);
+        }
         self.sleep.has_news |= self.role.look_up_payee(&self.cx, payee);
-        self.view().map_or(Some(false), |view| view.is_enrolled(&payee))
+        let may_be_enrolled = self.view().map_or(Some(false), |view| view.is_enrolled(&payee));
+        if may_be_enrolled == Some(true) && !self.is_payee_checked(&payee) {
+            self.notes.enquire(&mut self.cx, self.role.network(), payee);
+            self.sleep.has_news = true;
+        }
+        may_be_enrolled
     }
 
     /// Whether a look-up that has no result waits for a full node to catch up, which may take days. That is this device,
@@ -169,7 +175,7 @@ impl<D: Disk> Device<D> {
         self.role.wallet().is_none_or(|wallet| wallet.is_look_up_stalled(&self.cx.clock, payee))
     }
 
-    /// Whether an address is known to be enrolled. A light wallet that can ask nobody pays one that is not.
+    /// Whether an address is known to be enrolled. No other is paid.
     pub fn is_payee_checked(&self, payee: &Address) -> bool {
         let is_known =
             |wallet: &LightWallet| self.cx.is_enrolled_neighbour(self.network(), payee) || wallet.knows_payee(payee);
@@ -177,7 +183,7 @@ impl<D: Disk> Device<D> {
             || self.role.wallet().is_some_and(is_known)
     }
 
-    /// Whether an order was paid to an address that was not known to be enrolled, and still is not.
+    /// Whether an order was paid, before folder format 10, to an address that was not known to be enrolled, and still is not.
     ///
     /// [`Device::is_payee_checked`] cannot tell that of a retry, since a restart forgets whom the wallet has asked about.
     pub fn is_paid_unchecked(&self, order: &Order) -> bool {
@@ -344,7 +350,7 @@ impl<D: Disk> Device<D> {
         if let (Some(full), true) = (self.full(), self.has_stand_in()) {
             owner.note_losses(full.settled_losses());
         }
-        let (head_queries, reported, last_signed, has_signed, unsent, requests) = Default::default();
+        let (head_queries, reported, last_signed, has_signed, unsent) = Default::default();
         let synced_head = self.role.view().last_block();
         self.account = Some(Account {
             owner,
@@ -364,7 +370,6 @@ impl<D: Disk> Device<D> {
             has_saved: false,
             unlogged_receipts: BTreeMap::new(),
             unsent,
-            requests,
         });
         self.retry_chain_state();
         self.log_other_losses()?;
@@ -385,7 +390,7 @@ impl<D: Disk> Device<D> {
         let Some(account) = &mut self.account else { return Ok(()) };
         account.owner.change_store(self.role.network(), entries, self.cx.clock.now());
         account.owner.note_losses(losses);
-        account.requests = Requests::default();
+        self.requests.forget_numbers();
         self.insert_own_blocks(None);
         self.review_own_head();
         self.renumber_new_payments();
@@ -518,7 +523,7 @@ impl<D: Disk> Device<D> {
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
         if let Some(send) = block.source_id() {
-            account.requests.note_claim(send);
+            self.requests.note_claim(&*self.role.view(), send);
         }
         account.owner.note_new_block(&*self.role.view(), id, block);
         let mut entries = account.owner.entries_before(&*self.role.view(), block);

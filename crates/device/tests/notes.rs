@@ -292,7 +292,7 @@ fn old_rejected_payment_answers_no_new_request_after_an_old_disk() {
     mesh.join(GATEWAY, STALL);
     mesh.within(30, |mesh| mesh[STALL].payment(&rejected).is_some_and(|it| it.is_final));
     while !mesh[STALL].review_history() {}
-    assert!(mesh[STALL].latest_incomes(request).iter().any(|income| income.id == rejected && income.is_since_opening));
+    assert!(mesh[STALL].incomes_for(request).iter().any(|income| income.id == rejected && income.is_since_opening));
     assert!(!mesh[STALL].answer_request(request, &rejected));
 }
 
@@ -306,4 +306,104 @@ fn show(mesh: &mut Mesh, from: usize, to: usize, message: NoteMessage) {
     mesh[to].link_up(peer, key);
     mesh[to].receive(peer, &Message::Note(message).encode(), now);
     mesh[to].link_down(peer);
+}
+
+#[test]
+fn every_undelivered_note_arrives_when_the_two_meet() {
+    for count in [33, 320] {
+        let mut mesh = Mesh::new("LGFl");
+        mesh.join(PAYER, GATEWAY);
+        mesh.wait(2);
+        let mut notes = Vec::new();
+        for _ in 0..count {
+            let (send, payee) = (mesh.pay(PAYER, STALL, 1), mesh.address(STALL));
+            let note = Note { send, payee, request: None, time: 1, words: Default::default() };
+            mesh[PAYER].send_note(note.clone());
+            notes.push(note);
+        }
+        mesh.wait(400);
+        mesh.join(PAYER, STALL);
+        mesh.within(180, |mesh| notes.iter().all(|note| has_arrived(mesh, note)));
+    }
+}
+
+#[test]
+fn a_late_note_is_a_change_of_its_payment() {
+    let mut mesh = Mesh::new("LGFl");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+    mesh.wait(2);
+    let send = mesh.pay(PAYER, STALL, 500);
+    mesh.wait(20);
+    while !mesh[STALL].review_history() {}
+    let version = mesh[STALL].owner().unwrap().history().version();
+    let payee = mesh.address(STALL);
+    show_note(&mut mesh, Note { send, payee, request: None, time: 1, words: Default::default() });
+    mesh.wait(1);
+    let number = mesh[STALL].view().unwrap().number_of(&send).unwrap();
+    assert!(mesh[STALL].owner().unwrap().history().entries()[&number].changed > version);
+}
+
+#[test]
+fn a_request_takes_a_payment_that_came_while_the_stall_was_off() {
+    for kinds in ["LGFl", "LGFF"] {
+        let mut mesh = Mesh::new(kinds);
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL]);
+        mesh.wait(2);
+        let earlier = pay_with_note(&mut mesh);
+        mesh.within(70, |mesh| mesh.is_claimed(STALL, &earlier.send));
+        let [first, second] = [&b"first"[..], b"second"].map(RequestName::of_key);
+        while !mesh[STALL].review_history() {}
+        mesh[STALL].open_request(first);
+        mesh.cut_power(STALL);
+        let note = pay_with_note(&mut mesh);
+        mesh.join(PAYER, STALL);
+        mesh.within(70, |mesh| mesh.is_claimed(STALL, &note.send) && has_arrived(mesh, &note));
+
+        while !mesh[STALL].review_history() {}
+        assert!(!mesh[STALL].open_request(first) && !mesh[STALL].open_request(second));
+        assert!(!mesh[STALL].answer_request(first, &earlier.send), "{kinds}");
+        assert!(!mesh[STALL].answer_request(second, &note.send), "{kinds}");
+        assert!(mesh[STALL].answer_request(first, &note.send), "{kinds}");
+    }
+}
+
+#[test]
+fn a_request_finds_its_payment_behind_hundreds_of_other_requests_and_incomes() {
+    let mut mesh = Mesh::new("LGFF");
+    mesh.chain(&[GATEWAY, PAYER, STALL]);
+    mesh.wait(2);
+    let request = RequestName::of_key(b"first");
+    while !mesh[STALL].review_history() {}
+    mesh[STALL].open_request(request);
+    let note = pay_with_note(&mut mesh);
+    for other in 0..640_u32 {
+        mesh[STALL].open_request(RequestName::of_key(&other.to_le_bytes()));
+    }
+    let others = Vec::from_iter((0..500).map(|_| mesh.pay(PAYER, STALL, 1)));
+    mesh.within(120, |mesh| mesh.is_claimed(STALL, others.last().unwrap()));
+    while !mesh[STALL].review_history() {}
+    assert_eq!(mesh[STALL].incomes_for(request).iter().filter(|income| income.is_since_opening).count(), 501);
+    assert!(mesh[STALL].answer_request(request, &note.send));
+}
+
+#[test]
+fn a_cut_off_wallet_pays_only_a_payee_whose_voucher_it_has_had() {
+    use kestrel_wallet::Refusal::UncheckedPayee;
+    let mut mesh = Mesh::new("LGllllll");
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.wait(10);
+    mesh.cut(GATEWAY, PAYER);
+    mesh.chain(&[PAYER, 4, 5, 6, 7]);
+    mesh.wait(70);
+    let order = mesh.order(STALL, 500);
+    mesh.throughout(90, |mesh| mesh[PAYER].pay(&order) == Err(UncheckedPayee));
+
+    mesh.join(7, STALL);
+    mesh.within(25, |mesh| mesh[PAYER].pay(&order).is_ok());
+    mesh.wait(2);
+    mesh.cut(7, STALL);
+    mesh.cut_power(PAYER);
+    mesh.join(PAYER, 4);
+    let again = mesh.order(STALL, 400);
+    mesh.within(70, |mesh| mesh[PAYER].pay(&again).is_ok());
 }

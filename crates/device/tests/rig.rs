@@ -319,7 +319,18 @@ impl Mesh {
     pub fn submit_within(&mut self, seconds: u64, payer: usize, order: &Order) -> Result<BlockId, Refusal> {
         let pay = |mesh: &mut Self| mesh.timed(payer, |device| device.pay(order));
         self.within(seconds, |mesh| !matches!(pay(mesh), Err(Refusal::Checking | Refusal::CheckingPayee)));
+        if self[payer].pay(order) == Err(Refusal::UncheckedPayee) {
+            self.read_voucher(payer, order.to);
+        }
         self[payer].pay(order)
+    }
+
+    /// The payer scans the payee's printed code, if that address is enrolled.
+    pub fn read_voucher(&mut self, payer: usize, payee: kestrel_lattice::Address) {
+        let lattice = &self.town.lattice;
+        if let Some(enrolment) = lattice.account(&payee).and_then(|account| lattice.enrolment(account)) {
+            self[payer].note_voucher(payee, enrolment.registrar.as_ref(), &enrolment.voucher);
+        }
     }
 
     pub fn verdict(&self, node: usize, send: &BlockId) -> Option<Verdict> {

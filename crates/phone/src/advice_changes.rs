@@ -95,7 +95,8 @@ impl AdviceChanges {
         let mut entries = view.history().entries().range(self.next_checked..);
         for (&number, entry) in entries.by_ref().take(CHECKED_AT_ONCE) {
             let state = view.page.state(number);
-            if state != entry.state && self.changed_late.insert(number, state) != Some(state) {
+            if state != *self.changed_late.get(&number).unwrap_or(&entry.state) {
+                self.changed_late.insert(number, state);
                 self.note(view, number);
             }
         }

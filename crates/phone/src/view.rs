@@ -207,6 +207,10 @@ pub struct HistoryEntry {
     pub advice: Option<Advice>,
     /// What its payer has said about it. That may come later than the payment, or never.
     pub note: Option<PaymentNote>,
+    /// For a payment to the owner, the name of the request that the till has counted it towards. It buys nothing else.
+    #[serde(serialize_with = "optional_text")]
+    #[schema(value_type = Option<String>)]
+    pub counted_for: Option<RequestName>,
 }
 
 /// What a payer has signed beside a payment. It does not prove that the payment is new.
@@ -374,6 +378,7 @@ impl<'a> View<'a> {
             proof_time: unchecked.and_then(|trace| trace.funds.proof_date).filter(|minute| *minute > 0).map(seconds),
             advice,
             note: self.device.note(&id).map(PaymentNote::from),
+            counted_for: self.device.answered(&id),
         })
     }
 }

@@ -62,7 +62,8 @@ async fn catch_up(phone: &Phone, other: &Phone) -> Result<Vec<String>> {
     Ok(reply)
 }
 
-async fn sign(payer: &Phone, order: Order<'_>) -> Result<BlockId> {
+async fn sign(payer: &Phone, payee: &Phone, order: Order<'_>) -> Result<BlockId> {
+    payer.read_request(&payee.request(None, None).await?).await?;
     let payment = until("the payment", async || Ok(payer.pay(order.clone()).await?)).await?;
     assert_eq!(payment.saved, Some(false));
     Ok(payment.id)
@@ -91,7 +92,8 @@ async fn a_sale_is_made_and_saved_by_codes_between_any_two_roles() -> Result<()>
 
         stall.open_request(b"rice", amount).await?;
         let order = Order::new(b"rice", stall.address(), 1250.try_into()?);
-        let send = sign(buyer, Order { request: stall.request(Some(b"rice"), amount).await?.name, ..order }).await?;
+        let send =
+            sign(buyer, stall, Order { request: stall.request(Some(b"rice"), amount).await?.name, ..order }).await?;
         let frames = buyer.payment_code(send).await?;
         let Scanned::Payment { id, was_known: false, reply } = scan(stall, &frames).await? else { bail!("not new") };
         assert_eq!(id, send);
@@ -127,7 +129,8 @@ async fn a_restarted_phone_catches_up_by_a_fresh_code_only() -> Result<()> {
     let buyer = without_radio(config.clone())?;
     assert_eq!(buyer.phone().summary().await?.waits_for, Some("neighbours"));
     let old_answer = catch_up(buyer.phone(), stall.phone()).await?;
-    let first = sign(buyer.phone(), Order::new(b"rice", stall.phone().address(), 1250.try_into()?)).await?;
+    let first =
+        sign(buyer.phone(), stall.phone(), Order::new(b"rice", stall.phone().address(), 1250.try_into()?)).await?;
     scan(stall.phone(), &buyer.phone().payment_code(first).await?).await?;
     buyer.stop().await?;
 
@@ -136,7 +139,8 @@ async fn a_restarted_phone_catches_up_by_a_fresh_code_only() -> Result<()> {
     assert_eq!(refusal(buyer.phone(), &old_answer).await, BadCode::NotForThisPhone);
     assert!(!buyer.phone().summary().await?.may_sign);
     catch_up(buyer.phone(), stall.phone()).await?;
-    let second = sign(buyer.phone(), Order::new(b"oil", stall.phone().address(), 300.try_into()?)).await?;
+    let second =
+        sign(buyer.phone(), stall.phone(), Order::new(b"oil", stall.phone().address(), 300.try_into()?)).await?;
     assert_eq!(second.seq, first.seq + 1);
     Ok(())
 }
@@ -155,7 +159,8 @@ async fn a_stall_is_warned_of_a_double_spend_and_of_her_limit_as_over_a_link() -
     let mut codes = Vec::new();
     for (twin, cents) in twins.iter().zip([4000, 4500]) {
         catch_up(twin.phone(), stall.phone()).await?;
-        let send = sign(twin.phone(), Order::new(b"all", stall.phone().address(), cents.try_into()?)).await?;
+        let send =
+            sign(twin.phone(), stall.phone(), Order::new(b"all", stall.phone().address(), cents.try_into()?)).await?;
         codes.push((send, twin.phone().payment_code(send).await?));
     }
 
@@ -185,7 +190,7 @@ async fn each_wrong_code_has_its_own_error_and_leaves_no_payment() -> Result<()>
     agency.stop().await?;
     let (buyer, stall, bystander) = (buyer.phone(), stall.phone(), bystander.phone());
     catch_up(stall, buyer).await?;
-    let send = sign(buyer, Order::new(b"rice", stall.address(), 1250.try_into()?)).await?;
+    let send = sign(buyer, stall, Order::new(b"rice", stall.address(), 1250.try_into()?)).await?;
     let frames = buyer.payment_code(send).await?;
 
     for text in

@@ -95,6 +95,7 @@ async fn a_waiting_call_ends_with_the_payment() -> Result<()> {
     buyer.peers().remove(radio(AGENCY));
     await_peers(buyer.phone(), 0).await?;
     let order = Order::new(b"rice", stall.phone().address(), 1250.try_into()?);
+    buyer.phone().read_request(&stall.phone().request(None, None).await?).await?;
     let send = until("the order", async || Ok(buyer.phone().pay(order.clone()).await?)).await?.id;
 
     let cursor = Some(stall.phone().changes(None).await?.cursor);

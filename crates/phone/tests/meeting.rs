@@ -24,6 +24,7 @@ async fn strangers_who_part_at_any_packet_pay_once_when_they_meet_again() -> Res
     await_balance(stall.phone(), 0).await?;
     agency.stop().await?;
     let order = Order::new(b"rice", stall.phone().address(), 1250.try_into()?);
+    buyer.phone().read_request(&stall.phone().request(None, None).await?).await?;
     let send = until("the order", async || Ok(buyer.phone().pay(order.clone()).await?)).await?.id;
 
     let mut partings_before_the_receipt = 0;

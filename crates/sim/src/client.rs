@@ -31,7 +31,21 @@ impl Mesh {
         }
         let call = self.call(node, request.json(&body)).await;
         self.record(node, Event::Pay(Pay { order: order.clone(), call: call.clone() }));
+        if call.error.contains("unchecked-payee") {
+            self.read_printed_code(node, &order.to).await;
+        }
         call
+    }
+
+    /// The payer scans the code of a payee who is out of reach. Its voucher is the payee's enrolment without her key.
+    async fn read_printed_code(&self, node: usize, payee: &str) -> Option<()> {
+        let account = self.addresses.iter().position(|address| address == payee)?;
+        let key_file = std::fs::read(self.forge_folder.join(format!("keys/{account}.key"))).ok()?;
+        let key_file: serde_json::Value = serde_json::from_slice(&key_file).ok()?;
+        let (_, voucher) = key_file["enrolment"].as_str()?.split_once(key_file["public"].as_str()?)?;
+        let body = serde_json::json!({ "text": format!("kestrel:{payee}?voucher={voucher}") });
+        let request = self.http.post(self.url(node, "request/read")).json(&body);
+        self.call::<serde_json::Value>(node, request).await.told.map(drop)
     }
 
     /// Asks for a payment, with the same key, until it is saved or refused or these seconds have passed.

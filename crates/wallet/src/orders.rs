@@ -71,6 +71,11 @@ pub enum Refusal {
     /// The payee's `open` is not held.
     #[error("no enrolled account with that address is known here")]
     UnknownPayee,
+    /// A light wallet has no proof that the payee is enrolled, and no certified node answers. It is worth asking again.
+    #[error(
+        "nobody in reach can show that this address is enrolled: read the payee's request, or try again when the payee or a kiosk is in reach; nothing was paid"
+    )]
+    UncheckedPayee,
     /// The payee is a light wallet in range, and has said so. The payment would be `waiting` there until it was final.
     #[error(
         "the payee's phone has no room to check this payment until earlier ones have reached the ledger; nothing was paid"
@@ -117,6 +122,8 @@ pub(crate) struct Orders {
     by_request: BTreeMap<Hash, (BlockId, Address, Amount)>,
     /// The requests whose payees were not known to be enrolled.
     pub unchecked: BTreeSet<Hash>,
+    /// The payees of all the others.
+    pub payees: BTreeSet<Address>,
     saved: BTreeSet<BlockId>,
     /// Each with its payee.
     unsaved: BTreeMap<BlockId, Address>,
@@ -130,6 +137,9 @@ pub(crate) struct Orders {
 
 impl Orders {
     pub fn add(&mut self, request: Hash, id: BlockId, to: Address, amount: Amount) {
+        if !self.unchecked.contains(&request) {
+            self.payees.insert(to);
+        }
         self.by_request.insert(request, (id, to, amount));
         self.unsaved.insert(id, to);
     }

@@ -103,6 +103,14 @@ impl World {
                     world.flush(host)
                 });
             }
+            Err(Refusal::UncheckedPayee) => {
+                // The payee has had time to answer. If she has not, the payer reads her printed code.
+                self.on(host, Duration::from_millis(200), move |world| {
+                    world.read_voucher(host, order.to);
+                    world.submit(host, order)?;
+                    world.flush(host)
+                });
+            }
             Err(Refusal::StorageFull) => self.coverage.note(Event::RefusedFull),
             Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {
@@ -118,6 +126,14 @@ impl World {
             Err(_) => {}
         }
         Ok(())
+    }
+
+    fn read_voucher(&mut self, payer: usize, payee: kestrel_lattice::Address) {
+        let hosts = self.hosts.iter().map(|host| &host.identity);
+        let mut everybody = hosts.chain(self.cheats.iter().map(|cheat| &cheat.identity));
+        if let Some(enrolment) = everybody.find(|it| it.address() == payee).and_then(|it| it.enrolment.clone()) {
+            self.hosts[payer].process().device.note_voucher(payee, enrolment.registrar.as_ref(), &enrolment.voucher);
+        }
     }
 
     /// The payer reads a request of the payee's, if that is a wallet which is running and offers the day.

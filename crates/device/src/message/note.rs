@@ -1,6 +1,6 @@
 //! A payment's note, on its way to the payee.
 
-use kestrel_lattice::{Address, PublicKey};
+use kestrel_lattice::{Address, Enrolment, PublicKey};
 use kestrel_wallet::note::{NoteReceipt, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
 use serde::{Deserialize, Serialize};
@@ -41,4 +41,8 @@ pub enum NoteStep {
     Sealed(SealedNote),
     /// The payee has it.
     Receipt(Box<NoteReceipt>),
+    /// In place of a note, from a payer who cannot otherwise show that the payee is enrolled.
+    WantVoucher,
+    /// The answer, in place of a receipt.
+    Voucher(Box<Enrolment>),
 }

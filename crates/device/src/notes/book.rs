@@ -8,9 +8,10 @@ use kestrel_store::{Disk, Error, File, RecordLog, ReplaceError};
 use kestrel_wallet::note::{RequestName, SignedNote};
 use serde::{Deserialize, Serialize};
 
-/// When it has more than the first number of entries, it keeps the second.
-const MOST_ENTRIES: usize = 1280;
-const KEPT_ENTRIES: usize = 1024;
+/// An entry is kept for as long as its payment is. Of the others, so many of the latest are, as a note may come first.
+const SPARE_ENTRIES: usize = 1024;
+/// The rest are dropped whenever the book has grown by at least so many.
+const TRIM_STEP: usize = 256;
 
 /// What the payer's device has yet to do about a note.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,10 @@ pub(super) struct Entry {
     pub answered: Option<RequestName>,
 }
 
+/// Says whether the entry of a payment, which may have answered a request, must be kept.
+pub(crate) trait IsNeeded: Fn(&BlockId, Option<RequestName>) -> bool {}
+impl<T: Fn(&BlockId, Option<RequestName>) -> bool> IsNeeded for T {}
+
 pub(super) struct NoteBook<F> {
     file_name: String,
     /// A device that has never had a note has no file for them.
@@ -41,6 +46,8 @@ pub(super) struct NoteBook<F> {
     entries: BTreeMap<BlockId, Entry>,
     next_serial: u64,
     unwritten: Vec<BlockId>,
+    /// The length at which it is next trimmed.
+    trim_at: usize,
 }
 
 impl<F: File> NoteBook<F> {
@@ -55,7 +62,7 @@ impl<F: File> NoteBook<F> {
             log = Some(opened);
         }
         let next_serial = entries.values().map(|entry| entry.serial + 1).max().unwrap_or(0);
-        Ok(Self { file_name, log, entries, next_serial, unwritten: Vec::new() })
+        Ok(Self { file_name, log, trim_at: next_trim(entries.len()), entries, next_serial, unwritten: Vec::new() })
     }
 
     pub fn get(&self, send: &BlockId) -> Option<&Entry> {
@@ -85,15 +92,16 @@ impl<F: File> NoteBook<F> {
     }
 
     /// Makes every change durable. Those that a full disk has no room for wait for the next call. After an error the
-    /// device must stop. `is_held` says whether the wallet has a payment.
-    pub fn commit(&mut self, disk: &mut impl Disk<File = F>, is_held: impl Fn(&BlockId) -> bool) -> io::Result<()> {
+    /// device must stop.
+    pub fn commit(&mut self, disk: &mut impl Disk<File = F>, is_needed: impl IsNeeded) -> io::Result<()> {
         if self.is_durable() {
             return Ok(());
         }
-        let is_overfull = self.entries.len() > MOST_ENTRIES;
-        if is_overfull {
-            self.trim(is_held);
+        let len = self.entries.len();
+        if len >= self.trim_at {
+            self.trim(is_needed);
         }
+        let has_shrunk = self.entries.len() < len;
         if self.log.is_none() {
             self.log = RecordLog::open::<(BlockId, Entry)>(disk, self.file_name.clone()).ok().map(|(log, _)| log);
         }
@@ -103,21 +111,28 @@ impl<F: File> NoteBook<F> {
             log.sync()?;
             self.unwritten.clear();
         }
-        if is_overfull && let Err(ReplaceError::Fatal(error)) = log.replace(disk, &Vec::from_iter(&self.entries)) {
+        if has_shrunk && let Err(ReplaceError::Fatal(error)) = log.replace(disk, &Vec::from_iter(&self.entries)) {
             return Err(error);
         }
         Ok(())
     }
 
-    /// Anybody can sign notes for invented sends, so those go first. Then the oldest do.
-    fn trim(&mut self, is_held: impl Fn(&BlockId) -> bool) {
-        let mut ranked = Vec::from_iter(self.entries.iter().map(|(send, entry)| (is_held(send), entry.serial, *send)));
-        ranked.sort_unstable();
-        for (_, _, send) in &ranked[..ranked.len() - KEPT_ENTRIES] {
+    /// Anybody can sign notes for invented sends, and a light wallet forgets old payments.
+    fn trim(&mut self, is_needed: impl IsNeeded) {
+        let spare = self.entries.iter().filter(|(send, entry)| !is_needed(send, entry.answered));
+        let mut spare = Vec::from_iter(spare.map(|(send, entry)| (entry.serial, *send)));
+        spare.sort_unstable();
+        for (_, send) in spare.iter().rev().skip(SPARE_ENTRIES) {
             self.entries.remove(send);
         }
         self.unwritten.retain(|send| self.entries.contains_key(send));
+        self.trim_at = next_trim(self.entries.len() + TRIM_STEP / 2);
     }
+}
+
+/// It is a round number, so that restarts cannot put it off. The step grows with the book, since a trim reads all of it.
+fn next_trim(len: usize) -> usize {
+    (len + 1).next_multiple_of((len / 16).next_power_of_two().max(TRIM_STEP))
 }
 
 #[cfg(test)]
@@ -127,17 +142,35 @@ mod tests {
 
     use super::*;
 
+    const OWNER: Address = Address([1; 32]);
+
+    fn send(seq: u32) -> BlockId {
+        BlockId { account: OWNER, seq, hash: Hash::default() }
+    }
+
     #[test]
     fn entries_for_invented_sends_push_out_no_real_one() {
-        let (mut disk, owner) = (MemoryDisk::default(), Address([1; 32]));
-        let send = |seq| BlockId { account: owner, seq, hash: Hash::default() };
-        let mut book = NoteBook::open(&mut disk, &owner).unwrap();
+        let mut disk = MemoryDisk::default();
+        let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
         for seq in 0..3000 {
             book.edit(send(seq));
-            book.commit(&mut disk, |send| send.seq < 10).unwrap();
+            book.commit(&mut disk, |send, _| send.seq < 10).unwrap();
+            if seq % 100 == 99 {
+                book = NoteBook::open(&mut disk, &OWNER).unwrap();
+            }
         }
-        let book = NoteBook::open(&mut disk, &owner).unwrap();
-        assert!(book.entries.len() <= MOST_ENTRIES);
+        assert!(book.entries.len() <= SPARE_ENTRIES + TRIM_STEP);
         assert!((0..10).chain([2999]).all(|seq| book.get(&send(seq)).is_some()));
+    }
+
+    #[test]
+    fn a_busy_stall_keeps_every_note_though_each_comes_before_its_payment() {
+        let mut disk = MemoryDisk::default();
+        let mut book = NoteBook::open(&mut disk, &OWNER).unwrap();
+        for seq in 0..13_000 {
+            book.edit(send(seq));
+            book.commit(&mut disk, |send, _| send.seq < seq).unwrap();
+        }
+        assert_eq!(NoteBook::open(&mut disk, &OWNER).unwrap().entries.len(), 13_000);
     }
 }

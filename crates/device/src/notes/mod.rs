@@ -5,10 +5,11 @@
 //! tries again until the payee's signed receipt comes back. Notes cross no circuit and no uplink.
 
 mod book;
+mod enquiry;
 mod relay;
 mod returned;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Network};
@@ -17,7 +18,8 @@ use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::note::{Note, NoteReceipt, RequestName, Sale, SignedNote};
 use kestrel_wallet::sealed_note::SealedNote;
 
-use self::book::{Delivery, NoteBook};
+use self::book::{Delivery, IsNeeded, NoteBook};
+use self::enquiry::Enquiry;
 use self::relay::RelayedNotes;
 use self::returned::Returning;
 use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
@@ -26,7 +28,7 @@ use crate::{Context, Message, NoteMessage, NoteStep, NoteTag};
 const MOST_TRIES: u8 = 12;
 /// After so many, the note goes down every path that a search finds.
 const SINGLE_PATH_TRIES: u8 = 2;
-/// Only so many of the owner's latest undelivered notes are sent.
+/// So many of the owner's undelivered notes are sent at a time across relays, and as many to payees in range.
 const MOST_OUTGOING: usize = 32;
 /// A neighbour may bring so many messages about notes at once, and then one in each [`Timer::NoteRefill`].
 const BURST: u32 = 128;
@@ -34,12 +36,20 @@ const BURST: u32 = 128;
 pub(crate) struct Notes<F> {
     owner: Address,
     book: NoteBook<F>,
-    /// Oldest first.
-    outgoing: VecDeque<Outgoing>,
+    /// The owner's notes that have no receipt, and those of them whose turn it is.
+    undelivered: BTreeSet<BlockId>,
+    outgoing: Vec<Outgoing>,
+    /// Whether those must be chosen again, as they must be after a link newer than this one.
+    must_choose: bool,
+    newest_link: Option<Peer>,
+    /// The payments that have got a note or answered a request since [`Notes::take_edited`].
+    edited: Vec<BlockId>,
     /// The notes to answer with a receipt once they are durable, and the ways that they came by.
     unanswered: Vec<(Peer, Option<NoteTag>, BlockId)>,
     relayed: RelayedNotes,
     returning: Vec<Returning>,
+    enquiries: Vec<Enquiry>,
+    enrolled: Vec<Address>,
     budgets: Meter,
 }
 
@@ -57,17 +67,21 @@ impl<F: File> Notes<F> {
     pub fn open(disk: &mut impl Disk<File = F>, owner: Address) -> Result<Self, Error> {
         let book = NoteBook::open(disk, &owner)?;
         let undelivered = book.sends_where(|entry| entry.delivery != Delivery::Done);
-        let mut notes = Self {
+        Ok(Self {
             owner,
             book,
-            outgoing: VecDeque::new(),
+            undelivered: undelivered.into_iter().collect(),
+            outgoing: Vec::new(),
+            must_choose: true,
+            newest_link: None,
+            edited: Vec::new(),
             unanswered: Vec::new(),
             relayed: RelayedNotes::default(),
             returning: Vec::new(),
+            enquiries: Vec::new(),
+            enrolled: Vec::new(),
             budgets: Meter::new(BURST, Timer::NoteRefill.period()),
-        };
-        undelivered.into_iter().for_each(|send| notes.queue(send));
-        Ok(notes)
+        })
     }
 
     pub fn get(&self, send: &BlockId) -> Option<&Note> {
@@ -83,6 +97,12 @@ impl<F: File> Notes<F> {
         self.book.sends_where(|entry| entry.answered == Some(request))
     }
 
+    /// The payments to the owner that name a request, or have answered it.
+    pub fn sends_about(&self, request: RequestName) -> Vec<BlockId> {
+        let names_it = |signed: &SignedNote| (signed.note.payee, signed.note.request) == (self.owner, Some(request));
+        self.book.sends_where(|entry| entry.answered == Some(request) || entry.signed.as_deref().is_some_and(names_it))
+    }
+
     /// The owner's sends whose notes name a sale.
     pub fn sends_for(&self, sale: &Sale) -> Vec<BlockId> {
         let names_it =
@@ -92,15 +112,30 @@ impl<F: File> Notes<F> {
 
     pub fn set_answered(&mut self, send: BlockId, request: RequestName) {
         self.book.edit(send).answered = Some(request);
+        self.edited.push(send);
+    }
+
+    pub fn take_edited(&mut self) -> Vec<BlockId> {
+        std::mem::take(&mut self.edited)
     }
 
     /// Keeps and sends a note of the owner's, unless its payment has one.
     pub fn send(&mut self, signed: SignedNote) {
         let send = signed.note.send;
         if self.get(&send).is_none() {
-            let entry = self.book.edit(send);
-            (entry.signed, entry.delivery) = (Some(Box::new(signed)), Delivery::Trying);
-            self.queue(send);
+            self.store(signed);
+            self.book.edit(send).delivery = Delivery::Trying;
+            self.undelivered.insert(send);
+            self.must_choose = true;
+        }
+    }
+
+    /// The first note for a payment stands, so that its payer cannot move it to another request.
+    fn store(&mut self, signed: SignedNote) {
+        let send = signed.note.send;
+        if self.get(&send).is_none() {
+            self.book.edit(send).signed = Some(Box::new(signed));
+            self.edited.push(send);
         }
     }
 
@@ -109,7 +144,7 @@ impl<F: File> Notes<F> {
             return;
         }
         match message {
-            NoteMessage::Note(signed) if signed.note.send.account == self.owner => self.keep_returned(network, signed),
+            NoteMessage::Note(signed) if signed.note.send.account == self.owner => self.keep_returned(network, *signed),
             NoteMessage::Note(signed) => self.keep(network, peer, None, *signed),
             NoteMessage::Receipt(receipt) => self.take_receipt(&receipt),
             NoteMessage::Relayed(tag, step) => self.hear_relayed(cx, network, peer, tag, step),
@@ -117,6 +152,14 @@ impl<F: File> Notes<F> {
     }
 
     fn hear_relayed<D>(&mut self, cx: &mut Context<D>, network: &Network, peer: Peer, tag: NoteTag, step: NoteStep) {
+        if self.is_enquiry(tag) {
+            match step {
+                NoteStep::Found(_) => tag.send(cx, peer, NoteStep::WantVoucher),
+                NoteStep::Voucher(voucher) => self.take_voucher(network, &voucher),
+                _ => {}
+            }
+            return;
+        }
         let own = self.outgoing.iter_mut().find(|outgoing| outgoing.tag(cx).note == tag.note);
         match (own, step) {
             (Some(outgoing), NoteStep::Found(key)) if !outgoing.has_path || outgoing.tries > SINGLE_PATH_TRIES => {
@@ -136,25 +179,35 @@ impl<F: File> Notes<F> {
                     self.keep(network, peer, Some(tag), signed);
                 }
             }
+            (None, NoteStep::WantVoucher) if !self.relayed.has_path(tag) => {
+                if let Some(voucher) = cx.identity.enrolment.clone() {
+                    tag.send(cx, peer, NoteStep::Voucher(voucher.into()));
+                }
+            }
             (None, step) => self.relayed.hear(cx, network, peer, tag, step),
         }
     }
 
-    /// Sends what is due, and makes every change durable. `is_held` says whether the wallet has a payment.
-    pub fn poll<D: Disk<File = F>>(
-        &mut self,
-        cx: &mut Context<D>,
-        network: &Network,
-        is_held: impl Fn(&BlockId) -> bool,
-    ) {
+    /// Sends what is due, and makes every change durable.
+    pub fn poll<D: Disk<File = F>>(&mut self, cx: &mut Context<D>, network: &Network, is_needed: impl IsNeeded) {
+        let newest_link = cx.neighbours.keys().rfind(|peer| !peer.is_circuit()).copied();
+        if self.must_choose || newest_link != self.newest_link {
+            self.choose_outgoing(cx);
+            (self.must_choose, self.newest_link) = (false, newest_link);
+        }
         for outgoing in &mut self.outgoing {
+            let tries = outgoing.tries;
             outgoing.poll(cx, network, &mut self.book);
+            if tries < MOST_TRIES && outgoing.tries == MOST_TRIES {
+                self.must_choose = true;
+                cx.clock.wake_by(outgoing.next_try);
+            }
         }
         self.poll_returning(cx);
-        let committed = self.book.commit(&mut cx.disk, is_held);
+        let committed = self.book.commit(&mut cx.disk, is_needed);
         cx.note_sync(committed);
         for (peer, tag, send) in std::mem::take(&mut self.unanswered) {
-            if self.book.is_durable() && cx.neighbours.contains_key(&peer) {
+            if self.book.is_durable() && self.get(&send).is_some() && cx.neighbours.contains_key(&peer) {
                 let receipt = Box::new(NoteReceipt::sign(&cx.identity.key, send));
                 match tag {
                     Some(tag) => tag.send(cx, peer, NoteStep::Receipt(receipt)),
@@ -164,33 +217,38 @@ impl<F: File> Notes<F> {
         }
     }
 
-    fn queue(&mut self, send: BlockId) {
-        if self.get(&send).is_some_and(|note| note.payee == self.owner) {
-            return;
+    /// Takes the latest notes that are still to be tried across relays, and the latest whose payees are in range.
+    fn choose_outgoing<D>(&mut self, cx: &Context<D>) {
+        let book = &self.book;
+        self.undelivered.retain(|send| book.note(send).is_some_and(|signed| signed.note.payee != self.owner));
+        let is_trying = |send: &BlockId| book.get(send).is_some_and(|entry| entry.delivery == Delivery::Trying);
+        let is_in_range = |send: &BlockId| book.note(send).is_some_and(|it| link_to(cx, &it.note.payee).is_some());
+        let latest = self.undelivered.iter().rev().copied();
+        let mut chosen = BTreeSet::from_iter(latest.clone().filter(is_trying).take(MOST_OUTGOING));
+        chosen.extend(latest.filter(is_in_range).take(MOST_OUTGOING));
+        self.outgoing.retain(|outgoing| chosen.contains(&outgoing.send));
+        for outgoing in &self.outgoing {
+            chosen.remove(&outgoing.send);
         }
-        if self.outgoing.len() == MOST_OUTGOING {
-            self.outgoing.pop_front();
-        }
-        self.outgoing.push_back(Outgoing { send, tries: 0, has_path: false, next_try: Duration::ZERO, link: None });
+        let begin = |send| Outgoing { send, tries: 0, has_path: false, next_try: Duration::ZERO, link: None };
+        self.outgoing.extend(chosen.into_iter().map(begin));
     }
 
-    /// The first note for a payment stands, so that its payer cannot move it to another request.
     fn keep(&mut self, network: &Network, peer: Peer, tag: Option<NoteTag>, signed: SignedNote) {
         let is_hers = signed.note.payee == self.owner && signed.note.send.account != self.owner;
         if !is_hers || !signed.is_authentic(network) {
             return;
         }
         let send = signed.note.send;
-        if self.get(&send).is_none() {
-            self.book.edit(send).signed = Some(Box::new(signed));
-        }
+        self.store(signed);
         self.unanswered.push((peer, tag, send));
     }
 
     fn take_receipt(&mut self, receipt: &NoteReceipt) {
-        let Some(index) = self.outgoing.iter().position(|it| it.send == receipt.send) else { return };
-        if self.get(&receipt.send).is_some_and(|note| receipt.is_from(&note.payee)) {
-            self.outgoing.remove(index);
+        let is_awaited = self.undelivered.contains(&receipt.send);
+        if is_awaited && self.get(&receipt.send).is_some_and(|note| receipt.is_from(&note.payee)) {
+            self.undelivered.remove(&receipt.send);
+            self.must_choose = true;
             self.book.edit(receipt.send).delivery = Delivery::Done;
         }
     }
@@ -199,14 +257,15 @@ impl<F: File> Notes<F> {
 impl Outgoing {
     /// That of its next try.
     fn tag<D>(&self, cx: &Context<D>) -> NoteTag {
-        let hash = blake3::derive_key("kestrel 2027 note tag", &[cx.identity.key.seed(), self.send.hash.0].concat());
-        NoteTag { note: *hash.first_chunk().expect("a hash has 32 bytes"), attempt: self.tries }
+        NoteTag::new(cx, &self.send.hash.0, self.tries)
     }
 
     fn poll<D: Disk>(&mut self, cx: &mut Context<D>, network: &Network, book: &mut NoteBook<D::File>) {
         let Some(signed) = book.note(&self.send) else { return };
-        let is_trying = book.get(&self.send).is_some_and(|entry| entry.delivery == Delivery::Trying);
+        let may_search = book.get(&self.send).is_some_and(|entry| entry.delivery == Delivery::Trying);
         let link = link_to(cx, &signed.note.payee);
+        // A payee in range drops the notes that exceed the payer's budget.
+        let is_trying = may_search || link.is_some() && self.tries < MOST_TRIES;
         let is_new_link = link.is_some() && link != self.link;
         let is_due = is_trying && !cx.neighbours.is_empty() && cx.clock.reached(self.next_try);
         if !is_new_link && !is_due {

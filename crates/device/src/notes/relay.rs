@@ -38,6 +38,11 @@ enum Stage {
 }
 
 impl NoteTag {
+    pub(super) fn new<D>(cx: &Context<D>, subject: &[u8], attempt: u8) -> Self {
+        let hash = blake3::derive_key("kestrel 2027 note tag", &[&cx.identity.key.seed(), subject].concat());
+        Self { note: *hash.first_chunk().expect("a hash has 32 bytes"), attempt }
+    }
+
     fn avoids(&self, relay: &Address) -> bool {
         let draw = blake3::Hasher::new().update(&self.note).update(&[self.attempt]).update(&relay.0).finalize();
         self.attempt >= FIRST_DETOUR && self.attempt.is_multiple_of(2) && draw.as_bytes()[0].is_multiple_of(3)
@@ -72,8 +77,11 @@ impl RelayedNotes {
             (Stage::Searching, NoteStep::Found(key)) if key.address() == path.payee => {
                 (path.to_payer, Stage::Found { to_payee: peer })
             }
-            (Stage::Found { to_payee }, NoteStep::Sealed(_)) if peer == path.to_payer => (to_payee, Stage::Sent),
+            (Stage::Found { to_payee }, NoteStep::Sealed(_) | NoteStep::WantVoucher) if peer == path.to_payer => {
+                (to_payee, Stage::Sent)
+            }
             (Stage::Sent, NoteStep::Receipt(receipt)) if receipt.is_from(&path.payee) => (path.to_payer, Stage::Done),
+            (Stage::Sent, NoteStep::Voucher(it)) if it.key.address() == path.payee => (path.to_payer, Stage::Done),
             _ => return,
         };
         path.stage = stage;

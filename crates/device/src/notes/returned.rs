@@ -35,10 +35,9 @@ impl<F: File> Notes<F> {
     }
 
     /// Keeps a note of the owner's own that has come back.
-    pub(super) fn keep_returned(&mut self, network: &Network, signed: Box<SignedNote>) {
-        let send = signed.note.send;
-        if self.get(&send).is_none() && signed.is_authentic(network) {
-            self.book.edit(send).signed = Some(signed);
+    pub(super) fn keep_returned(&mut self, network: &Network, signed: SignedNote) {
+        if signed.is_authentic(network) {
+            self.store(signed);
         }
     }
 }

@@ -180,7 +180,7 @@ fn a_payment_that_came_before_she_was_ready_answers_no_request_and_a_later_one_a
 }
 
 #[test]
-fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
+fn a_payee_is_checked_along_any_route_and_is_not_paid_with_none() {
     const PAYER: usize = 9;
     let mut mesh = Mesh::new("LGllllllll");
     mesh.chain(&Vec::from_iter(LEDGER..=PAYER));
@@ -191,22 +191,23 @@ fn a_payee_is_checked_along_any_route_and_is_called_unchecked_with_none() {
 
     mesh.cut_off(GATEWAY);
     mesh.wait(20);
-    mesh.pay(PAYER, 11, 7);
+    let order = mesh.order(11, 7);
+    assert_eq!(mesh[PAYER].pay(&order), Err(Refusal::UncheckedPayee));
     let [asked, neighbour, stranger] = [STALL, PAYER - 1, 11].map(|payee| mesh.address(payee));
     assert_eq!([asked, neighbour, stranger].map(|payee| mesh[PAYER].is_payee_checked(&payee)), [true, true, false]);
 }
 
 #[test]
-fn a_retry_is_told_that_the_payee_was_unchecked_and_only_then_even_after_a_power_cut() {
+fn no_retry_is_told_that_a_payee_who_was_looked_up_or_scanned_is_unchecked() {
     let (mut mesh, payer) = road(3);
-    let [checked, unchecked] = [payer + 1, payer + 2].map(|payee| mesh.order(payee, 7));
-    mesh.submit(payer, &checked).unwrap();
+    let [looked_up, scanned] = [payer + 1, payer + 2].map(|payee| mesh.order(payee, 7));
+    mesh.submit(payer, &looked_up).unwrap();
     mesh.cut_off(GATEWAY);
     mesh.wait(20);
-    mesh.submit(payer, &unchecked).unwrap();
+    mesh.submit(payer, &scanned).unwrap();
     mesh.step();
     for _before_and_after in 0..2 {
-        assert_eq!([checked, unchecked].map(|order| mesh[payer].is_paid_unchecked(&order)), [false, true]);
+        assert_eq!([looked_up, scanned].map(|order| mesh[payer].is_paid_unchecked(&order)), [false, false]);
         mesh.cut_power(payer);
     }
 }
@@ -268,9 +269,8 @@ fn order_to_nobody(mesh: &mut Mesh) -> Order {
 fn a_relay_that_drops_the_look_up_costs_a_minute_once_and_then_five_seconds_until_an_answer_comes() {
     let (mut mesh, payer) = road_with_no_floor(20);
     drop_queries_from(&mut mesh, payer - 1);
-    let waits = [payer + 1, STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs());
+    let waits = [payer + 1, STALL, STALL + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs());
     assert_eq!(waits, [60, 5, 5]);
-    assert!(!mesh[payer].is_payee_checked(&mesh.address(payer + 1)));
     assert!(time_to_sign(&mut mesh, payer, payer - 1).is_zero());
 
     mesh.stop_meddling();
@@ -351,7 +351,7 @@ fn one_that_also_drops_the_flooded_look_up_costs_a_minute_once() {
     drop_queries_from(&mut mesh, payer - 1);
     waits_to_pay_nobody(&mut mesh, payer, 59);
     let nobody = order_to_nobody(&mut mesh);
-    mesh.within(2, |mesh| mesh[payer].pay(&nobody).is_ok());
+    mesh.within(2, |mesh| mesh[payer].pay(&nobody) == Err(Refusal::UncheckedPayee));
     assert_eq!([STALL, payer + 1].map(|payee| time_to_sign(&mut mesh, payer, payee).as_secs()), [5, 5]);
 }
 
@@ -375,7 +375,7 @@ fn a_liar_who_comes_and_goes_cannot_start_the_wait_again() {
     mesh.wait(20);
     mesh.join(payer - 1, payer);
     let nobody = order_to_nobody(&mut mesh);
-    mesh.within(20, |mesh| mesh[payer].pay(&nobody).is_ok());
+    mesh.within(20, |mesh| mesh[payer].pay(&nobody) == Err(Refusal::UncheckedPayee));
 }
 
 /// A link that carries nothing stays up for some seconds, and the route over it stays claimed.

@@ -114,7 +114,6 @@ fn control_a_saved_payment_outlives_its_payer_s_disk() {
 }
 
 #[test]
-#[should_panic(expected = "it paid an address that nobody has enrolled")]
 fn a_wallet_that_can_ask_nobody_refuses_a_payee_who_is_not_enrolled() {
     let mut mesh = Mesh::new("LGlll");
     let order = Order { to: mesh.town.fixture.address(1000), ..mesh.order(STALL, 700) };

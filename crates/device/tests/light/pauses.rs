@@ -162,7 +162,7 @@ fn a_stall_whose_route_returns_after_five_naps_refuses_spent_money() {
 fn a_cut_off_payer_that_naps_every_few_seconds_still_ends_a_look_up() {
     let mut mesh = road();
     let stranger = Order { to: mesh.town.fixture.address(99), ..mesh.order(GATEWAY, 7) };
-    let listened = nap_until(&mut mesh, 8, FRIEND, |mesh| mesh[STALL].pay(&stranger).is_ok());
+    let listened = nap_until(&mut mesh, 8, FRIEND, |mesh| mesh[STALL].pay(&stranger) == Err(Refusal::UncheckedPayee));
     assert!(listened >= 20, "it listened for {listened} s");
 }
 

@@ -91,7 +91,11 @@ pub fn when_ready<T>(limit: Duration, why: &'static str, mut call: impl FnMut() 
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message(why);
     loop {
         match call() {
-            Err(error) if code(&error) == Some("not-ready") && Instant::now() < deadline => spinner.set_message(why),
+            Err(error)
+                if matches!(code(&error), Some("not-ready" | "unchecked-payee")) && Instant::now() < deadline =>
+            {
+                spinner.set_message(why)
+            }
             Err(error) if code(&error) == Some("checking-payee") => {
                 deadline = Instant::now() + limit;
                 spinner.set_message("asking whether the payee is enrolled, which can take a minute");

@@ -116,6 +116,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
             Refusal::NotReady | Refusal::Checking => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
+            Refusal::UncheckedPayee => (StatusCode::SERVICE_UNAVAILABLE, "unchecked-payee"),
             Refusal::CheckingPayee => (StatusCode::SERVICE_UNAVAILABLE, "checking-payee"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::Closed => (StatusCode::UNPROCESSABLE_ENTITY, "closed"),

@@ -83,8 +83,8 @@ pub struct Payment {
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub repays: Option<BlockId>,
-    /// Set in every answer about an order, if a light wallet could ask nobody whether the payee is enrolled, and has
-    /// not learnt that since.
+    /// Set in every answer about an order, if an earlier release paid it with no proof that the payee is enrolled, and
+    /// none has come since.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payee_unchecked: Option<bool>,
 }
@@ -117,7 +117,9 @@ impl Phone {
         let began = Stopwatch::start();
         let (id, payment, payee_unchecked) = loop {
             match permit.use_for(self.handle.with(pay.clone())).await? {
-                Err(Refusal::Checking | Refusal::CheckingPayee) if began.elapsed() < WAIT_FOR_ANSWER => {
+                Err(Refusal::Checking | Refusal::CheckingPayee | Refusal::UncheckedPayee)
+                    if began.elapsed() < WAIT_FOR_ANSWER =>
+                {
                     awake::sleep(ASK_AGAIN).await
                 }
                 paid => break paid?,

@@ -44,9 +44,9 @@ pub struct PaymentToPayee {
 /// What is known of a payee that is not known to be a stranger to the network.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct PayeeCheck {
-    /// Whether the payee is known to be enrolled. If not, money that is paid to that address may reach nobody.
+    /// Whether the payee is known to be enrolled. If not, the wallet refuses to pay that address.
     pub is_enrolled: bool,
-    /// Whether the wallet is still asking. Until that ends, it refuses to pay this payee.
+    /// Whether the wallet is still asking a certified node.
     pub is_asking: bool,
 }
 
@@ -60,7 +60,7 @@ impl Phone {
             });
             match look_up.await? {
                 (Some(false), ..) => return Err(Refusal::UnknownPayee.into()),
-                (None, false, _) if began.elapsed() < WAIT_FOR_ANSWER => awake::sleep(ASK_AGAIN).await,
+                (_, false, _) if began.elapsed() < WAIT_FOR_ANSWER => awake::sleep(ASK_AGAIN).await,
                 (None, false, true) => return Err(Refusal::NotReady.into()),
                 (may_pay, is_enrolled, _) => return Ok(PayeeCheck { is_enrolled, is_asking: may_pay.is_none() }),
             }

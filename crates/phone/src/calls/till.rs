@@ -3,10 +3,10 @@
 //! A payment counts towards a request if it is new and its note names that request, until the amount is reached. The owner
 //! may count any other new payment by hand. No clock plays a part.
 
-use kestrel_device::{Device, Income};
+use kestrel_device::{Device, Income, Novelty};
 use kestrel_lattice::{Amount, BlockId};
 use kestrel_store::Folder;
-use kestrel_wallet::history::Advice;
+use kestrel_wallet::history::{Advice, Stage};
 use kestrel_wallet::note::RequestName;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -22,10 +22,10 @@ pub struct OpenRequest {
     pub was_open: bool,
     /// The payments that count towards it, oldest first. They count towards no other request, across restarts too.
     pub payments: Vec<HistoryEntry>,
-    /// Their amounts together, in cents.
+    /// The amounts of those that are not rejected, in cents.
     pub paid: u64,
     /// Once they reach the amount, whether to hand over the goods. It is the worst advice on any of them, and at best
-    /// `risky` if they are more than was asked for.
+    /// `risky` if they are more than was asked for. It is `refuse` if the payment that completed the amount is rejected.
     #[serde(serialize_with = "optional_text")]
     #[schema(value_type = Option<String>)]
     pub advice: Option<Advice>,
@@ -44,7 +44,8 @@ pub struct Arrival {
     pub amount: u64,
     /// The payer's clock, in seconds since 1970.
     pub time: Option<u64>,
-    /// The payment as in the history, except that its advice is at best `risky`.
+    /// The payment as in the history, except that its advice is at best `risky`. While the wallet is catching up, and
+    /// cannot tell yet whether the payment is new, that is `wait`.
     pub payment: HistoryEntry,
     /// If so, it only fails to name the request, and the owner may count it. If not, it may have bought something before.
     pub is_new: bool,
@@ -68,7 +69,7 @@ impl Phone {
             }
             numbers.sort_unstable();
             let payments = numbers.into_iter().map(|number| view.payment(number)).collect::<Result<Vec<_>, _>>()?;
-            let paid = payments.iter().map(|payment| payment.amount).fold(0, u64::saturating_add);
+            let paid = sum(payments.iter().filter(|payment| payment.stage != Stage::Rejected));
             let arrivals = uncounted.iter().filter_map(|income| Arrival::of(&view, income)).collect();
             Ok(OpenRequest { was_open, advice: till.advise(&payments, paid), payments, paid, arrivals })
         };
@@ -87,8 +88,11 @@ impl Arrival {
     /// None while the wallet may not say how the payment stands.
     fn of(view: &View<'_>, income: &Income) -> Option<Self> {
         let mut payment = view.payment(view.page.number_of(&income.id)?).ok()?;
-        payment.advice = payment.advice.map(at_best_risky);
-        Some(Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new: income.is_new })
+        if payment.advice == Some(Advice::Accept) {
+            payment.advice = Some(if income.novelty == Novelty::NotKnownYet { Advice::Wait } else { Advice::Risky });
+        }
+        let is_new = income.novelty == Novelty::New;
+        Some(Self { id: payment.id, amount: payment.amount, time: payment.time, payment, is_new })
     }
 }
 
@@ -107,24 +111,25 @@ impl Till {
 
     /// Two customers may scan one code. The second payment is left uncounted, so that the next request points it out.
     fn count_named_payments(self, device: &mut Device<Folder>) {
-        let incomes = device.latest_incomes(self.name);
+        let incomes = device.incomes_for(self.name);
         let counted = incomes.iter().filter(|income| income.answered == Some(self.name));
         if counted.clone().count() < device.answers_to(self.name).len() {
-            // The sale is older than all of these payments.
+            // The history lacks a payment of this sale, so the sum is not known.
             return;
         }
-        let mut paid = counted.map(|income| income.cents).fold(0, u64::saturating_add);
+        let worth = |income: &Income| if income.is_rejected { 0 } else { income.cents };
+        let mut paid = counted.map(worth).fold(0, u64::saturating_add);
         for income in incomes.iter().filter(|income| income.names == Some(self.name) && income.answered.is_none()) {
-            if income.is_new && !self.is_reached_by(paid) {
+            if income.novelty == Novelty::New && !self.is_reached_by(paid) {
                 device.answer_request(self.name, &income.id);
-                paid = paid.saturating_add(income.cents);
+                paid = paid.saturating_add(worth(income));
             }
         }
     }
 
     /// The payments that have answered no request, and may be this customer's. Oldest first.
     fn uncounted(self, device: &Device<Folder>) -> Vec<Income> {
-        let incomes = device.latest_incomes(self.name);
+        let incomes = device.incomes_for(self.name);
         let last_sale = incomes.iter().rposition(|income| income.answered.is_some_and(|name| name != self.name));
         let mut uncounted = Vec::new();
         for (index, income) in incomes.into_iter().enumerate() {
@@ -141,14 +146,16 @@ impl Till {
 
     fn advise(self, payments: &[HistoryEntry], paid: u64) -> Option<Advice> {
         if !self.is_reached_by(paid) {
-            return None;
+            let is_last_rejected = payments.last()?.stage == Stage::Rejected;
+            return if is_last_rejected && self.is_reached_by(sum(payments)) { Some(Advice::Refuse) } else { None };
         }
         let is_given = |advice: &Advice| payments.iter().any(|payment| payment.advice == Some(*advice));
-        let worst = [Advice::Refuse, Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given)?;
-        Some(if self.asked.is_some_and(|asked| asked != paid) { at_best_risky(worst) } else { worst })
+        let worst = [Advice::Risky, Advice::Wait, Advice::Accept].into_iter().find(is_given)?;
+        let is_other_amount = self.asked.is_some_and(|asked| asked != paid);
+        Some(if is_other_amount && worst == Advice::Accept { Advice::Risky } else { worst })
     }
 }
 
-fn at_best_risky(advice: Advice) -> Advice {
-    if advice == Advice::Accept { Advice::Risky } else { advice }
+fn sum<'a>(payments: impl IntoIterator<Item = &'a HistoryEntry>) -> u64 {
+    payments.into_iter().map(|payment| payment.amount).fold(0, u64::saturating_add)
 }

@@ -51,7 +51,7 @@ pub struct Mesh {
     pub(crate) addresses: Vec<String>,
     pub(crate) forged: Forged,
     /// What `kestrel forge` wrote.
-    forge_folder: PathBuf,
+    pub(crate) forge_folder: PathBuf,
     /// With a backlog, every link is down until the load begins.
     first_cut: Option<Cut>,
     devices: Vec<Device>,

@@ -321,6 +321,14 @@ impl History {
         places.map(|place| (place, &self.entries[&place.1]))
     }
 
+    /// Something that is shown with a payment has changed, such as its note.
+    pub fn note_change(&mut self, number: u32) {
+        if let Some(entry) = self.entries.get_mut(&number) {
+            self.version += 1;
+            entry.changed = self.version;
+        }
+    }
+
     /// The numbers of the payments that can still change.
     pub fn unsettled(&self) -> impl Iterator<Item = u32> {
         self.unsettled.iter().copied()

@@ -245,6 +245,11 @@ impl Owner {
         &self.history
     }
 
+    /// See [`History::note_change`].
+    pub fn note_change(&mut self, number: u32) {
+        self.history.note_change(number);
+    }
+
     /// Takes over the history of the same owner, who is started afresh in the same run. Her store lists each payment only once.
     pub fn inherit_history(&mut self, earlier: &mut Self) {
         self.history = std::mem::take(&mut earlier.history);

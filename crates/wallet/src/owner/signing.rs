@@ -1,6 +1,6 @@
 //! Paying and claiming: the blocks that the owner proposes.
 
-use kestrel_lattice::{Block, BlockId, Body, Hash, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Verdict};
 use kestrel_sync::Clock;
 
 use super::Owner;
@@ -10,6 +10,11 @@ impl Owner {
     /// The block that was signed for this order before, if one was.
     pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
         self.orders.already_paid(order)
+    }
+
+    /// Whether her wallet log has a payment to this address, which was then known to be enrolled.
+    pub fn has_paid(&self, payee: &Address) -> bool {
+        self.orders.payees.contains(payee)
     }
 
     /// Whether she has tried to sign this order while its payee was not known to be enrolled.

@@ -21,6 +21,7 @@ export function cashout() {
     heading(t("cashout")),
     h("p", {}, t("cashout-means")),
     note("care", "warning", t("cashout-needs-bank")),
-    amountForm({ label: t("how-much"), action: t("next"), cents: wallet().money?.final || null, done }),
+    amountForm({ label: t("how-much"), action: t("next"), cents: null, done }),
+    h("p.soft", {}, t("cashout-most", { amount: money(wallet().money?.final ?? 0) })),
   ];
 }

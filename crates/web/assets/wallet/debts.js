@@ -38,10 +38,10 @@ export function debtNotices({ watch, left }, id) {
 
 /**
  * What a payee can expect of a rejected payment, or how much of it has been made good.
- * @param {{direction: string, can_flip: boolean, owed: number, due: number}} payment
+ * @param {{direction: string, owed: number, due: number}} payment
  */
-export function nextStep({ direction, can_flip: canFlip, owed, due }) {
-  if (direction !== "in" || owed === 0 || canFlip) return null;
+export function nextStep({ direction, owed, due }) {
+  if (direction !== "in" || owed === 0) return null;
   return note("plain", "wait", t(due > 0 ? "owed-due-in" : "owed-excused-in", { amount: money(owed) }));
 }
 

@@ -7,6 +7,8 @@ import { callOnce } from "../common/api.js";
 import { randomKey, recall, remember, state } from "./state.js";
 
 const KEPT_MS = 24 * 3600_000;
+// A wallet on a restored disk has forgotten which requests it has paid.
+const SALES_KEPT_MS = 30 * KEPT_MS;
 
 const nameOf = (key) => `order ${key}`;
 
@@ -39,9 +41,14 @@ function orders() {
 /** Latest first. */
 export const unanswered = () => orders().filter(isUnanswered).sort((a, b) => b.time - a.time);
 
+const isTriedSale = ({ request, tries }) => Boolean(request) && tries > 0;
+
+/** Whether this browser may have paid something towards an order's request. */
+export const hasTriedRequest = ({ to, request }) => orders().some((other) => isTriedSale(other) && other.to === to && other.request === request);
+
 /** Stores a new order. */
 export function draft(to, amount, request, words) {
-  orders().filter((order) => !isUnanswered(order) && Date.now() - order.time > KEPT_MS).forEach(forget);
+  orders().filter((order) => !isUnanswered(order) && Date.now() - order.time > (isTriedSale(order) ? SALES_KEPT_MS : KEPT_MS)).forEach(forget);
   return update({ key: randomKey(), to, amount, request, words, time: Date.now(), tries: 0, isSeen: false });
 }
 

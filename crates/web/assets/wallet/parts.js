@@ -49,7 +49,10 @@ export const movedBy = ({ moved, confirmed }) => confirmed ?? moved;
 /** How much of a rejected payment reached its payee all the same. */
 export function recovery(payment) {
   const [{ direction, amount, owed, repaid }, moved] = [payment, movedBy(payment)];
-  if (repaid > 0) return t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
+  if (repaid > 0) {
+    const since = t(owed > 0 ? "repaid-in-part" : "repaid-in-full", { repaid: money(repaid), owed: money(owed) });
+    return moved > 0 ? `${t("recovered-first", { moved: money(moved) })} ${since}` : since;
+  }
   return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");
 }
 

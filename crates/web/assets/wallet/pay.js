@@ -5,7 +5,7 @@ import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { withPin } from "../common/pin.js";
 import { explain, money, t, when } from "../common/text.js";
-import { draft, forget, orderOf, outcome, submit, unanswered, update } from "./orders.js";
+import { draft, forget, hasTriedRequest, orderOf, outcome, submit, unanswered, update } from "./orders.js";
 import { amountForm, ARM_MS, faceOf, heading, nameOf, person, to } from "./parts.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, state } from "./state.js";
@@ -90,7 +90,7 @@ export function confirm({ key }, { watch, left }) {
 
   // The unanswered orders like this one that the screen says were paid long ago. This one is a retry of any other.
   let paidLongAgo = [];
-  const isOtherSale = (other) => request && other.request && other.request !== request;
+  const isOtherSale = (other) => request && other.request !== request;
   const alike = () => unanswered().filter((other) => other.key !== order.key && other.to === order.to && other.amount === order.amount && !isOtherSale(other));
   const joinRetry = () => {
     order = orderOf(order.key) ?? order;
@@ -134,14 +134,6 @@ export function confirm({ key }, { watch, left }) {
     wait("warnings", true);
   });
   watch(refresh);
-  const warnFirst = () => {
-    button.hidden = advice.hidden = false;
-    show(complaint);
-    wait("warnings", true);
-    wait("pause", true);
-    wait("answer", false);
-    refresh().then(() => setTimeout(() => wait("pause", false), ARM_MS));
-  };
 
   const pay = async (distinctFrom) => {
     if (waitingFor.has("answer")) return;
@@ -172,9 +164,9 @@ export function confirm({ key }, { watch, left }) {
       const before = order.tries > 0 && (await outcome(order));
       const maySign = !before.id && (!before.earlier || distinctFrom);
       if (maySign && payee.denial) throw payee.denial;
-      if (maySign && wasDenied && payee.payee_checked === false) return warnFirst();
       // Only this page knows that a key has signed nothing, and so cannot be that of a payment which the node forgot.
-      const passOver = (error) => (error.code === "maybe-paid" && order.tries === 0 && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
+      const isFirstTry = () => order.tries === 0 && !hasTriedRequest(order);
+      const passOver = (error) => (error.code === "maybe-paid" && isFirstTry() && isKnownToHer(error.earlier) ? send(error.earlier) : Promise.reject(error));
       const { id } = before.id ? before : await send(distinctFrom).catch(passOver);
       for (const { key } of paidLongAgo) update({ key }, { isSeen: true });
       if (!left.aborted) location.replace(toOutcome(order, id, before.id));
@@ -264,7 +256,9 @@ async function readPayee(payee, request) {
 async function warnings({ to: payee, amount: cents, request }) {
   const [{ payments: [last], may_flip: mayFlip, complete }, asked] = await Promise.all([paidTo(payee), readPayee(payee, request)]);
   // She must see how that ends before she can pay.
-  if (asked.checking_payee) throw Object.assign(new Problem({ status: 503, code: "checking-payee" }), { isFailedCall: true });
+  const code = asked.checking_payee ? "checking-payee" : "unchecked-payee";
+  if (asked.payee_checked === false) throw Object.assign(new Problem({ status: 503, code }), { isFailedCall: true });
+  const isCashOut = payee === state.wallet.agency;
   const isRepeat = !request && last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
   const notes = [
     asked.payments?.length > 0 && note("plain", "saved", `${t("request-part-paid")} ${t("request-left", { amount: money(asked.left) })}`),
@@ -273,8 +267,8 @@ async function warnings({ to: payee, amount: cents, request }) {
     last?.stage === "sending"
       ? note("care", "warning", t("warn-still-sending", { amount: money(last.amount) }))
       : isRepeat && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
-    asked.payee_checked === false && note("care", "warning", t("warn-payee-unchecked")),
-    !last && complete && note("plain", "unknown", t("new-payee")),
+    isCashOut && note("care", "warning", t("cashout-last-warning")),
+    !last && complete && !isCashOut && note("plain", "unknown", t("new-payee")),
   ];
   return { notes, asked, isDenied: Boolean(asked.denial) };
 }

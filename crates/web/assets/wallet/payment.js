@@ -75,8 +75,12 @@ export const adviceBanner = (advice, payment) => banner(advice, ADVICE_ICONS[adv
  */
 export const isEarlierIncome = (payment) => payment.stage === "final" && payment.claimed && payment.check === "maybe-claimed";
 
+export const earlierSale = (payment) => [banner("earlier", "wait", t("earlier-sale"), payment), note("care", "warning", t("earlier-sale-means"))];
+
 function received(payment) {
   const isGrant = payment.stage === "final" && payment.with === state.wallet.agency;
+  // Only the till that has counted a payment says to hand over goods for it.
+  if (payment.counted_for && payment.advice === "accept") return [earlierSale(payment), reasons(payment)];
   if (state.wallet.equivocation || !(isGrant || isEarlierIncome(payment))) return [adviceBanner(payment.advice, payment), reasons(payment)];
   const headline = isGrant ? banner("paid", "in", t("grant"), payment) : banner("earlier", "wait", t("received-earlier"), payment);
   return [headline, !isGrant && note("plain", "in", t("received-earlier-means")), wordsOf(payment), meaning(payment)];

@@ -6,7 +6,7 @@ import { icon, note } from "../common/icons.js";
 import { picture } from "../common/qr.js";
 import { explain, money, t } from "../common/text.js";
 import { heading, ignoreDoubleTap, person, to } from "./parts.js";
-import { adviceBanner, banner, claimOffer, follow, markOf, reasons } from "./payment.js";
+import { adviceBanner, claimOffer, earlierSale, follow, markOf, reasons } from "./payment.js";
 import { noteShown, wasShown } from "./request.js";
 import { oneAtATime, randomKey, recall, state } from "./state.js";
 
@@ -68,7 +68,8 @@ export function till(request, { watch, left }) {
   /** @param {Arrival} arrival */
   const pointTo = (arrival) => {
     const kind = !arrival.is_new ? "maybe-old" : amount && arrival.amount !== Number(amount) ? "other-amount" : "unnamed";
-    const words = t(`${kind}-came`, { amount: money(arrival.amount) });
+    const isUndecided = !arrival.is_new && arrival.payment.advice === "wait";
+    const words = t(`${isUndecided ? "undecided" : kind}-came`, { amount: money(arrival.amount) });
     return h("a.plain", { href: to("arrival", { amount, key, id: arrival.id }) }, note("care", "warning", words));
   };
   const refresh = oneAtATime(async () => {
@@ -116,19 +117,20 @@ async function drawCode(code, copy, { key, amount }) {
  */
 export function sale(request, screen) {
   const [live, offer] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld")];
-  const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, paid, advice }) => {
+  const refresh = follow(screen, live, () => fetchSale(request), (/** @type {Sale} */ { payments, advice }) => {
     if (!advice) {
       location.replace(to("till", request));
       return false;
     }
-    const whole = { ...payments.at(-1), amount: paid };
+    const counted = advice === "refuse" ? payments : payments.filter((payment) => payment.advice !== "refuse");
+    const whole = { ...counted.at(-1), amount: counted.reduce((sum, { amount }) => sum + amount, 0) };
     const isPast = advice !== "refuse" && isEarlier(request.key, payments);
     /** @param {Payment} payment */
     const title = (payment) => payments.length > 1 && h("h2.row.instalment", {}, h("span.grow", {}, money(payment.amount)), markOf(payment));
     show(
       live,
-      isPast ? [banner("earlier", "wait", t("earlier-sale"), whole), note("care", "warning", t("earlier-sale-means"))] : adviceBanner(advice, whole),
-      doubts(otherAmount(request, paid)),
+      isPast ? earlierSale(whole) : adviceBanner(advice, whole),
+      doubts(otherAmount(request, whole.amount)),
       payments.map((payment) => [title(payment), reasons(payment)]),
     );
     for (const { id } of payments) noteShown(id);

@@ -51,9 +51,9 @@ pub(super) struct Asked {
     payments: Vec<String>,
     /// Whether the payee is this wallet's owner.
     is_own: bool,
-    /// Whether the payee is known to be enrolled. If not, money that is paid to her may reach nobody.
+    /// Whether the payee is known to be enrolled. If not, an order to pay her gets 503.
     payee_checked: bool,
-    /// Whether the wallet is still asking. Until that ends, an order to pay her gets 503.
+    /// Whether the wallet is still asking a certified node.
     checking_payee: bool,
 }
 
@@ -61,7 +61,7 @@ pub(super) struct Asked {
 ///
 /// Unless the request has a voucher, a light wallet asks about a payee that it does not know, and waits up to 2 s for the answer.
 #[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
-    (status = 200, description = "The payee can be paid", body = Asked),
+    (status = 200, description = "The payee can be paid, if `payee_checked`", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
     (status = 503, description = "The payee is not known, and this node, or the one that it has asked, is behind"),
     (status = 507, description = "The disk is full"),

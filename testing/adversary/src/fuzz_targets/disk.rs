@@ -52,8 +52,13 @@ impl Serialize for Raw<'_> {
 pub fn records(bytes: &[u8]) {
     let Some((choice, record)) = bytes.split_first() else { return };
     let (mut disk, owner) = (USED.with(MemoryDisk::copy), WORLD.people[VICTIM].address());
-    let files =
-        ["write-offs.log".into(), "closing-orders.log".into(), STANDINGS_FILE.into(), format!("notes-{owner}.log")];
+    let files = [
+        "write-offs.log".into(),
+        "closing-orders.log".into(),
+        STANDINGS_FILE.into(),
+        format!("notes-{owner}.log"),
+        format!("requests-{owner}.log"),
+    ];
     _ = match files.get(usize::from(*choice)) {
         Some(name) => RecordLog::open::<()>(&mut disk, name.clone()).unwrap().0.append(&[Raw(record)]),
         None => WalletLog::open::<LogEntry>(&mut disk, &owner).unwrap().0.write(&Raw(record)),
@@ -64,9 +69,9 @@ pub fn records(bytes: &[u8]) {
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
-    let small_files = (0..4).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
+    let small_files = (0..5).flat_map(|file| [0, 1].map(|byte| [vec![file], vec![byte; 400]].concat()));
     let entries = super::RECORDS.iter().filter(|bytes| postcard::from_bytes::<LogEntry>(bytes).is_ok());
-    small_files.chain(entries.map(|entry| [&[4], &entry[..]].concat())).collect()
+    small_files.chain(entries.map(|entry| [&[5], &entry[..]].concat())).collect()
 }
 
 /// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's database.

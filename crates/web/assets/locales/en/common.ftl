@@ -17,6 +17,7 @@ problem-key-reused = Start this payment again.
 problem-looking-up = This phone does not have that payment, and is asking for it. Try again later.
 problem-left-history = That payment is old, and this phone no longer lists it.
 problem-checking-payee = This phone is checking that they have an account. That can take a minute.
+problem-unchecked-payee = This phone cannot check that they have an account. Scan their code, or go closer to their phone.
 problem-unknown-payee = This phone does not know that person yet.
 problem-payee-behind = Their phone has not heard of your newest money yet. Try a smaller amount, or again once their phone has caught up.
 problem-payee-no-room = Their phone has no room to check your money. Try again after someone has come from a connected place.

@@ -17,6 +17,7 @@ problem-key-reused = Recommencez ce paiement.
 problem-looking-up = Ce téléphone n’a pas ce paiement, et le demande. Réessayez plus tard.
 problem-left-history = Ce paiement est ancien, et ce téléphone ne l’affiche plus.
 problem-checking-payee = Ce téléphone vérifie que la personne a un compte. Cela peut prendre une minute.
+problem-unchecked-payee = Ce téléphone ne peut pas vérifier que la personne a un compte. Scannez son code, ou approchez-vous de son téléphone.
 problem-unknown-payee = Ce téléphone ne connaît pas encore cette personne.
 problem-payee-behind = Son téléphone ne connaît pas encore votre argent le plus récent. Essayez un montant plus petit, ou attendez qu’il soit à jour.
 problem-payee-no-room = Son téléphone n’a pas la place de vérifier votre argent. Réessayez quand quelqu’un sera venu d’un lieu connecté.

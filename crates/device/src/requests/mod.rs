@@ -1,0 +1,219 @@
+//! Which payments are new to a stallholder's request.
+//!
+//! A payment answers at most one request, and only one that was opened before the payment first reached any disk of the
+//! payee's. A note cannot prove that, since a payer can sign a new note for an old send. Any start may be from an old or an
+//! empty disk, so nothing is judged until the wallet is ready to sign, when it has the receives of its earlier disks. A
+//! payment may be old if it was claimed before this run, or is dated by a day which no request of this run has offered.
+//!
+//! Arrivals are ordered by their numbers, which mean nothing after a restart. A request that was open by then takes the
+//! payments that name it, unless they may be old.
+
+mod open;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId};
+use kestrel_store::{Disk, Error, File};
+use kestrel_wallet::View;
+use kestrel_wallet::history::{Direction, Stage};
+use kestrel_wallet::note::{Note, RequestName, SignedNote};
+
+use self::open::OpenRequests;
+use crate::Device;
+
+/// A request looks at so many of the payments that came before it, since a customer may have paid early.
+const EARLIER_INCOMES: usize = 50;
+/// With each so many claims, those of payments that have left the history are forgotten.
+const CLAIMS_BETWEEN_SWEEPS: usize = 4096;
+
+pub(crate) struct Requests<F> {
+    open: OpenRequests<F>,
+    /// The number of the first payment since the owner last became ready to sign. None while she is not.
+    ready_from: Option<u32>,
+    /// The sends that the owner has claimed since the start, each with the serial of the latest request by then.
+    claimed: BTreeMap<BlockId, u64>,
+}
+
+/// A payment to the owner, as one open request sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Income {
+    /// Its send.
+    pub id: BlockId,
+    /// How much.
+    pub cents: u64,
+    /// The request that its note names.
+    pub names: Option<RequestName>,
+    /// The request that it has answered.
+    pub answered: Option<RequestName>,
+    /// Whether it is rejected.
+    pub is_rejected: bool,
+    /// Whether it reached this disk after the request was opened.
+    pub is_since_opening: bool,
+    /// Whether it may answer the request.
+    pub novelty: Novelty,
+}
+
+/// Whether a payment may have bought something before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Novelty {
+    /// It came after the request was opened, and nothing suggests that the owner has had it on another disk.
+    New,
+    /// The same, but the wallet may yet learn of a receive that another disk has signed.
+    NotKnownYet,
+    /// It may have come before.
+    MaybeOld,
+}
+
+impl<F: File> Requests<F> {
+    pub fn read(disk: &mut impl Disk<File = F>, owner: &Address) -> Result<Self, Error> {
+        Ok(Self { open: OpenRequests::read(disk, owner)?, ready_from: None, claimed: BTreeMap::new() })
+    }
+
+    pub fn is_open(&self, name: RequestName) -> bool {
+        self.open.get(name).is_some()
+    }
+
+    pub fn note_claim(&mut self, view: &dyn View, send: BlockId) {
+        self.claimed.entry(send).or_insert(self.open.last_serial());
+        if self.claimed.len().is_multiple_of(CLAIMS_BETWEEN_SWEEPS) {
+            self.claimed.retain(|send, _| view.payment(send).is_some());
+        }
+    }
+
+    /// Call it when the owner's payments may be numbered afresh.
+    pub fn forget_numbers(&mut self) {
+        self.open.forget_numbers();
+        self.ready_from = None;
+    }
+}
+
+/// Call each of these straight after [`Device::review_history`] has said that no work is left.
+impl<D: Disk> Device<D> {
+    /// Opens a request, unless that has been done in this run. Says whether it has.
+    pub fn open_request(&mut self, name: RequestName) -> bool {
+        if self.account.is_none() {
+            return false;
+        }
+        if self.requests.open.get(name).is_some_and(|opening| opening.first_number.is_some()) {
+            return true;
+        }
+        let written = self.requests.open.open(&mut self.cx.disk, name, self.role.view().next_number());
+        self.sleep.has_news |= written.is_err();
+        self.cx.note_sync(written);
+        false
+    }
+
+    /// The payments to the owner that name a request, have answered it, or came since or just before it was opened.
+    /// Oldest first. There are none unless the request is open.
+    pub fn incomes_for(&self, request: RequestName) -> Vec<Income> {
+        let first = self.requests.open.get(request).and_then(|opening| opening.first_number);
+        let (Some(owner), Some(first)) = (self.owner(), first) else { return Vec::new() };
+        let (entries, view) = (owner.history().entries(), self.role.view());
+        let earlier = entries.range(..first).rev().filter(|(_, entry)| entry.direction == Direction::In);
+        let near = earlier.take(EARLIER_INCOMES).chain(entries.range(first..));
+        let mut numbers = BTreeSet::from_iter(near.map(|(number, _)| *number));
+        numbers.extend(self.notes.sends_about(request).iter().filter_map(|send| view.number_of(send)));
+        numbers.into_iter().filter_map(|number| self.income(&*view, request, number)).collect()
+    }
+
+    fn income(&self, view: &dyn View, request: RequestName, number: u32) -> Option<Income> {
+        let (owner, opening) = (self.owner()?, self.requests.open.get(request)?);
+        let (entry, payment) = (owner.history().entries().get(&number)?, view.listed(number)?);
+        // A repayment is for goods that she has handed over already.
+        if entry.direction != Direction::In || payment.repays.is_some() {
+            return None;
+        }
+        let id = view.id_of(number);
+        let names = self.note(&id).and_then(|note| note.request);
+        let is_since_opening = number >= opening.first_number? || opening.is_resumed && names == Some(request);
+        let is_claimed_since = self.requests.claimed.get(&id).is_some_and(|serial| *serial >= opening.serial);
+        let was_claimed_before =
+            payment.claimed_at.is_some() && !is_claimed_since || owner.may_have_accepted_before(view, &id);
+        let is_rejected = entry.state.stage() == Stage::Rejected;
+        // She never claims a payment that moves nothing, so no receive would show that a lost disk has listed it.
+        let leaves_no_trace = is_rejected && entry.state.moved == 0;
+        let came_while_catching_up = self.requests.ready_from.is_none_or(|from| number < from);
+        let needs_name = leaves_no_trace || came_while_catching_up;
+        let novelty = if !is_since_opening || was_claimed_before || needs_name && names != Some(request) {
+            Novelty::MaybeOld
+        } else if self.may_sign() {
+            Novelty::New
+        } else {
+            Novelty::NotKnownYet
+        };
+        let answered = self.notes.answered(&id);
+        Some(Income { id, cents: entry.cents, names, answered, is_rejected, is_since_opening, novelty })
+    }
+
+    /// Makes a payment an answer to a request, if it is new and has answered no other. Says whether it is one now.
+    pub fn answer_request(&mut self, request: RequestName, send: &BlockId) -> bool {
+        if let Some(answered) = self.notes.answered(send) {
+            return answered == request;
+        }
+        let number = self.role.view().number_of(send);
+        let income = number.and_then(|number| self.income(&*self.role.view(), request, number));
+        let is_new = income.is_some_and(|income| income.novelty == Novelty::New);
+        if is_new {
+            self.notes.set_answered(*send, request);
+            self.sleep.has_news = true;
+        }
+        is_new
+    }
+
+    /// The request that a payment to the owner has answered.
+    pub fn answered(&self, send: &BlockId) -> Option<RequestName> {
+        self.notes.answered(send)
+    }
+
+    /// The payments that have answered a request.
+    pub fn answers_to(&self, request: RequestName) -> Vec<BlockId> {
+        self.notes.answers_to(request)
+    }
+
+    /// The note of a payment from or to the owner.
+    pub fn note(&self, send: &BlockId) -> Option<&Note> {
+        self.notes.get(send)
+    }
+
+    /// Signs a note for one of the owner's payments and sends it to the payee, unless that payment has a note.
+    pub fn send_note(&mut self, note: Note) {
+        self.notes.send(SignedNote::sign(self.role.network(), &self.cx.identity.key, note));
+        self.sleep.has_news = true;
+    }
+
+    /// Takes note of whether the owner may sign. Every payment must have its number.
+    pub(crate) fn note_readiness_for_requests(&mut self) {
+        if self.may_sign() {
+            self.requests.ready_from.get_or_insert(self.role.view().next_number());
+        } else {
+            self.requests.ready_from = None;
+        }
+    }
+
+    /// A full node numbers payments only when it reviews the history, so it does that as soon as her readiness changes.
+    pub(crate) fn poll_requests(&mut self) {
+        if self.requests.open.last_serial() > 0 && self.requests.ready_from.is_some() != self.may_sign() {
+            self.review_history();
+        }
+    }
+
+    /// Sends and stores the notes, and tells the history of each payment that has got a note or answered a request.
+    pub(crate) fn poll_notes(&mut self) {
+        for payee in self.notes.take_enrolled() {
+            if let Some(wallet) = self.role.wallet_mut() {
+                wallet.note_enrolled(payee);
+            }
+        }
+        let edited = self.notes.take_edited();
+        if let Some(account) = &mut self.account {
+            for number in edited.iter().filter_map(|send| self.role.view().number_of(send)) {
+                account.owner.note_change(number);
+            }
+        }
+        // An open request must not forget that it has been paid.
+        let is_needed = |send: &BlockId, answered: Option<RequestName>| {
+            answered.is_some_and(|name| self.requests.is_open(name)) || self.role.view().payment(send).is_some()
+        };
+        self.notes.poll(&mut self.cx, self.role.network(), is_needed);
+    }
+}
