@@ -10,7 +10,8 @@ use kestrel_lattice::{Address, Amount, BlockId, BlockStore, Hash, Lattice, Local
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, NamedOrder, PaymentName, Series};
 
-use crate::{Money, sum};
+use crate::money::unanchored_mints;
+use crate::{Money, sum, sure_reserve};
 
 /// Its first byte is that of no [`crate::grants::Kind`].
 pub(crate) const SERIES: Series = Series(*b"\x03kestrel retires money..");
@@ -52,9 +53,13 @@ pub struct Batch {
 pub struct CashBook {
     /// The last block that has been read.
     head: Option<BlockId>,
+    /// The hash of the latest handover then. A new ledger key can void what was final.
+    handover: Option<Hash>,
     /// The agency's receives whose sends were not final then.
     unsettled: Vec<Ref>,
     redemptions: BTreeMap<Key, Redemption>,
+    /// The payments that the agency has claimed, and that have finally moved nothing.
+    rejected: BTreeSet<Key>,
     owed: BTreeSet<Key>,
     retired: BTreeSet<Key>,
     batches: Vec<Batch>,
@@ -97,8 +102,10 @@ impl CashBook {
 
     /// Reads up to so many new blocks, and returns whether it is up to date. Only then may it be read, in the same turn.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> bool {
-        if self.head.is_some_and(|head| !lattice.find(&head).is_some_and(|at| lattice.is_winner(at))) {
-            *self = Self::default();
+        let handover = lattice.network().handover().map(|carrier| carrier.hash(lattice.network()));
+        let has_lost = |head| !lattice.find(&head).is_some_and(|at| lattice.is_winner(at));
+        if handover != self.handover || self.head.is_some_and(has_lost) {
+            *self = Self { handover, ..Self::default() };
         }
         let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return true };
         let (winners, mut last) = (lattice.winners(agency), None);
@@ -130,26 +137,61 @@ impl CashBook {
         &self.batches
     }
 
-    /// The cents that a batch pays each stall. None if it retires anything but what stalls have handed in.
+    /// The cents that a batch pays each stall, less any that a new ledger key has voided. None until all its hand-ins are final.
     pub fn payouts(&self, batch: &Batch) -> Option<BTreeMap<Address, u64>> {
         let mut payouts = BTreeMap::<Address, u64>::new();
         for (key, amount) in &batch.retired {
-            let redemption = self.redemptions.get(key).filter(|redemption| redemption.amount == *amount)?;
-            let payout = payouts.entry(redemption.send.account).or_default();
-            *payout = payout.saturating_add(amount.cents());
+            match self.redemptions.get(key) {
+                Some(redemption) => {
+                    let payout = payouts.entry(redemption.send.account).or_default();
+                    *payout = payout.saturating_add(redemption.amount.min(*amount).cents());
+                }
+                None if self.rejected.contains(key) => {}
+                None => return None,
+            }
         }
         Some(payouts)
     }
 
-    /// The number of the first final batch that retires what no stall has handed in, or retires it again.
+    /// The number of the first final batch that retires money again, or retires what no stall has handed in and no new ledger key
+    /// can have voided.
     pub fn first_unfounded(&self, lattice: &Lattice<impl BlockStore>) -> Option<u32> {
-        let mut seen = BTreeSet::new();
+        let (mut seen, unvoided) = (BTreeSet::new(), blocks_before_any_handover(lattice));
         for batch in self.batches.iter().filter(|batch| batch.is_final(lattice)) {
-            if self.payouts(batch).is_none() || !batch.retired.iter().all(|(key, _)| seen.insert(*key)) {
-                return Some(batch.number);
+            for (retired, seq) in batch.retired.iter().zip(batch.number..) {
+                if !seen.insert(retired.0) || (seq < unvoided && self.handed_in(&retired.0) != retired.1.cents()) {
+                    return Some(batch.number);
+                }
             }
         }
         None
+    }
+
+    /// The cents that final batches retire beyond what has been handed in.
+    pub fn voided(&self, lattice: &Lattice<impl BlockStore>) -> u64 {
+        let retired = self.batches.iter().filter(|batch| batch.is_final(lattice)).flat_map(|batch| &batch.retired);
+        sum(retired.map(|(key, amount)| amount.cents().saturating_sub(self.handed_in(key))))
+    }
+
+    fn handed_in(&self, key: &Key) -> u64 {
+        self.redemptions.get(key).map_or(0, |redemption| redemption.amount.cents())
+    }
+
+    /// The same as [`Self::money`], but all that a block which is not final has brought to the reserve, sent or retired is provisional.
+    pub fn audited_money(&self, lattice: &Lattice<impl BlockStore>) -> Money {
+        let mut money = self.money(lattice);
+        let reserve = sure_reserve(lattice).saturating_sub(unanchored_mints(lattice));
+        money.provisional += money.reserve - reserve;
+        money.reserve = reserve;
+        for at in lattice.unclaimed_sends().filter(|at| !lattice.status(*at).is_final) {
+            let name = AgencyPayment::at(lattice, at).and_then(|payment| payment.name);
+            let is_retirement = name.is_some_and(|name| name.series == SERIES);
+            let part = if is_retirement { &mut money.redeemed } else { &mut money.unclaimed };
+            let moved = lattice.moved(at).min(*part);
+            *part -= moved;
+            money.provisional += moved;
+        }
+        money
     }
 
     /// Where all the money is.
@@ -161,14 +203,16 @@ impl CashBook {
 
     /// What the ledger forwards from a closed account is inherited, and is owed to nobody.
     fn read_redemption(&mut self, lattice: &Lattice<impl BlockStore>, receive: Ref, send: Ref) {
-        let Ok(amount) = Amount::try_from(lattice.moved(receive)) else { return };
-        let received = lattice.fields(receive).seq;
-        let redemption = Redemption { send: lattice.id(send), amount, received };
-        if lattice.is_past_close(send) || redemption.send.account == lattice.network().agency_address() {
+        let id = lattice.id(send);
+        let key = (retirement_address(lattice.network(), &id.account), id.seq);
+        let Ok(amount) = Amount::try_from(lattice.moved(receive)) else {
+            self.rejected.insert(key);
+            return;
+        };
+        if lattice.is_past_close(send) || id.account == lattice.network().agency_address() {
             return;
         }
-        let key = (retirement_address(lattice.network(), &redemption.send.account), redemption.send.seq);
-        self.redemptions.insert(key, redemption);
+        self.redemptions.insert(key, Redemption { send: id, amount, received: lattice.fields(receive).seq });
         if !self.retired.contains(&key) {
             self.owed.insert(key);
         }
@@ -198,4 +242,17 @@ impl CashBook {
         (batch.cents, batch.last) = (batch.cents.saturating_add(amount.cents()), at);
         batch.retired.push((key, amount));
     }
+}
+
+/// How many of the agency's blocks were anchored by checkpoints that no new ledger key has touched.
+fn blocks_before_any_handover(lattice: &Lattice<impl BlockStore>) -> u32 {
+    let Some(last) = last_before_any_handover(lattice.network()) else { return u32::MAX };
+    let agency = lattice.account(&lattice.network().agency_address());
+    let heads = (1..=last.min(lattice.last_checkpoint().0)).rev().flat_map(|number| lattice.heads_anchored_by(number));
+    heads.map(|at| lattice.fields(at)).find(|head| Some(head.account) == agency).map_or(0, |head| head.seq + 1)
+}
+
+/// The last such checkpoint, if there has been a handover. An honest retirement after it may be of a hand-in that is now void.
+pub(crate) fn last_before_any_handover(network: &Network) -> Option<u64> {
+    network.successors().iter().map(|successor| successor.after).min()
 }

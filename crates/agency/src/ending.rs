@@ -24,9 +24,9 @@ pub struct ClosingBalance {
     pub address: Address,
     /// What it holds that is final.
     pub settled: u64,
-    /// What it holds that is not.
+    /// What it holds, or has been sent, that is not.
     pub provisional: u64,
-    /// The grants that it has not claimed.
+    /// The final grants, payments and inheritances that it has not claimed.
     pub uncollected: u64,
     /// `closed`, `unused` if it has done nothing since it was opened, or `open`.
     pub state: &'static str,
@@ -75,7 +75,14 @@ fn is_kiosk(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
 
 /// Every account but the agency's, in one turn, so that the balances add up to the totals of that moment.
 pub fn closing_balances(lattice: &Lattice<impl BlockStore>) -> Vec<ClosingBalance> {
-    let (uncollected, agency) = (uncollected(lattice), lattice.network().agency_address());
+    let (mut uncollected, mut on_its_way) = (BTreeMap::<_, u64>::new(), BTreeMap::new());
+    for at in lattice.unclaimed_sends() {
+        if let kestrel_lattice::LocalBody::Send { to, .. } = lattice.fields(at).body {
+            let sums = if lattice.status(at).is_final { &mut uncollected } else { &mut on_its_way };
+            *sums.entry(to).or_default() += lattice.moved(at);
+        }
+    }
+    let agency = lattice.network().agency_address();
     let balance = |account: Acct| {
         let settled = sure_balance(lattice, account);
         let state = match lattice.height(account) {
@@ -83,8 +90,9 @@ pub fn closing_balances(lattice: &Lattice<impl BlockStore>) -> Vec<ClosingBalanc
             1 => "unused",
             _ => "open",
         };
-        let uncollected = uncollected.get(&account).map_or(0, |grants| grants.cents);
-        let (address, provisional) = (lattice.address(account), lattice.balance(account) - settled);
+        let [uncollected, on_its_way] =
+            [&uncollected, &on_its_way].map(|sums| sums.get(&account).copied().unwrap_or(0));
+        let (address, provisional) = (lattice.address(account), lattice.balance(account) - settled + on_its_way);
         ClosingBalance { address, settled, provisional, uncollected, state }
     };
     let accounts = (0..lattice.store().addresses()).map(Acct).filter(|account| lattice.height(*account) > 0);
@@ -106,7 +114,7 @@ pub fn balances_report(books: &Books, balances: &[ClosingBalance], time: u64) ->
     ]);
     let (currency, date, _reading) = (books.currency()?, spreadsheet::date(time), books.one_moment()?);
     for balance in balances {
-        let details = books.household(&balance.address)?.map(|household| household.details).unwrap_or_default();
+        let details = books.details(&balance.address)?.unwrap_or_default();
         let (address, state) = (balance.address.to_string(), balance.state.to_owned());
         let amounts = [balance.settled, balance.provisional, balance.uncollected].map(spreadsheet::amount);
         sheet.row(

@@ -1,6 +1,6 @@
 //! Where all the money is.
 
-use kestrel_lattice::{Acct, BlockStore, Lattice};
+use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
 use kestrel_wallet::names::sure_balance;
 
 /// In cents. The six after the first add up to it.
@@ -45,4 +45,11 @@ impl Money {
 /// The agency's balance, less what it has received from sends that are not final. A grant that this covers cannot end unfunded.
 pub fn sure_reserve(lattice: &Lattice<impl BlockStore>) -> u64 {
     lattice.account(&lattice.network().agency().address()).map_or(0, |agency| sure_balance(lattice, agency))
+}
+
+/// The cents minted by blocks that no checkpoint has yet.
+pub(crate) fn unanchored_mints(lattice: &Lattice<impl BlockStore>) -> u64 {
+    let Some(agency) = lattice.account(&lattice.network().agency_address()) else { return 0 };
+    let is_mint = |at: &Ref| matches!(lattice.fields(*at).body, LocalBody::Mint { .. });
+    lattice.unanchored(agency).iter().copied().filter(is_mint).map(|at| lattice.moved(at)).sum()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody};
+use kestrel_lattice::{Address, BlockStore, Lattice};
 use kestrel_wallet::names::{AgencyPayment, Series};
 
 use crate::PaidGrant;
@@ -17,11 +17,14 @@ pub struct Statement {
     period: Range<u64>,
     /// The sequence numbers that are left.
     blocks: Range<u32>,
+    /// Whether a named payment has been read. Earlier versions paid their grants without names.
+    has_names: bool,
 }
 
 /// One grant in it.
 pub struct StatementRow {
-    series: Series,
+    /// None if an earlier version paid it.
+    series: Option<Series>,
     payee: Address,
     grant: PaidGrant,
 }
@@ -30,7 +33,7 @@ impl Statement {
     /// Of the grants that are final now, and that the agency's clock dated within `period`.
     pub fn start(lattice: &Lattice<impl BlockStore>, period: Range<u64>) -> Self {
         let agency = lattice.account(&lattice.network().agency_address());
-        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)) }
+        Self { period, blocks: 0..agency.map_or(0, |agency| lattice.anchored(agency)), has_names: false }
     }
 
     /// The grants among the next `most` blocks. None after the last.
@@ -38,13 +41,16 @@ impl Statement {
         let agency = lattice.account(&lattice.network().agency_address()).filter(|_| !self.blocks.is_empty())?;
         let (count, mut rows) = (most.min(self.blocks.len()), Vec::new());
         for at in lattice.winners(agency).iter_from(self.blocks.start).take(count) {
-            if let LocalBody::Send { minute, .. } = lattice.fields(at).body
-                && self.period.contains(&(u64::from(minute) * 60))
-                && let Some(payment @ AgencyPayment { name: Some(name), .. }) = AgencyPayment::at(lattice, at)
-                && Kind::Programme.includes(&name.series)
-            {
+            let Some(payment) = AgencyPayment::at(lattice, at) else { continue };
+            let series = payment.name.map(|name| name.series);
+            self.has_names |= series.is_some();
+            let is_grant = match &series {
+                Some(series) => Kind::Programme.includes(series),
+                None => !self.has_names && lattice.purpose(at).is_none(),
+            };
+            if is_grant && payment.minute.is_some_and(|minute| self.period.contains(&(u64::from(minute) * 60))) {
                 let (payee, grant) = (lattice.address(payment.to), PaidGrant::of(lattice, &payment));
-                rows.push(StatementRow { series: name.series, payee, grant });
+                rows.push(StatementRow { series, payee, grant });
             }
         }
         self.blocks.start += count as u32;
@@ -73,7 +79,9 @@ impl Statement {
         let (catalogue, currency, _reading) = (books.catalogue()?, books.currency()?, books.one_moment()?);
         let (mut sheet, mut programmes) = (Spreadsheet::continued(), BTreeMap::new());
         for StatementRow { series, payee, grant } in rows {
-            let programme = programmes.entry(series).or_insert_with(|| catalogue.name_of(series).unwrap_or_default());
+            let programme = programmes
+                .entry(series)
+                .or_insert_with(|| series.and_then(|series| catalogue.name_of(&series)).unwrap_or_default());
             let details = books.details(payee)?;
             let people = details.as_ref().map(|details| details.members.to_string()).unwrap_or_default();
             let (details, date) = (details.unwrap_or_default(), spreadsheet::date(grant.time));

@@ -226,3 +226,43 @@ fn a_range_follows_a_new_ledger_key_and_never_goes_back_to_the_old() {
     let exported = range::export(dir.path(), Some(previous.path()), &network, &Labels::default(), &|_, _| {});
     assert_eq!(exported.map_err(finding), Err(Finding::Forged(after + 3)));
 }
+
+#[test]
+fn a_hand_in_that_a_new_ledger_key_has_voided_is_reported_and_is_not_paid() {
+    let mut town = Town::new(&[100, 50]);
+    let network = town.fixture.network.clone();
+    let ((after, prev), key) = (town.lattice.last_checkpoint(), SecretKey::from_seed([1; 32]));
+    let sends = [(1, 30_u64), (2, 20)].map(|(stall, cents)| (town.pay(stall, 0, cents), cents));
+    for (send, cents) in sends {
+        retire(&mut town, &Redemption { send, amount: cents.try_into().unwrap(), received: 0 });
+    }
+    town.fork(1, &sends[0].0, true);
+    let successor = Successor { key: key.public(), after, repeats_to: after + 2 };
+    let handover = Some(Handover::sign(&network, &town.keys[0], 1, successor).into());
+    let carrier = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    let mut heads = town.heads.clone();
+    heads.sort();
+    let repeat = Checkpoint::sign(&network, &key, after + 2, carrier.hash(&network), heads);
+    for checkpoint in [&carrier, &repeat] {
+        town.lattice.insert_checkpoint(checkpoint);
+        town.lattice.update();
+    }
+    let book = CashBook::whole(&town.lattice);
+    assert_eq!(book.payouts(&book.batches()[0]), Some([(town.heads[2].account, 20)].into()));
+    let whole = Audit::of(&network, &Evidence::start(&town.lattice).step(&town.lattice, usize::MAX).unwrap()[..]);
+    assert_eq!(whole.unwrap().summary().voided, 30);
+    // The rival hands in one cent, which a range counts though the agency has not claimed it.
+    assert_eq!(export(&town, None, None).unwrap().summary.voided, 29);
+}
+
+#[test]
+fn a_whole_audit_calls_provisional_all_that_its_last_checkpoint_lacks() {
+    let mut town = Town::new(&[100, 0]);
+    let at_checkpoint = export(&town, None, None).unwrap().summary.money;
+    let to = town.heads[2].account;
+    town.sign(1, send(to, 30));
+    town.lattice.update();
+    let evidence = Evidence::start(&town.lattice).step(&town.lattice, usize::MAX).unwrap();
+    let money = Audit::of(&town.fixture.network, &evidence[..]).unwrap().summary().money;
+    assert_eq!(money, kestrel_agency::Money { settled: 70, provisional: 30, ..at_checkpoint });
+}

@@ -20,7 +20,7 @@ use rayon::prelude::*;
 use self::files::Progress;
 pub use self::finding::{Failure, Finding};
 pub(crate) use self::tables::ROWS_A_THREAD;
-pub use self::tables::{PostingCheck, TableCheck, TableWriter, Tables};
+pub use self::tables::{PostingCheck, TableCheck, TableWriter, Tables, read_labels};
 use crate::cash_out::CashBook;
 use crate::earlier_losses::least_losses;
 use crate::evidence::{self, Piece};
@@ -52,6 +52,10 @@ pub struct Summary {
     pub unexplained: usize,
     /// Where the money is.
     pub money: Money,
+    /// The part of the money issued that no checkpoint has yet.
+    pub unanchored: u64,
+    /// See [`CashBook::voided`].
+    pub voided: u64,
 }
 
 impl Audit {
@@ -241,7 +245,9 @@ impl Audit {
             checkpoint: lattice.last_checkpoint(),
             uncounted: lattice.pending_checkpoints().count(),
             unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
-            money: self.cash.money(lattice),
+            money: self.cash.audited_money(lattice),
+            unanchored: crate::money::unanchored_mints(lattice),
+            voided: self.cash.voided(lattice),
         }
     }
 }

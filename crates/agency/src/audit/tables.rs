@@ -48,7 +48,9 @@ pub struct PostingCheck<R> {
 impl TableWriter {
     /// Starts them in a folder, with the file of their labels.
     pub fn create(dir: &Path, network: &Network, labels: &Labels) -> Result<Self, Failure> {
-        files::create(dir, LABELS)?.write_all(&serde_json::to_vec_pretty(labels).map_err(io::Error::from)?)?;
+        let mut file = files::create(dir, LABELS)?;
+        file.write_all(&serde_json::to_vec_pretty(labels).map_err(io::Error::from)?)?;
+        file.sync_all()?;
         let (mut postings, mut payments) = (files::create(dir, POSTINGS)?, files::create(dir, PAYMENTS)?);
         writeln!(postings, "{}", Posting::HEADER)?;
         payments.write_all(&PaymentTable::header())?;
@@ -75,13 +77,13 @@ impl Tables for TableWriter {
 }
 
 impl TableCheck {
-    /// Opens those of a folder.
-    pub fn open(dir: &Path, network: &Network) -> Result<Self, Failure> {
+    /// Opens those of a folder. `is_earlier` says that an earlier version made it, which wrote no table of payments.
+    pub fn open(dir: &Path, network: &Network, is_earlier: bool) -> Result<Self, Failure> {
         let postings = PostingCheck::start(files::open(dir, POSTINGS)?)?;
-        if !dir.join(PAYMENTS).exists() && !dir.join(LABELS).exists() {
+        if is_earlier && !dir.join(PAYMENTS).exists() && !dir.join(LABELS).exists() {
             return Ok(Self { postings, payments: None });
         }
-        let labels = serde_json::from_reader(files::open(dir, LABELS)?).map_err(|_| Finding::Labels)?;
+        let labels = read_labels(dir)?;
         let mut payments = files::open(dir, PAYMENTS)?;
         expect(&mut payments, &PaymentTable::header())?;
         Ok(Self { postings, payments: Some((PaymentTable::new(network, &labels), payments)) })
@@ -153,6 +155,11 @@ impl<R: BufRead> Tables for PostingCheck<R> {
             None => Ok(()),
         }
     }
+}
+
+/// The labels in an export's folder. No block shows their currency, so an auditor must be told it.
+pub fn read_labels(dir: &Path) -> Result<Labels, Failure> {
+    Ok(serde_json::from_reader(files::open(dir, LABELS)?).map_err(|_| Finding::Labels)?)
 }
 
 fn posting_rows(blocks: &[(Block, Posting)]) -> Vec<String> {

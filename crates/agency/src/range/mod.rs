@@ -46,6 +46,8 @@ pub struct RangeSummary {
     pub closing: Hash,
     /// Where the money is then.
     pub money: Money,
+    /// The cents that it retires beyond what was handed in. Only a new ledger key can excuse any.
+    pub voided: u64,
 }
 
 /// Whether a folder has the export of a range, and not a whole one.
@@ -83,7 +85,7 @@ pub fn audit(dir: &Path, after: Option<Hash>, network: &Network, progress: Progr
     if hash(&opening) != after.unwrap_or(hash(&closing_of(None)?)) {
         return Err(Finding::Opening.into());
     }
-    let mut tables = TableCheck::open(dir, network)?;
+    let mut tables = TableCheck::open(dir, network, false)?;
     let (summary, closing) = replay(&opening, network, files::open_evidence(dir, progress)?, &mut tables)?;
     if closing != read(dir, CLOSING)? {
         return Err(Finding::State(CLOSING).into());
@@ -133,7 +135,17 @@ fn replay(
     }
     tables.finish()?;
     let closing = state.encode();
-    Ok((RangeSummary { first, last, postings, closing: hash(&closing), money: state.money(&network) }, closing))
+    Ok((
+        RangeSummary {
+            first,
+            last,
+            postings,
+            closing: hash(&closing),
+            money: state.money(&network),
+            voided: state.voided,
+        },
+        closing,
+    ))
 }
 
 /// Returns the network with the latest handover, the evidence's or one that is `known`. That says which key may sign which number.

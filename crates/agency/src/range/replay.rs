@@ -222,10 +222,13 @@ impl Replay<'_> {
     }
 
     fn retire(&mut self) -> Result<(), Finding> {
+        let may_be_voided = cash_out::last_before_any_handover(self.network).is_some_and(|last| last < self.number);
         for (send, key, cents) in &self.retirements {
-            if self.state.handed_in.remove(key).is_none_or(|(_, handed_in)| handed_in != *cents) {
+            let handed_in = self.state.handed_in.remove(key).map_or(0, |(_, cents)| cents);
+            if handed_in != *cents && !may_be_voided {
                 return Err(Finding::Retirement(send.seq));
             }
+            self.state.voided = self.state.voided.saturating_add(cents.saturating_sub(handed_in));
         }
         Ok(())
     }

@@ -30,6 +30,9 @@ pub(super) struct SettledState {
     pub issued: u64,
     pub forfeited: u64,
     pub redeemed: u64,
+    /// What the present range has retired beyond what was handed in.
+    #[serde(skip)]
+    pub voided: u64,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -89,11 +89,11 @@ pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
         _ => return super::ranges::audit(dirs, *after, &network),
     };
     let audit = examine(dir, &network)?;
-    let mut tables = TableCheck::open(dir, &network).map_err(failed)?;
+    let is_earlier = fs::read_to_string(dir.join(LOSSES)).is_ok_and(|losses| audit.is_from_before_debts(&losses));
+    let mut tables = TableCheck::open(dir, &network, is_earlier).map_err(failed)?;
     let postings = measured("checking the tables", |progress| audit.fill(&mut tables, progress)).map_err(failed)?;
     let (losses, forfeits) =
         (std::io::read_to_string(files::open(dir, LOSSES)?)?, std::io::read_to_string(files::open(dir, FORFEITS)?)?);
-    let is_earlier = audit.is_from_before_debts(&losses);
     if is_earlier {
         audit.check_earlier_losses(&losses).context("FAILED")?;
         audit.check_earlier_forfeits(&forfeits).context("FAILED")?;
@@ -106,12 +106,17 @@ pub fn audit(Audit { dirs, after, network }: &Audit) -> Result<()> {
     let unlisted = audit.check_missing_sends(listed.as_deref()).context("FAILED")?;
     let decisions = decisions(&audit, dir)?;
 
-    let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
+    let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all, unanchored, voided } =
+        audit.summary();
     print(&format!(
         "Passed: {number} checkpoints, {postings} postings, {} double spends.",
         audit.losses.double_spends.len()
     ))?;
-    print_money(all)?;
+    print_money(all, voided)?;
+    if unanchored > 0 {
+        print(&format!("No checkpoint has {} of the money issued yet.", money(unanchored)))?;
+    }
+    print_currency(dir)?;
     for spend in &audit.losses.double_spends {
         print(&format!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.owed())))?;
     }
@@ -189,14 +194,35 @@ pub(super) fn failed(failure: Failure) -> anyhow::Error {
     }
 }
 
-pub(super) fn print_money(all: Money) -> Result<()> {
+pub(super) fn print_money(all: Money, voided: u64) -> Result<()> {
     let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited, all.redeemed];
     for (name, cents) in
         ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited", "redeemed"].iter().zip(parts)
     {
         print(&format!("{name:<12}{:>15}", money(cents)))?;
     }
-    print(&format!("Of the reserve, {} has been handed in, and is owed in cash.", money(all.owed)))
+    print(&format!("Of the reserve, {} has been handed in, and is owed in cash.", money(all.owed)))?;
+    if voided > 0 {
+        print(&format!(
+            "Warning: {} was retired that no final payment has handed in. A new ledger key may have voided that payment: \
+             ask the agency whether it paid the cash.",
+            money(voided)
+        ))?;
+    }
+    Ok(())
+}
+
+pub(super) fn print_currency(dir: &Path) -> Result<()> {
+    if !dir.join(PAYMENTS).exists() {
+        return print(&format!("Warning: this export has no {PAYMENTS}."));
+    }
+    let currency = audit::read_labels(dir).map_err(failed)?.currency;
+    if currency.is_empty() {
+        return print(&format!("{PAYMENTS} names no currency."));
+    }
+    print(&format!(
+        "{PAYMENTS} names the currency {currency:?}. No block shows that: compare it with the agency's word."
+    ))
 }
 
 pub(super) fn print_end((number, hash): (u64, Hash)) -> Result<()> {

@@ -9,7 +9,7 @@ use kestrel_agency::range::{self, RangeSummary};
 use kestrel_lattice::{Hash, Network};
 use reqwest::Method;
 
-use super::export::{failed, print_end, print_money, save_evidence};
+use super::export::{failed, print_currency, print_end, print_money, save_evidence};
 use crate::client::api::Api;
 use crate::client::print;
 use crate::spinner::measured;
@@ -60,7 +60,8 @@ pub fn audit(dirs: &[PathBuf], mut after: Option<Hash>, network: &Network) -> Re
     let (first, RangeSummary { last, closing, money, .. }) = (summaries[0].first, summaries[dirs.len() - 1]);
     let postings: usize = summaries.iter().map(|summary| summary.postings).sum();
     print(&format!("Passed: checkpoints {first} to {}, {postings} postings.", last.0))?;
-    print_money(money)?;
+    print_money(money, summaries.iter().map(|summary| summary.voided).fold(0, u64::saturating_add))?;
+    dirs.iter().try_for_each(|dir| print_currency(dir))?;
     print("A range has only anchored blocks. A whole export lists the double spends and the debts too.")?;
     print(&format!("Audit the next range with --after {closing}"))?;
     print_end(last)

@@ -6,12 +6,14 @@ use std::path::{Path as FilePath, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::Json;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_agency::audit::Failure;
 use kestrel_agency::audit::files::{self, EVIDENCE, LABELS, PAYMENTS, POSTINGS};
-use kestrel_agency::range::{self, OPENING, RangeSummary};
+use kestrel_agency::range::{self, CLOSING, OPENING, RangeSummary};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -36,6 +38,8 @@ pub(super) struct Shelf {
 pub(super) struct Periods {
     /// The earliest first.
     periods: Vec<Period>,
+    /// Those whose checkpoints a new ledger key has voided. Their files are not offered, and the next period covers their payments.
+    voided: Vec<Period>,
     /// The latest export since the node started.
     job: Option<Job>,
 }
@@ -73,7 +77,8 @@ struct Job {
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Periods>, Problem> {
     let job = console.shelf.job().clone();
-    Ok(Json(Periods { job, periods: on_disk(&console, Shelf::periods).await? }))
+    let (periods, voided) = standing_and_voided(&console).await?;
+    Ok(Json(Periods { periods, voided, job }))
 }
 
 /// Start to export the checkpoints since the last period
@@ -97,7 +102,7 @@ pub(super) async fn payments(
     State(console): State<Arc<Console>>,
     Path(last): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
-    let file = File::open(console.shelf.with_files(last)?.join(PAYMENTS)).map_err(|error| problem(error.into()))?;
+    let file = File::open(offered(&console, last).await?.join(PAYMENTS)).map_err(|error| problem(error.into()))?;
     Ok((CSV, stream_file(file)))
 }
 
@@ -110,10 +115,20 @@ pub(super) async fn archive(
     State(console): State<Arc<Console>>,
     Path(last): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
-    let (dir, (reader, writer)) = (console.shelf.with_files(last)?, io::pipe().map_err(|error| problem(error.into()))?);
-    // An error leaves the archive without its end, and any audit of it fails.
-    tokio::task::spawn_blocking(move || tar::Builder::new(writer).append_dir_all(format!("period-{last}"), dir));
-    Ok((BYTES, stream_file(reader)))
+    let dir = offered(&console, last).await?;
+    // Once they are open, deleting them does no harm.
+    let names = LARGE_FILES.into_iter().chain([CLOSING, SUMMARY]);
+    let open = move |name| Ok((format!("period-{last}/{name}"), files::open(&dir, name)?.into_inner()));
+    let opened = on_disk(&console, move |_| Ok((names.map(open).collect::<io::Result<Vec<_>>>()?, io::pipe()?)));
+    let (files, (reader, writer)) = opened.await?;
+    let written = tokio::task::spawn_blocking(move || {
+        let mut archive = tar::Builder::new(writer);
+        files.into_iter().try_for_each(|(path, mut file)| archive.append_file(path, &mut file))?;
+        archive.finish()
+    });
+    // An error breaks the answer off, so that no client takes a part for the whole.
+    let end = stream::once(async { written.await?.map(|()| Bytes::new()) }).map_err(axum::Error::new);
+    Ok((BYTES, Body::from_stream(stream_file(reader).into_data_stream().chain(end))))
 }
 
 /// Delete a period's large files. The next period can still follow it
@@ -131,17 +146,30 @@ pub(super) async fn delete_files(
     list(State(console)).await
 }
 
-async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
-    let (labels, periods) = (console.labels().await?, on_disk(console, Shelf::periods).await?);
-    // A new ledger key may have voided the last periods. The next one then follows the latest that stands.
-    let previous = console.handle.with(move |device| {
+async fn standing_and_voided(console: &Console) -> Result<(Vec<Period>, Vec<Period>), Problem> {
+    let periods = on_disk(console, Shelf::periods).await?;
+    let parted = console.handle.with(move |device| {
         let lattice = device.lattice();
-        let stands = |period: &&Period| {
-            lattice.checkpoints_numbered(period.last).any(|it| it.hash(lattice.network()).to_string() == period.hash)
-        };
-        periods.iter().rfind(stands).map(|period| period.last)
+        periods.into_iter().partition(|period| {
+            let counted = lattice.checkpoints_numbered(period.last).next();
+            period.last <= lattice.last_checkpoint().0
+                && counted.is_some_and(|it| it.hash(lattice.network()).to_string() == period.hash)
+        })
     });
-    let previous = previous.await?.map(|last| console.shelf.dir(last));
+    Ok(parted.await?)
+}
+
+/// The folder of a period that stands, and has its files.
+async fn offered(console: &Console, last: u64) -> Result<PathBuf, Problem> {
+    if standing_and_voided(console).await?.1.iter().any(|period| period.last == last) {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "a new ledger key has voided that period: export the next"));
+    }
+    console.shelf.with_files(last)
+}
+
+async fn export_next(console: &Arc<Console>) -> Result<(), Problem> {
+    let (labels, (periods, _)) = (console.labels().await?, standing_and_voided(console).await?);
+    let previous = periods.last().map(|period| console.shelf.dir(period.last));
     let (draft, after) = (console.shelf.folder.join(DRAFT), previous.clone());
     let (request, mut file) = on_disk(console, {
         let draft = draft.clone();
@@ -210,9 +238,11 @@ impl Shelf {
         let mut file = files::create(draft, SUMMARY)?;
         file.write_all(&serde_json::to_vec(&period).map_err(io::Error::from)?)?;
         file.sync_all()?;
+        File::open(draft)?.sync_all()?;
         // A period that ends there already has been voided, or has lost its summary.
         _ = fs::remove_dir_all(self.dir(last));
-        Ok(fs::rename(draft, self.dir(last))?)
+        fs::rename(draft, self.dir(last))?;
+        Ok(File::open(&self.folder)?.sync_all()?)
     }
 
     fn job(&self) -> MutexGuard<'_, Option<Job>> {
