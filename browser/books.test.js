@@ -1,4 +1,4 @@
-// What the console shows of the books is what it pays. The tests of open faults are expected to fail at their last assertion.
+// What the console shows of the books is what it pays.
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
@@ -53,7 +53,7 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(other, ".proposals .note.good", "All are paid");
   });
 
-  test("a clerk is told that second details are not kept; expected to fail: Reports shows what a round paid", async (t) => {
+  test("a clerk is told that second details are not kept, and Reports shows what a round paid", async (t) => {
     const office = await withTwins(t);
     const { desk } = office;
     await click(desk, /^Enrol$/);
@@ -67,11 +67,11 @@ describe("the books", { concurrency: 3 }, () => {
     await sees(desk, ".grants .note.good", "All are paid");
     await click(desk, "Reports");
     await sees(desk, ".rounds tr", "May");
-    const rounds = await desk.locator(".rounds").innerText();
-    assert.throws(() => assert.match(rounds, /20\.00/));
+    await sees(desk, '.rounds td[data-title="In the file"]', "40.00");
+    await sees(desk, '.rounds td[data-title="Paid by its programme"]', "20.00");
   });
 
-  test("expected to fail: reversed dates are refused", async (t) => {
+  test("reversed dates are refused", async (t) => {
     const { desk, agency } = await new Office(t).install();
     await agency.ready();
     await click(desk, "Reports");
@@ -80,22 +80,60 @@ describe("the books", { concurrency: 3 }, () => {
     desk.once("download", () => (isSaved = true));
     await click(desk, "Save the statement");
     await until(async () => isSaved || (await desk.locator(".statement .note.bad").count()));
-    assert.throws(() => assert.ok(!isSaved));
+    assert.ok(!isSaved);
+    await sees(desk, ".statement .note.bad", "before the first");
   });
 
-  for (const [fault, name, wanted] of [["a mint that made nothing says so", "Tranche A", /Nothing new was made/], ["a similar name can be minted", "Tranche-A", /It is new money/]]) {
-    test(`expected to fail: with staff, ${fault}`, async (t) => {
-      const office = await withTwins(t);
-      const other = await nameStaff(office);
-      await office.mint("1000", name);
-      await click(other, /^Approve$/);
-      await sees(other, ".proposals .note");
-      const told = await other.locator(".proposals").innerText();
-      assert.throws(() => assert.match(told, wanted));
-    });
-  }
+  test("with staff, a mint that made nothing says so", async (t) => {
+    const office = await withTwins(t);
+    const other = await nameStaff(office);
+    await office.mint("1000", "Tranche A");
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note.care", "Nothing new was made");
+  });
 
-  test("expected to fail: a batch's approver sees its bank accounts", async (t) => {
+  test("with staff, whoever prepares a similar name is asked, and it can be minted", async (t) => {
+    const office = await withTwins(t);
+    const other = await nameStaff(office);
+    await office.mint("1000", "Tranche-A");
+    await click(office.desk, "It is new money");
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note.good", "Approved");
+    assert.equal((await office.agency.call("console")).money.issued, 200_000);
+  });
+
+  test("of two similar mints that wait together, the second can be minted too", async (t) => {
+    const office = await withTwins(t);
+    const [other, { desk }] = [await nameStaff(office), office];
+    for (const [name, number] of [["Appeal 7", /1\D*$/], ["Appeal-7", /2\D*$/]]) {
+      await office.mint("5", name);
+      await sees(desk, ".mint .note.care", number);
+    }
+    await click(other, /^Approve$/);
+    await sees(other, ".proposals .note.good", "Approved");
+    await click(other.locator(".proposal", { hasText: "Appeal-7" }), /^Approve$/);
+    await click(other, "It is new money");
+    await sees(other, ".proposals .note.care", "waits for an approver");
+    await click(desk, "Staff");
+    await click(desk, /^Approve$/);
+    await sees(desk, ".proposals .note.good", "Approved");
+    assert.equal((await office.agency.call("console")).money.issued, 101_000);
+  });
+
+  test("whoever prepared a kiosk's certificate can show it once it is approved", async (t) => {
+    const office = await new Office(t).install();
+    const [other, { desk, rig }] = [await nameStaff(office), office];
+    rig.run("key new --key kiosk.key");
+    await click(desk, "Kiosks");
+    await desk.getByLabel("The kiosk’s public key").fill(rig.run("key public --key kiosk.key"));
+    await desk.getByLabel("The kiosk’s name").fill("Market");
+    await click(desk, /^Certify$/);
+    await click(other, /^Approve$/);
+    await click(desk, "Show its code");
+    await sees(desk, ".certificate svg.qr");
+  });
+
+  test("a batch's approver sees its bank accounts", async (t) => {
     const office = await withTwins(t);
     const { desk } = office;
     const kiosk = await office.kiosk("Market", 5);
@@ -112,7 +150,10 @@ describe("the books", { concurrency: 3 }, () => {
     agree(desk);
     await click(desk, /^Make a batch of .?10\.00/);
     await sees(other, ".proposal", "10.00");
-    const shown = await other.locator(".proposal").innerText();
-    assert.throws(() => assert.match(shown, /0712000111/));
+    assert.equal(await other.getByRole("button", { name: /^Approve$/ }).count(), 0);
+    await click(other, "Check it first");
+    await sees(other, ".proposal tr", /Stall.*0712000111.*10\.00/s);
+    await click(other, /^Approve$/);
+    await sees(desk, ".batches tr", "10.00");
   });
 });

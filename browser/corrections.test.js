@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { isDeepStrictEqual } from "node:util";
 import { Office, click } from "./office.js";
 import { sees, until } from "./rig.js";
 
@@ -13,16 +12,9 @@ function newKey({ rig }, name) {
 
 const detailsOf = async ({ agency }, address) => (await until(() => agency.call(`households/${address}`))).household.details;
 
-/** A test's last assertion. With the trigger it may show its open bug, and may pass. A control must pass. */
-function assertUnlessTriggered(t, trigger, actual, expected) {
-  if (!trigger) assert.deepEqual(actual, expected);
-  else if (isDeepStrictEqual(actual, expected)) t.diagnostic(`UNEXPECTED PASS browser ${t.name}`);
-  else t.diagnostic(`failed as expected: ${JSON.stringify(actual)} should be ${JSON.stringify(expected)}`);
-}
-
 describe("the console's forms", { concurrency: 2 }, () => {
   for (const trigger of [true, false]) {
-    const kind = trigger ? "expected to fail" : "control";
+    const kind = trigger ? "trigger" : "control";
 
     // In the control the second page is opened after the first correction.
     test(`${kind}: an open form does not undo a colleague's correction of a bank account`, async (t) => {
@@ -46,7 +38,7 @@ describe("the console's forms", { concurrency: 2 }, () => {
       const second = early || (await open());
       await sees(second, ".who dd", /^999$/);
       await correct(second, "members", "4");
-      assertUnlessTriggered(t, trigger, (await detailsOf(office, address)).bank, "999");
+      assert.deepEqual((await detailsOf(office, address)).bank, "999");
     });
 
     // In the control the clerk clicks "Next person".
@@ -69,7 +61,7 @@ describe("the console's forms", { concurrency: 2 }, () => {
       await until(async () => ![key, ""].includes(await field.inputValue()));
       await enrol({ name: "Amal", members: "3" });
       const details = await detailsOf(office, office.rig.run("key address --key second/key"));
-      assertUnlessTriggered(t, trigger, [details.name, details.bank], ["Amal", ""]);
+      assert.deepEqual([details.name, details.bank], ["Amal", ""]);
       await node.stop();
     });
   }

@@ -226,6 +226,13 @@ fn a_proposal_is_approved_once_by_another_approver_for_its_own_call() {
     assert_eq!(refusal(books.approve(&b, id, &mint, 0)), "not-waiting");
     let log = Vec::from_iter(books.log(9).unwrap().into_iter().map(|line| line.who + &line.action));
     assert_eq!(log, ["Bapproved", "Aprepared"]);
+
+    for role in [Role::Removed, Role::Viewer, Role::Officer] {
+        books.change_staff(&[change("C", Role::Officer)], false).unwrap();
+        let id = books.propose(&c, &close, (b"{}", None), 0).unwrap();
+        books.change_staff(&[change("c", role)], false).unwrap();
+        assert_eq!(books.approve(&b, id, &close, 0).is_ok(), role == Role::Officer);
+    }
 }
 
 #[test]

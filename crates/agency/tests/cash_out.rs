@@ -74,7 +74,7 @@ fn a_restored_agency_that_forks_retires_each_payment_once_and_adds_to_no_earlier
     town.heads[0] = paid;
     loop {
         names.update(&town.lattice, town.account(0));
-        let Some(order) = names.next_lost(&town.lattice) else { break };
+        let Some(order) = names.next_lost(&town.lattice, &Default::default()) else { break };
         sign(&mut town, order);
     }
     town.anchor();

@@ -5,6 +5,7 @@ use kestrel_agency::grants::{Fault, GrantFile, Kind, Name, Outcome, Round};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, BlockId, BlockStore, Body, Hash, Purpose, StoredProof};
 use kestrel_wallet::names::{AgencyRecord, NameIndex, NamedOrder};
+use kestrel_wallet::succession::OrderedClosings;
 use kestrel_wallet::{LogEntry, Owner};
 
 struct Agency {
@@ -55,16 +56,15 @@ impl Agency {
         file.grants.sort_by_key(|grant| grant.to);
         let (programme, confirmed) = (Name::new(Kind::Programme, programme), confirmed.parse().unwrap());
         let payees = file.grants.iter().map(|grant| (grant.to, grant.line)).collect();
-        let address = |number: usize| self.town.heads[number].account;
-        let closings = self.ordered.iter().map(|(account, heir)| (address(*account), address(*heir))).collect();
         let round = Round {
             programme,
             confirmed,
             payees,
             held_back: Default::default(),
             twins: Default::default(),
+            has_lost_records: false,
             unnamed_from: Some(self.first_seq),
-            closings,
+            closings: self.closings(),
             minute: 0,
         };
         let record = self.record();
@@ -84,6 +84,11 @@ impl Agency {
             }
         }
         (run, orders)
+    }
+
+    fn closings(&self) -> OrderedClosings {
+        let address = |number: usize| self.town.heads[number].account;
+        self.ordered.iter().map(|(account, heir)| (address(*account), address(*heir))).collect()
     }
 
     fn pay(&mut self, rows: &str, confirmed: &str) -> Run {
@@ -128,10 +133,10 @@ impl Agency {
 
     /// Returns the amounts.
     fn repeat_lost(&mut self) -> Vec<u64> {
-        let mut amounts = Vec::new();
+        let (mut amounts, closings) = (Vec::new(), self.closings());
         loop {
             self.index.update(&self.town.lattice, self.town.account(0));
-            let Some(named) = self.index.next_lost(&self.town.lattice) else { return amounts };
+            let Some(named) = self.index.next_lost(&self.town.lattice, &closings) else { return amounts };
             self.sign_named(&named);
             amounts.push(named.order.amount.cents());
         }
@@ -210,7 +215,8 @@ fn nothing_that_an_earlier_version_paid_is_due_again() {
     agency.pay_unnamed("May", 1, 50, "00101");
     agency.pay_unnamed("May", 2, 50, "");
     assert_eq!(agency.pay("{1},50,00101 {2},50, {3},50,", ""), run(&[4], &[2, 3], &[]));
-    assert_eq!(agency.pay("{1},50,101 {2},50,102", ""), run(&[], &[], &[(2, held), (3, Fault::PaidBefore(50))]));
+    assert_eq!(agency.pay("{1},50,101 {2},50,102", ""), run(&[], &[], &[2, 3].map(|it| (it, Fault::PaidBefore(50)))));
+    assert_eq!(agency.pay("{1},50,a101", ""), run(&[], &[], &[(2, held)]));
     assert_eq!(agency.check("Máy", "{2},50,", "").0, run(&[], &[], &[(2, held)]));
     agency.lose_disk();
     assert_eq!(agency.pay("{1},50,00101 {3},50,", ""), run(&[], &[3], &[(2, held)]));
@@ -237,6 +243,30 @@ fn only_the_losers_whose_names_the_winning_branch_lacks_are_signed_again() {
     assert_eq!(agency.pay(file, ""), run(&[], &[2, 3, 4, 5], &[]));
     agency.lose_disk();
     assert_eq!(agency.repeat_lost(), Vec::<u64>::new());
+}
+
+#[test]
+fn a_loser_is_not_signed_again_if_the_winning_branch_has_paid_another_of_the_households_phones() {
+    for (lost, paid, repeated) in [
+        ("{1},50,", "{2},50,", &[][..]),
+        ("{2},50,", "{1},50,", &[]),
+        ("{1},50,", "{3},50,", &[50]),
+        ("{1},50, {2},60,", "{2},60,", &[50]),
+        ("{1},50, {2},60,", "{3},50,", &[50, 60]),
+    ] {
+        for is_only_ordered in [false, true] {
+            let mut agency = Agency::new();
+            let (fork, (_, losers)) = (agency.town.heads[0], agency.check("May", lost, ""));
+            agency.pay(paid, "");
+            if is_only_ordered {
+                agency.ordered.push((1, 2))
+            } else {
+                agency.close(1, 2)
+            }
+            agency.sign_losers(fork, &losers);
+            assert_eq!(agency.repeat_lost(), repeated, "{lost} lost and {paid} paid");
+        }
+    }
 }
 
 #[test]
@@ -351,4 +381,25 @@ fn no_other_programme_grants_a_missing_send_again_after_a_lost_disk_or_to_an_hei
     assert_eq!(heirs_run, held);
     assert_eq!(agency.pay(&row, ""), run(&[], &[2], &[]));
     assert_eq!(agency.check("June", &row, "2").0, run(&[2], &[], &[]));
+}
+
+/// What is due of a row that an earlier version paid as `00101`, once a person has wrongly created its programme as a new one.
+fn due_in_an_old_programme_that_is_created_as_new(reference: &str) -> Vec<u64> {
+    let mut agency = Agency::new();
+    agency.pay_unnamed("May", 1, 50, "00101");
+    agency.first_seq = u32::MAX;
+    agency.pay(&format!("{{1}},50,{reference}"), "").due
+}
+
+#[test]
+fn an_old_programme_that_is_created_as_new_knows_references_that_a_spreadsheet_has_changed() {
+    for reference in ["00101", "101", "0000101"] {
+        assert_eq!(due_in_an_old_programme_that_is_created_as_new(reference), [0; 0], "{reference}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is paid twice")]
+fn an_old_programme_that_is_created_as_new_knows_wholly_new_references() {
+    assert!(due_in_an_old_programme_that_is_created_as_new("HH-7").is_empty(), "it is paid twice");
 }

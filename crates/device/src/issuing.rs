@@ -43,12 +43,12 @@ impl<D: Disk> Device<D> {
         if !has_losers || owner.address() != lattice.network().agency().address() || lattice.is_disputed() {
             return;
         }
-        let mut turns = 0..REPEATS_A_FLUSH;
+        let (mut turns, closings) = (0..REPEATS_A_FLUSH, self.unconfirmed_closings().collect());
         let signed = self.sign_named(|device| {
             turns.next()?;
             device.agency_record().ok()?;
             let (AnyRole::Full(full), Some(account)) = (&device.role, &mut device.account) else { return None };
-            account.names.next_lost(&full.lattice)
+            account.names.next_lost(&full.lattice, &closings)
         });
         match signed {
             Ok(0) => {}

@@ -9,6 +9,7 @@
 //! | `readiness` | May she sign? |
 //! | `orders` | Was this request paid before, and is that payment saved? |
 //! | [`names`] | What does the agency's chain say that it has paid? |
+//! | [`succession`] | Which accounts share their money through closings? |
 //! | [`note`] | Which request is a payment for, and what did its payer say? |
 //! | `owner::repaying` | What does she owe, and what should she repay now? |
 //! | `claims` | Which payments to her should she claim? |
@@ -35,6 +36,7 @@ pub mod page;
 pub mod provenance;
 mod readiness;
 pub mod sealed_note;
+pub mod succession;
 mod view;
 mod witness;
 

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Hash, Lattice, LocalBody, Purpose, Ref, Verdict};
 
+use crate::succession::{OrderedClosings, Succession};
 use crate::{Order, Owner};
 
 /// The payments that belong together, such as the grants of one programme.
@@ -72,8 +73,8 @@ pub struct NameIndex {
     unnamed: BTreeSet<(Acct, Ref)>,
     /// How many losers the agency had when `lost` was worked out.
     losers: u32,
-    /// The named losers that may have to be signed again, mints first.
-    lost: VecDeque<Ref>,
+    /// The named losers that may have to be signed again, mints first. Each has the sequence number at which its branch forked.
+    lost: VecDeque<(Ref, u32)>,
     /// What those and the ones already signed again were to pay, by series and payee, and then by ordinal.
     lost_amounts: BTreeMap<(Series, Acct), BTreeMap<u32, Amount>>,
 }
@@ -135,11 +136,11 @@ impl NameIndex {
         if self.losers != lattice.losers_of(agency) {
             self.losers = lattice.losers_of(agency);
             let mut lost = self.find_lost(lattice, agency);
-            self.lost = lost.iter().map(|payment| payment.at).collect();
+            self.lost = lost.iter().map(|(payment, fork_seq)| (payment.at, *fork_seq)).collect();
             // Of two losers with one name, the one from the fuller file counts.
-            lost.sort_by_key(|payment| Reverse(payment.name.map(|name| name.approved)));
+            lost.sort_by_key(|(payment, _)| Reverse(payment.name.map(|name| name.approved)));
             self.lost_amounts.clear();
-            for AgencyPayment { to, amount, name, .. } in lost {
+            for (AgencyPayment { to, amount, name, .. }, _) in lost {
                 let Some(name) = name else { continue };
                 self.lost_amounts.entry((name.series, to)).or_default().entry(name.ordinal).or_insert(amount);
             }
@@ -147,10 +148,11 @@ impl NameIndex {
     }
 
     /// The order that signs the next lost payment again.
-    pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>) -> Option<NamedOrder> {
-        while let Some(&at) = self.lost.front() {
+    pub fn next_lost(&mut self, lattice: &Lattice<impl BlockStore>, closings: &OrderedClosings) -> Option<NamedOrder> {
+        while let Some(&(at, fork_seq)) = self.lost.front() {
             if let Some(AgencyPayment { to, amount, minute, name: Some(name), .. }) = AgencyPayment::at(lattice, at)
                 && self.find(to, &name).is_none()
+                && !self.has_paid_succession(lattice, closings, (name.series, to), fork_seq)
             {
                 let unpaid = self.unpaid_amounts(lattice, name.series, to);
                 let amount = unpaid.first().copied().filter(|_| !unpaid.contains(&amount)).unwrap_or(amount);
@@ -160,6 +162,25 @@ impl NameIndex {
             self.lost.pop_front();
         }
         None
+    }
+
+    /// Whether the winning branch has, since the fork, made as many payments to a payee's succession as have been lost.
+    fn has_paid_succession(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        closings: &OrderedClosings,
+        (series, to): (Series, Acct),
+        fork_seq: u32,
+    ) -> bool {
+        let Some(index) = self.series.get(&series) else { return false };
+        let others = Succession::of(lattice, closings, &lattice.address(to)).others;
+        let (mut lost, mut paid) = (0, 0);
+        for payee in others.iter().filter_map(|other| lattice.account(other)).chain([to]) {
+            let winners = index.payments.range((payee, 0)..=(payee, u32::MAX));
+            paid += winners.filter(|(_, at)| lattice.fields(**at).seq >= fork_seq).count();
+            lost += self.lost_amounts.get(&(series, payee)).map_or(0, BTreeMap::len);
+        }
+        !others.is_empty() && paid >= lost
     }
 
     /// The amounts of a payee's lost payments, less those of the winners that have taken over their names. Two branches may
@@ -202,7 +223,7 @@ impl NameIndex {
         self.unnamed.range((to, Ref(0))..=(to, Ref(u32::MAX))).map(|(_, at)| *at)
     }
 
-    fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> Vec<AgencyPayment> {
+    fn find_lost(&self, lattice: &Lattice<impl BlockStore>, agency: Acct) -> Vec<(AgencyPayment, u32)> {
         let parent = |at: Ref| lattice.prev(at, &lattice.record(at));
         // A loser that only a checkpoint vouches for may be the work of a stolen ledger key.
         let mut signed = BTreeSet::new();
@@ -223,10 +244,10 @@ impl NameIndex {
             let may_be_paid = self.unnamed_to(payment.to).any(|winner| lattice.fields(winner).seq >= fork_seq);
             let is_lost = lattice.status(at).verdict == Verdict::Lost;
             if payment.name.is_some() && is_lost && signed.contains(&at) && !may_be_paid {
-                lost.push(payment);
+                lost.push((payment, fork_seq));
             }
         }
-        lost.sort_by_key(|payment| payment.to != agency);
+        lost.sort_by_key(|(payment, _)| payment.to != agency);
         lost
     }
 }
@@ -254,6 +275,12 @@ impl<S: BlockStore> AgencyRecord<'_, S> {
         };
         let payments = series.payments.range((to, 0)..=(to, u32::MAX));
         payments.filter_map(|((_, ordinal), at)| Some((*ordinal, AgencyPayment::at(self.lattice, *at)?))).collect()
+    }
+
+    /// The payees of a series' winning payments.
+    pub fn payees(&self, series: &Series) -> impl Iterator<Item = Address> {
+        let payments = self.index.series.get(series).into_iter().flat_map(|series| series.payments.keys());
+        payments.map(|(payee, _)| self.lattice.address(*payee))
     }
 
     /// Every series on the winning chain.

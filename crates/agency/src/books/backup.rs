@@ -24,6 +24,7 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("series, file_hash", "rounds"),
     ("name", "settings"),
     ("number, tag", "paid_batches"),
+    ("tag, address", "transfers"),
     ("name", "staff"),
     ("id, time, who", "log"),
 ];

@@ -35,9 +35,13 @@ impl Books {
         Ok(households)
     }
 
-    fn bank_account(&self, stall: &str, agency: Address, kiosk: Option<Address>) -> Result<String> {
+    fn corrected_bank_account(&self, stall: &str) -> Result<Option<String>> {
         let corrected = "SELECT bank FROM corrections WHERE address = ? AND bank IS NOT NULL ORDER BY id DESC";
-        if let Some(bank) = self.db.prepare_cached(corrected)?.query_row([stall], |row| row.get(0)).optional()? {
+        Ok(self.db.prepare_cached(corrected)?.query_row([stall], |row| row.get(0)).optional()?)
+    }
+
+    fn bank_account(&self, stall: &str, agency: Address, kiosk: Option<Address>) -> Result<String> {
+        if let Some(bank) = self.corrected_bank_account(stall)? {
             return Ok(bank);
         }
         // What a closed kiosk says counts only for a record that a person must decide about for that reason.
@@ -54,7 +58,20 @@ impl Books {
         Ok(String::new())
     }
 
+    /// Records the bank accounts of the batch with this tag, before it is signed.
+    pub fn record_batch(&mut self, tag: u32, stalls: &[Household]) -> Result<()> {
+        let db = self.db.transaction()?;
+        for Household { address, details, .. } in stalls {
+            let mut insert = db.prepare_cached("INSERT INTO transfers VALUES (?, ?, ?, ?, NULL)")?;
+            insert.execute(params![tag, address, details.name, details.bank])?;
+        }
+        Ok(db.commit()?)
+    }
+
     /// The file for the bank. A row's reference depends on the chain alone, so a bank that gets it twice can tell.
+    ///
+    /// It has the accounts that were approved, unless the agency has corrected one before the first file. Every copy is the same.
+    /// `households` count only if the books were restored from before the batch.
     pub fn bank_file(
         &self,
         batch: &Batch,
@@ -62,18 +79,38 @@ impl Books {
         households: &BTreeMap<Address, Household>,
     ) -> Result<Vec<u8>> {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
-        let currency = self.currency()?;
+        let writing = self.db.unchecked_transaction()?;
         for (stall, cents) in payouts {
-            let advice =
-                "a stall in that batch has no bank account in the register, or is not in order: mend that first";
-            let household = households.get(stall).filter(|household| household.can_cash_out());
-            let details = &household.ok_or(Error::Refused("no-bank", advice))?.details;
-            let address = stall.to_string();
+            let (name, bank, currency) = self.fix_transfer(batch.tag, stall, households.get(stall))?;
+            let (address, account) = (stall.to_string(), spelling::account_number(&bank));
             let reference = format!("K{}-{}", batch.number, address[4..12].to_uppercase());
-            let account = spelling::account_number(&details.bank);
-            sheet.row([&reference, &details.name, &account, &spreadsheet::amount(*cents), &currency, &address]);
+            sheet.row([&reference, &name, &account, &spreadsheet::amount(*cents), &currency, &address]);
         }
+        writing.commit()?;
         Ok(sheet.finish())
+    }
+
+    /// The name, the bank account and the currency of one row, which cannot change afterwards.
+    fn fix_transfer(&self, tag: u32, stall: &Address, now: Option<&Household>) -> Result<(String, String, String)> {
+        let address = stall.to_string();
+        let mut query =
+            self.db.prepare_cached("SELECT name, bank, currency FROM transfers WHERE tag = ? AND address = ?")?;
+        let (name, bank) = match (query.query_row(params![tag, address], |row| row.try_into()).optional()?, now) {
+            (Some((name, bank, Some(currency))), _) => return Ok((name, bank, currency)),
+            (Some((name, approved, None)), _) => {
+                let name = now.map_or(name, |household| household.details.name.clone());
+                (name, self.corrected_bank_account(&address)?.unwrap_or(approved))
+            }
+            (None, Some(now)) if now.can_cash_out() => (now.details.name.clone(), now.details.bank.clone()),
+            (None, _) => return Err(Error::NoBank(*stall)),
+        };
+        if bank.is_empty() {
+            return Err(Error::NoBank(*stall));
+        }
+        let currency = self.currency()?;
+        let mut fix = self.db.prepare_cached("INSERT OR REPLACE INTO transfers VALUES (?, ?, ?, ?, ?)")?;
+        fix.execute(params![tag, address, name, bank, currency])?;
+        Ok((name, bank, currency))
     }
 
     /// Records that the bank has paid a batch.

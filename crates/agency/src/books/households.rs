@@ -16,6 +16,7 @@ use crate::grants::Fault;
 use crate::spreadsheet::{self, Spreadsheet};
 
 const MOST_FOUND: usize = 50;
+const ADDRESS_TAG: &str = "#beneficiary+code";
 
 /// It changes with every write: SQLite's counts for other connections, and for this one.
 pub(super) type DataVersion = (u64, u64);
@@ -216,7 +217,7 @@ impl Books {
     /// A file of grants for the households. The doubtful ones are in it, so that the dry run shows them as held back.
     pub fn grants_file(&self, scale: &GrantScale) -> Result<Vec<u8>> {
         let (_reading, statuses) = (self.one_moment()?, self.statuses()?);
-        let mut sheet = Spreadsheet::new(&[("address", "#beneficiary+code"), ("amount", "#value")]);
+        let mut sheet = Spreadsheet::new(&[("address", ADDRESS_TAG), ("amount", "#value")]);
         let (wanted, mut is_wanted) = (Phrase::of(&scale.place), BTreeMap::new());
         let mut query = self.db.prepare(
             "SELECT address, members, place FROM households NOT INDEXED WHERE members > 0 ORDER BY time, position, address",
@@ -231,6 +232,12 @@ impl Books {
             }
         }
         Ok(sheet.finish())
+    }
+
+    /// Whether a file has the tags of [`Self::grants_file`]. A spreadsheet may have saved it again.
+    pub fn is_grants_file(file: &[u8]) -> bool {
+        let (start, ..) = encoding_rs::UTF_8.decode(&file[..file.len().min(512)]);
+        start.split(['\r', '\n']).any(|line| line.trim_start_matches('"').starts_with(ADDRESS_TAG))
     }
 
     /// They are derived again after any write.

@@ -23,6 +23,8 @@ pub struct Kiosk {
     pub last_list: Option<u64>,
     /// How many records the register has from it.
     pub households: u64,
+    /// The latest that the console has given it, as `kestrel-kiosk:...`. It is of use only with the kiosk's key.
+    pub certificate: Option<String>,
 }
 
 impl Books {
@@ -40,13 +42,19 @@ impl Books {
         Ok(())
     }
 
+    /// Keeps a named kiosk's certificate, so that whoever prepared it can hand it over.
+    pub fn keep_certificate(&self, address: &Address, certificate: &str) -> Result<()> {
+        self.db.execute("UPDATE kiosks SET certificate = ? WHERE address = ?", [certificate, &address.to_string()])?;
+        Ok(())
+    }
+
     /// All of them, by name.
     pub fn kiosks(&self) -> Result<Vec<Kiosk>> {
-        let query = "SELECT address, name, quota, ends, last_list, (SELECT count(*) FROM households WHERE kiosk = kiosks.address)
+        let query = "SELECT address, name, quota, ends, last_list, (SELECT count(*) FROM households WHERE kiosk = kiosks.address), certificate
                      FROM kiosks ORDER BY name, address";
         self.list(query, [], |row| {
-            let (address, name, quota, ends, last_list, households) = row.try_into()?;
-            Ok(Kiosk { address, name, quota, ends, last_list, households })
+            let (address, name, quota, ends, last_list, households, certificate) = row.try_into()?;
+            Ok(Kiosk { address, name, quota, ends, last_list, households, certificate })
         })
     }
 }

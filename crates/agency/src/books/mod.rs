@@ -62,6 +62,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/3-staff.sql"),
     include_str!("schema/4-bank-accounts.sql"),
     include_str!("schema/5-records.sql"),
+    include_str!("schema/6-transfers.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 5;
@@ -92,6 +93,9 @@ pub enum Error {
     /// So did a file.
     #[error("the books cannot be used: {0}")]
     Io(#[from] io::Error),
+    /// The books lack the batch, and the register cannot say where to pay this stall.
+    #[error("{0} is in that batch, and has no bank account in the register or is not in order: mend that first")]
+    NoBank(kestrel_lattice::Address),
     /// The request cannot be met. It has a code for programs, and words for a person.
     #[error("{1}")]
     Refused(&'static str, &'static str),

@@ -1,5 +1,7 @@
 //! The names of programmes and mints, and the files that programmes have been asked to pay.
 
+use std::collections::BTreeSet;
+
 use kestrel_lattice::{Address, Amount};
 use kestrel_wallet::names::Series;
 use rusqlite::{OptionalExtension, Row, params};
@@ -29,6 +31,8 @@ pub struct RoundSummary {
     pub cents: u64,
     /// The held-back lines that a person has confirmed.
     pub confirmed: String,
+    /// The cents that its programme has paid, for this file and any other. Missing while the node may lack some payments.
+    pub programme_paid: Option<u64>,
 }
 
 /// One row of such a file.
@@ -155,6 +159,33 @@ impl Books {
         Ok((round.ok_or(Error::Refused("no-round", "the books have no such round"))?, rows))
     }
 
+    /// Whether the books have lost one of these accounts, which a programme has paid. They then cannot tell who is its duplicate.
+    ///
+    /// An agency may pay files without the register. So unless the file `is_from_register`, an empty register has lost nobody,
+    /// and an account need only be in a round of the programme.
+    pub fn have_lost_any(&self, programme: &Name, paid: Vec<Address>, is_from_register: bool) -> Result<bool> {
+        let _reading = self.one_moment()?;
+        if !is_from_register && !self.db.prepare("SELECT 1 FROM households")?.exists([])? {
+            return Ok(false);
+        }
+        let mut is_registered = self.db.prepare("SELECT 1 FROM households WHERE address = ?")?;
+        let mut strangers = BTreeSet::new();
+        for payee in paid {
+            if !is_registered.exists([payee.to_string()])? {
+                strangers.insert(payee.0);
+            }
+        }
+        if strangers.is_empty() {
+            return Ok(false);
+        }
+        let in_rounds =
+            "SELECT address FROM rounds JOIN round_rows ON round = id WHERE series = ? AND address IS NOT NULL";
+        for payee in self.list(in_rounds, [programme.series().0], |row| row.get::<_, [u8; 32]>(0))? {
+            strangers.remove(&payee);
+        }
+        Ok(!strangers.is_empty())
+    }
+
     /// The last hundred rows for this account that were left out, the latest first.
     pub fn left_out(&self, address: &Address) -> Result<Vec<LeftOut>> {
         let query = "SELECT programme, time, line, round_rows.cents, fault FROM round_rows JOIN rounds ON round = id
@@ -168,5 +199,5 @@ impl Books {
 
 fn summary(row: &Row) -> rusqlite::Result<RoundSummary> {
     let (id, programme, time, rows, cents, confirmed) = row.try_into()?;
-    Ok(RoundSummary { id, programme, time, rows, cents, confirmed })
+    Ok(RoundSummary { id, programme, time, rows, cents, confirmed, programme_paid: None })
 }

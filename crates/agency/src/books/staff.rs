@@ -108,6 +108,12 @@ impl Books {
         if db.query_row("SELECT count(*) FROM staff WHERE role = 'approver'", [], |row| row.get::<_, u32>(0))? < 2 {
             return Err(Error::Refused("two-approvers", "there must always be two approvers"));
         }
+        // Whoever may no longer prepare a call is no longer one of its two people.
+        db.execute(
+            "UPDATE proposals SET state = 'declined', body = x''
+             WHERE state = 'waiting' AND prepared_by IN (SELECT name FROM staff WHERE role IN ('removed', 'viewer'))",
+            [],
+        )?;
         Ok(db.commit()?)
     }
 

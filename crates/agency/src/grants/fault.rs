@@ -73,6 +73,11 @@ pub enum Fault {
     /// The programme has paid an account that the register takes for the same household.
     #[error("held back, since this programme has already paid an account that looks like the same household")]
     PaidTwin,
+    /// The programme has paid accounts that the books have lost.
+    #[error(
+        "held back, since this programme has paid households that the books have lost, and this may be one of them on another account: read every kiosk's latest list again"
+    )]
+    LostRecords,
     /// A person has decided against its payee.
     #[error("the register excludes that household from grants")]
     ExcludedHousehold,
@@ -123,6 +128,7 @@ impl Fault {
             Self::UnknownPayee => "unknown-payee",
             Self::VoidVoucher => "void-voucher",
             Self::DoubtfulHousehold => "doubtful-household",
+            Self::LostRecords => "lost-records",
             Self::PaidTwin => "paid-twin",
             Self::ExcludedHousehold => "excluded-household",
             Self::Changed => "changed",

@@ -10,7 +10,6 @@
 //! | `warnings` | notices what can be paid, but looks like a mistake |
 //! | `names` | derives the names on the chain and the idempotency keys from a programme's name |
 //! | `round` | compares the grants with what the agency has paid |
-//! | `succession` | finds the accounts that share a payee's money through closings |
 
 mod amounts;
 mod columns;
@@ -20,7 +19,6 @@ mod file;
 mod names;
 mod round;
 mod sheet;
-mod succession;
 mod warnings;
 
 use kestrel_lattice::{Address, Amount};
@@ -30,7 +28,6 @@ pub use self::file::{GrantFile, Layout};
 pub use self::names::{Kind, Name, RequestKeys};
 pub(crate) use self::names::{fold_case, is_invisible};
 pub use self::round::{ConfirmedLines, Outcome, Round};
-pub use self::succession::OrderedClosings;
 pub use self::warnings::{Concern, Warning, Warnings};
 
 /// One sound row.

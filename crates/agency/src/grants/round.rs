@@ -12,12 +12,14 @@ use std::str::FromStr;
 use kestrel_lattice::{Address, Amount, BlockStore};
 use kestrel_wallet::Order;
 use kestrel_wallet::names::{AgencyPayment, AgencyRecord, NamedOrder, PaymentName, Series};
+use kestrel_wallet::succession::{OrderedClosings, Succession};
 
-use super::succession::{OrderedClosings, Succession};
 use super::{Fault, Grant, Name};
 
 /// Another programme counts as recent for so many minutes.
 const RECENT_MINUTES: u32 = 7 * 24 * 60;
+/// A spreadsheet keeps so many digits of a number.
+const SPREADSHEET_DIGITS: usize = 15;
 
 /// The terms on which a file is paid.
 #[derive(Debug, Clone)]
@@ -32,6 +34,8 @@ pub struct Round {
     pub held_back: BTreeMap<Address, Fault>,
     /// See [`crate::books::Books::twins`].
     pub twins: BTreeMap<Address, Vec<Address>>,
+    /// See [`crate::books::Books::have_lost_any`].
+    pub has_lost_records: bool,
     /// The first sequence number at which an unnamed payment could be this programme's. None if none could be.
     pub unnamed_from: Option<u32>,
     /// They count as if they were carried out.
@@ -93,14 +97,20 @@ impl Round {
         outcomes
     }
 
-    /// Whether this programme has paid nothing, and another has recently made most of these payments.
+    /// Whether this programme has paid nothing, and another, or an earlier version, has recently made most of these payments.
     pub fn repeats_another(&self, record: &AgencyRecord<impl BlockStore>, due: &[NamedOrder]) -> bool {
         let mut others = record.totals();
         if others.contains_key(&self.programme.series()) {
             return false;
         }
-        others
-            .retain(|_, total| total.last_minute.is_some_and(|last| self.minute.saturating_sub(last) < RECENT_MINUTES));
+        let is_recent = |minute: Option<u32>| minute.is_some_and(|it| self.minute.saturating_sub(it) < RECENT_MINUTES);
+        let repeats_unnamed = |due: &&NamedOrder| {
+            record.unnamed_payments(&due.order.to).any(|paid| paid.amount == due.order.amount && is_recent(paid.minute))
+        };
+        if 2 * due.iter().filter(repeats_unnamed).count() > due.len() {
+            return true;
+        }
+        others.retain(|_, total| is_recent(total.last_minute));
         others.keys().any(|series| {
             let is_repeat = |due: &&NamedOrder| {
                 record.payments(series, &due.order.to).values().any(|paid| paid.amount == due.order.amount)
@@ -138,8 +148,11 @@ impl Round {
         let mut paid = Vec::from_iter(payments.values().chain(&matching.unnamed).copied());
         let last_unnamed = record.unnamed_payments(&to).map(|payment| payment.seq).max();
         if paid.is_empty() && last_unnamed.is_some() {
-            // An earlier version may have paid the row before the file had references.
-            paid.extend(self.programme.keys(&to, "").all().find_map(|key| record.signed_for(key)));
+            // An earlier version may have paid the row before the file had references, or before a spreadsheet changed them.
+            let mut references = matching.unpaid.iter().flat_map(|row| respellings(&row.reference));
+            paid.extend(
+                references.find_map(|it| self.programme.keys(&to, &it).all().find_map(|key| record.signed_for(key))),
+            );
         }
         if !paid.is_empty() {
             return Some(Fault::PaidBefore(total_cents(&paid)));
@@ -162,9 +175,20 @@ impl Round {
         let unnamed = others.iter().flat_map(|other| record.unnamed_payments(other)).map(|payment| payment.seq);
         match (unnamed.chain(last_unnamed).max(), self.unnamed_from) {
             (Some(last), Some(first)) if last >= first => Some(Fault::PaidBeforeUpgrade),
+            _ if self.has_lost_records => Some(Fault::LostRecords),
             _ => heirs.iter().find_map(|heir| self.payees.get(heir)).map(|line| Fault::HeirListed(*line)),
         }
     }
+}
+
+/// What a reference may have been in an earlier copy of its file: missing, or a number with more or fewer leading zeros.
+fn respellings(reference: &str) -> Vec<String> {
+    let mut all = vec![String::new()];
+    if !reference.is_empty() && reference.bytes().all(|byte| byte.is_ascii_digit()) {
+        let digits = reference.trim_start_matches('0');
+        all.extend((digits.len()..=SPREADSHEET_DIGITS).map(|width| format!("{digits:0>width$}")));
+    }
+    all
 }
 
 fn total_cents(payments: &[AgencyPayment]) -> u64 {

@@ -33,6 +33,14 @@ function enrolForm(outcome) {
    * @type {?{asked: string, answer: Enrolled}}
    */
   let last = null;
+  /** Whether the form still has the details with which a key was enrolled. */
+  let isUsed = false;
+  key.addEventListener("input", () => {
+    if (!isUsed) return;
+    const nextKey = key.value;
+    form.reset();
+    key.value = nextKey;
+  });
   const oninput = () => {
     last = null;
     fields.hidden = fields.disabled = reason.value === "restored";
@@ -46,10 +54,11 @@ function enrolForm(outcome) {
   const onsubmit = attempt(outcome, async () => {
     const [asked, household] = [key.value, fields.disabled ? null : { ...read(), lost_phone: reason.value === "lost" }];
     if (last?.asked !== asked) last = { asked, answer: await call("enrolments", { body: { key: asked, household } }) };
+    isUsed = key.value === asked;
     setTimeout(() => outcome.scrollIntoView({ block: "nearest" }));
     return key.value === asked && voucher(last.answer, reason.value, next);
   });
-  const form = h("form.stack", { onsubmit, oninput }, keyField, field(t("reason"), reason), fields, h("button.main", {}, t("enrol")));
+  const form = h("form.stack", { onsubmit, oninput, onreset: () => (isUsed = false) }, keyField, field(t("reason"), reason), fields, h("button.main", {}, t("enrol")));
   return form;
 }
 

@@ -8,7 +8,7 @@ import { close } from "./closings.js";
 import { attempt, card, field, person, stage, state, table } from "./parts.js";
 import { codeField, codeToGive } from "./swap.js";
 
-/** @typedef {{address: string, name: string, quota: ?number, ends: ?number, last_list: ?number, households: number}} Kiosk */
+/** @typedef {{address: string, name: string, quota: ?number, ends: ?number, last_list: ?number, households: number, certificate: ?string}} Kiosk */
 /** @typedef {{kiosk: Kiosk, enrolled: number, account: string}} Listed */
 
 /**
@@ -45,7 +45,7 @@ function row(listed, outcome) {
     kiosk.quota ? `${count(enrolled)} / ${count(kiosk.quota)}` : "–",
     count(kiosk.households),
     kiosk.last_list ? when(kiosk.last_list) : "–",
-    h("div.row", {}, action("rename", rename), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency))),
+    h("div.row", {}, action("rename", rename), account !== "closed" && kiosk.certificate && action("certificate-show", async () => certificateCard(kiosk)), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency))),
   ];
 }
 

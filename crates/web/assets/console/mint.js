@@ -31,17 +31,11 @@ function mintForm() {
    * @returns {Promise<Element | Element[]>}
    */
   const mint = async (order) => {
-    let minted;
     try {
-      minted = await call("mints", { body: order });
+      return mintedNote(await call("mints", { body: order }), order.amount);
     } catch (/** @type {any} */ error) {
-      if (!["similar-name", "doubtful"].includes(error.code)) throw error;
-      const onclick = attempt(outcome, () => mint({ ...order, even_if_doubtful: true }));
-      return [note("care", "warning", t(`problem-${error.code}`)), h("button", { type: "button", onclick }, t("mint-anyway"))];
+      return offerAnyway(error, attempt(outcome, () => mint({ ...order, even_if_doubtful: true })));
     }
-    const done = t(minted.new ? "minted" : "minted-before", { amount: money(order.amount) });
-    if (!minted.saved) return note("care", "warning", `${done} ${t("mint-unsaved")}`);
-    return note(minted.new ? "good" : "care", "yes", done);
   };
   const onsubmit = attempt(outcome, () => {
     const cents = toCents(amount.value);
@@ -51,4 +45,24 @@ function mintForm() {
   });
   const fields = [field(t("mint-amount"), amount), field(t("mint-name"), name, t("mint-name-means"))];
   return h("form.stack", { onsubmit, oninput: () => show(outcome) }, fields, h("button", {}, t("mint")), outcome);
+}
+
+/**
+ * @param {{new: boolean, saved: boolean}} minted
+ * @param {number} cents
+ */
+export function mintedNote(minted, cents) {
+  const done = t(minted.new ? "minted" : "minted-before", { amount: money(cents) });
+  if (!minted.saved) return note("care", "warning", `${done} ${t("mint-unsaved")}`);
+  return note(minted.new ? "good" : "care", "yes", done);
+}
+
+/**
+ * Asks whether a mint that may be an earlier one is new money. It throws any other error again.
+ * @param {{code?: string}} error
+ * @param {(event: Event) => unknown} onclick
+ */
+export function offerAnyway(error, onclick) {
+  if (!["similar-name", "doubtful"].includes(error.code)) throw error;
+  return [note("care", "warning", t(`problem-${error.code}`)), h("button", { type: "button", onclick }, t("mint-anyway"))];
 }

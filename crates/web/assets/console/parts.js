@@ -39,7 +39,9 @@ export const field = (label, control, hint) => h("label.field", {}, h("b", {}, l
 /** Why a call was not made. One that waits for a second person has not failed. */
 export function failure(error) {
   if (error.code === "proposed") return note("care", "wait", explain(error));
-  return note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error));
+  const why = note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error));
+  const stall = error.code === "no-bank" && error.message.match(/kes1\w+/)?.[0];
+  return stall ? h("div.stack", {}, why, h("a", { href: `#/household/${stall}` }, person(stall))) : why;
 }
 
 /** A handler that does `work` once at a time, and shows in `outcome` what it returns, or why it failed. */

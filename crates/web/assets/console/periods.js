@@ -13,9 +13,10 @@ import { attempt, card, save, table } from "./parts.js";
 export function periodsCard(watch) {
   const [list, progress, outcome] = [h("div.stack"), h("div.stack.job", { role: "status" }), h("div.stack", { role: "status" })];
   const draw = async () => {
-    const { periods, job } = /** @type {{periods: Period[], job: ?Job}} */ (await call("periods"));
+    const { periods, voided, job } = /** @type {{periods: Period[], voided: Period[], job: ?Job}} */ (await call("periods"));
     const rows = periods.toReversed().map((period) => periodRow(period, outcome, draw));
-    show(list, rows.length ? table(["date", "checkpoints", "postings#", "issued#", "actions"], rows) : h("p.soft", {}, t("no-periods")));
+    const warnings = voided.map(({ first, last, time }) => note("care", "warning", t("period-voided", { first: count(first), last: count(last), time: when(time) })));
+    show(list, warnings, rows.length ? table(["date", "checkpoints", "postings#", "issued#", "actions"], rows) : h("p.soft", {}, t("no-periods")));
     show(progress, job && jobState(job));
   };
   watch(draw);

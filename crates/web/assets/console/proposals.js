@@ -4,8 +4,10 @@ import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { note } from "../common/icons.js";
 import { count, day, money, t, when } from "../common/text.js";
+import { payeeTable } from "./cash.js";
 import { pay, summary as fileSummary } from "./grants.js";
 import { certificateCard } from "./kiosks.js";
+import { mintedNote, offerAnyway } from "./mint.js";
 import { attempt, card, save, state } from "./parts.js";
 
 /** @typedef {{id: number, time: number, prepared_by: string, method: string, target: string, summary: ?string}} Proposal */
@@ -58,16 +60,20 @@ function section(proposal, outcome) {
       await pay(() => request(path, options), progress);
       return progress;
     }
+    if (subject === "mints") return approveMint(proposal, () => call(path, options), outcome);
     const answer = await call(path, options);
+    if (subject === "recalls") return note("good", "yes", t("recalled", { count: count(answer.accounts.length), amount: money(answer.cents) }));
+    if (answer.saved === false) return note("care", "warning", t("approved-unsaved"));
     return subject === "kiosks" ? certificateCard(answer) : note("good", "yes", subject === "closings" ? t(`closing-${answer.state}`) : t("approved"));
   });
   const approveButton = role === "approver" && name !== by && h("button.main", { onclick: approve }, t("approve-it"));
-  // What these two would pay is not in the proposal, so the approver sees a dry run first.
-  const needsDryRun = ["grants", "compensation"].includes(subject);
+  // What these would pay is not in the proposal, so the approver sees a dry run first.
+  const needsDryRun = ["grants", "compensation", "cash-outs"].includes(subject);
   const dryRun = attempt(review, async () => {
     show(review, h("progress"));
     const plan = await (await request(path.replace(subject, `${subject}/check`), options)).json();
     Object.assign(options.headers, { "Kestrel-Shown": plan.shown });
+    if (plan.stalls) return [payeeTable(plan.stalls), approveButton];
     const sums = plan.due ? t("would-pay-grants", { count: count(plan.due.grants), amount: money(plan.due.cents), faults: count(plan.faults.length) }) : t("would-pay", { amount: money(plan.payable) });
     return [h("b", {}, sums), plan.due && fileSummary(plan), approveButton];
   });
@@ -80,6 +86,25 @@ function section(proposal, outcome) {
     h("div.row.choices", {}, needsDryRun ? h("button", { onclick: dryRun }, t("check")) : approveButton, fileButton, role !== "viewer" && h("button", { onclick: decline }, t("decline"))),
     review,
   );
+}
+
+/**
+ * If the name has come to look like another's, the approver can say that it is new money, which a second person must then approve.
+ * @param {Proposal} proposal
+ * @param {() => Promise<{new: boolean, saved: boolean}>} approve
+ * @param {Element} outcome
+ */
+async function approveMint({ id, summary }, approve, outcome) {
+  const order = JSON.parse(summary);
+  try {
+    const minted = await approve();
+    return minted.new && minted.saved ? note("good", "yes", t("approved")) : mintedNote(minted, order.amount);
+  } catch (/** @type {any} */ error) {
+    return offerAnyway(error, attempt(outcome, async () => {
+      await call(`proposals/${id}`, { method: "DELETE" });
+      await call("mints", { body: { ...order, even_if_doubtful: true } });
+    }));
+  }
 }
 
 /**
@@ -116,6 +141,7 @@ function factValue(key, value) {
   if (Array.isArray(value)) return h("div.table", {}, value.map((item) => h("div", {}, factValue(key, item))));
   if (AMOUNTS.includes(key) && typeof value === "number") return h("b", {}, money(value));
   if (key === "before" && typeof value === "number") return day(value);
+  if (value === "") return h("b", {}, t("erased"));
   if (value === true || value === "true") return t("yes");
   if (value === state.node.agency) return t("agency");
   const text = typeof value === "string" ? value : JSON.stringify(value);

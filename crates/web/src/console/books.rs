@@ -169,6 +169,7 @@ pub(super) fn problem(error: Error) -> Problem {
             Problem::new(StatusCode::NOT_FOUND, error).code(code)
         }
         Error::Refused(code, _) => refuse(error, code),
+        Error::NoBank(_) => refuse(error, "no-bank"),
         Error::Damaged => Problem::new(StatusCode::INSUFFICIENT_STORAGE, error).code("books-damaged"),
         Error::Newer | Error::Database(_) | Error::Io(_) => Problem::new(StatusCode::INSUFFICIENT_STORAGE, error),
     }

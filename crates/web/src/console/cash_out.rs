@@ -9,12 +9,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use kestrel_agency::books::Household;
 use kestrel_agency::cash_out::{Batch, CashBook, Redemption, SETTLED};
 use kestrel_agency::sure_reserve;
-use kestrel_lattice::Address;
+use kestrel_lattice::{Address, BlockStore, Lattice};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::exports::{CSV, may_export};
-use super::{Console, SLICE, now, refuse};
+use super::{Console, SLICE, now, refuse, shown};
 
 const MOST_LISTED: usize = 100;
 /// A batch is signed in one turn on the device's thread, so that nothing comes between its blocks.
@@ -50,7 +50,7 @@ pub(super) struct CashOuts {
     batches: Vec<ListedBatch>,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 pub(super) struct NextBatch {
     /// It takes the payments that the agency had claimed by this block of its own.
     through: u32,
@@ -80,6 +80,16 @@ struct OwedStall {
     held: Option<&'static str>,
     /// For a call that retires what is held back.
     through: u32,
+    /// The same.
+    shown: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct BatchDryRun {
+    /// For the header `Kestrel-Shown` of the call that retires it.
+    shown: String,
+    /// All that it pays, the largest first.
+    stalls: Vec<OwedStall>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -116,24 +126,14 @@ struct Owed {
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<CashOuts>, Problem> {
-    let (owed, mut stalls) = (console.owed().await?, BTreeMap::new());
-    for redemption in &owed.redemptions {
-        let (address, held) = (redemption.send.account, owed.held(redemption));
-        let details = owed.households.get(&address).map(|household| &household.details);
-        let stall = stalls.entry((address, held)).or_insert_with(|| OwedStall {
-            address: address.to_string(),
-            name: details.map(|details| details.name.clone()),
-            bank: details.map(|details| details.bank.clone()),
-            cents: 0,
-            payable: held.is_none(),
-            held,
-            through: 0,
-        });
-        (stall.cents, stall.through) = (stall.cents.saturating_add(redemption.amount.cents()), redemption.received);
-    }
-    let (count, mut listed) = (stalls.len(), Vec::from_iter(stalls.into_values()));
-    listed.sort_by_key(|stall| (stall.payable, Reverse(stall.cents)));
+    let owed = console.owed().await?;
+    let mut listed = owed.by_stall(&owed.redemptions);
+    let count = listed.len();
     listed.truncate(MOST_LISTED);
+    for held in listed.iter_mut().filter(|stall| !stall.payable) {
+        let wanted = NextBatch { through: held.through, stall: Some(held.address.clone()), ..NextBatch::default() };
+        held.shown = owed.batch(&wanted).0.shown;
+    }
 
     let (paid, cash) = (console.office.books(|books, _| books.paid_batches()).await?, console.cash.clone());
     let batches = console.with_cash(move |device, book| {
@@ -155,12 +155,28 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
     batches.sort_by_key(is_done);
     batches.truncate(MOST_LISTED);
     Ok(Json(CashOuts {
-        next: owed.batch(&NextBatch { through: u32::MAX, cents: 0, stall: None, settled: false, shown: None }).0,
+        next: owed.batch(&NextBatch { through: u32::MAX, ..NextBatch::default() }).0,
         stalls: count,
         owed: listed,
         unconfirmed,
         batches,
     }))
+}
+
+/// A dry run of a batch: its stalls, their bank accounts and their sums
+#[utoipa::path(post, path = "/v1/cash-outs/check", operation_id = "check_batch", responses(
+    (status = 200, description = "Nothing was signed", body = BatchDryRun),
+    (status = 422, description = "What is owed has changed"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn check(
+    State(console): State<Arc<Console>>,
+    Json(wanted): Json<NextBatch>,
+) -> Result<impl IntoResponse, Problem> {
+    let owed = console.owed().await?;
+    let (batch, redemptions) = owed.unchanged(&wanted)?;
+    let shown = batch.shown.unwrap_or_default();
+    Ok(([(shown::HEADER, shown.clone())], Json(BatchDryRun { shown, stalls: owed.by_stall(&redemptions) })))
 }
 
 /// Retire what is owed, as a batch for the bank
@@ -173,19 +189,22 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Cas
 ))]
 pub(super) async fn retire(
     State(console): State<Arc<Console>>,
+    headers: HeaderMap,
     Json(wanted): Json<NextBatch>,
 ) -> Result<Json<CashOuts>, Problem> {
     let owed = console.owed().await?;
-    let (batch, redemptions) = owed.batch(&wanted);
-    let has_other_payees = wanted.shown.is_some() && wanted.shown != batch.shown;
-    if (batch.through, batch.cents) != (wanted.through, wanted.cents) || has_other_payees || redemptions.is_empty() {
-        return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
-    }
+    let (batch, redemptions) = owed.unchanged(&wanted)?;
+    shown::check(&headers, batch.shown.as_deref().unwrap_or_default())?;
     if !batch.settled && !redemptions.iter().all(|redemption| owed.has_bank(&redemption.send.account)) {
         return Err(refuse("that stall has no bank account in the register, or is not in order", "no-bank"));
     }
     let (tag, cash) =
         (if batch.settled { SETTLED } else { rand::random_range(SETTLED + 1..=u32::MAX) }, console.cash.clone());
+    if !batch.settled {
+        let stalls = BTreeSet::from_iter(redemptions.iter().map(|redemption| redemption.send.account));
+        let stalls = Vec::from_iter(stalls.iter().map(|stall| owed.households[stall].clone()));
+        console.office.books(move |books, _| books.record_batch(tag, &stalls)).await?;
+    }
     let signed = console.handle.with(move |device| {
         may_export(device)?;
         let balance = sure_reserve(device.agency_record()?.lattice);
@@ -257,7 +276,41 @@ impl Owed {
         if self.has_bank(stall) { None } else { Some("no-bank") }
     }
 
-    /// What a request would retire now. It is as the request says unless something has changed.
+    /// Those that the bank cannot pay, and then the largest.
+    fn by_stall(&self, redemptions: &[Redemption]) -> Vec<OwedStall> {
+        let mut stalls = BTreeMap::new();
+        for redemption in redemptions {
+            let (address, held) = (redemption.send.account, self.held(redemption));
+            let details = self.households.get(&address).map(|household| &household.details);
+            let stall = stalls.entry((address, held)).or_insert_with(|| OwedStall {
+                address: address.to_string(),
+                name: details.map(|details| details.name.clone()),
+                bank: details.map(|details| details.bank.clone()),
+                cents: 0,
+                payable: held.is_none(),
+                held,
+                through: 0,
+                shown: None,
+            });
+            (stall.cents, stall.through) = (stall.cents.saturating_add(redemption.amount.cents()), redemption.received);
+        }
+        let mut stalls = Vec::from_iter(stalls.into_values());
+        stalls.sort_by_key(|stall| (stall.payable, Reverse(stall.cents)));
+        stalls
+    }
+
+    /// What a request would retire, if that is still as it says.
+    fn unchanged(&self, wanted: &NextBatch) -> Result<(NextBatch, Vec<Redemption>), Problem> {
+        let (batch, redemptions) = self.batch(wanted);
+        let has_other_payees = wanted.shown.is_some() && wanted.shown != batch.shown;
+        if (batch.through, batch.cents) != (wanted.through, wanted.cents) || has_other_payees || redemptions.is_empty()
+        {
+            return Err(refuse("what is owed has changed: look at the list again", "owed-changed"));
+        }
+        Ok((batch, redemptions))
+    }
+
+    /// What a request would retire now.
     fn batch(&self, wanted: &NextBatch) -> (NextBatch, Vec<Redemption>) {
         let reason = self.redemptions.iter().find(|it| it.received == wanted.through).and_then(|last| self.held(last));
         let is_chosen = |it: &&Redemption| match &wanted.stall {
@@ -268,7 +321,7 @@ impl Owed {
         let chosen = Vec::from_iter(claimed.filter(is_chosen).take(LARGEST_BATCH).copied());
         let cents = chosen.iter().map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add);
         let bank = |stall| self.households.get(stall).map(|household| &household.details.bank);
-        let shown = Some(super::shown::digest(chosen.iter().map(|it| (it.send, it.amount, bank(&it.send.account)))));
+        let shown = Some(shown::digest(chosen.iter().map(|it| (it.send, it.amount, bank(&it.send.account)))));
         (NextBatch { through: chosen.last().map_or(0, |last| last.received), cents, shown, ..wanted.clone() }, chosen)
     }
 }
@@ -295,14 +348,21 @@ impl Console {
     }
 
     /// The cents that must stay in the reserve, for stalls that are held back too.
+    ///
+    /// A kiosk's list may yet bring the record of any account that it enrolled. One that the agency has enrolled with no record is no stall.
     pub(super) async fn owed_to_stalls(&self) -> Result<u64, Problem> {
         // Until then, all that is final may be from before the upgrade.
         if self.handle.with(|device| device.awaits_write_off()).await? {
             return Ok(0);
         }
         let owed = self.owed().await?;
-        let unsettled = owed.redemptions.iter().filter(|redemption| !owed.earlier.contains(&redemption.received));
-        Ok(unsettled.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add))
+        let cents = self.handle.with(move |device| {
+            let is_stall = |it| owed.households.contains_key(&it) || kiosk_of(device.lattice(), &it).is_some();
+            let kept =
+                owed.redemptions.iter().filter(|it| !owed.earlier.contains(&it.received) && is_stall(it.send.account));
+            kept.map(|redemption| redemption.amount.cents()).fold(0, u64::saturating_add)
+        });
+        Ok(cents.await?)
     }
 
     async fn owed(&self) -> Result<Owed, Problem> {
@@ -331,9 +391,7 @@ impl Console {
     ) -> Result<BTreeMap<Address, Household>, Problem> {
         self.record_closings().await?;
         let enrolments = self.handle.with(move |device| {
-            let lattice = device.lattice();
-            let registrar = |stall: &Address| lattice.enrolment(lattice.account(stall)?)?.registrar;
-            BTreeMap::from_iter(stalls.into_iter().map(|it| (it, registrar(&it).map(|kiosk| kiosk.key.address()))))
+            BTreeMap::from_iter(stalls.into_iter().map(|it| (it, kiosk_of(device.lattice(), &it))))
         });
         let (enrolments, agency) = (enrolments.await?, self.agency);
         self.office.books(move |books, _| books.stalls(&enrolments, agency)).await
@@ -356,6 +414,11 @@ impl Console {
         });
         found.await?
     }
+}
+
+/// The kiosk that the chain shows to have enrolled an account.
+pub(super) fn kiosk_of(lattice: &Lattice<impl BlockStore>, account: &Address) -> Option<Address> {
+    Some(lattice.enrolment(lattice.account(account)?)?.registrar?.key.address())
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

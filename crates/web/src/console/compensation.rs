@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::IntoResponse;
 use kestrel_agency::compensation::{Plan, Terms};
 use kestrel_agency::{CapSearch, Caps, sure_reserve};
 use kestrel_lattice::{BlockId, BlockStore, Lattice, Verdict};
@@ -51,7 +52,7 @@ pub(super) struct CompensationPlan {
     cost: u64,
     /// Whether paying would be refused for that.
     over_budget: bool,
-    /// The agency's balance, less what it has received that is not final.
+    /// The agency's balance, less what it has received that is not final, and what it owes stalls.
     reserve: u64,
 }
 
@@ -119,19 +120,21 @@ pub(super) async fn debtors(State(console): State<Arc<Console>>) -> Result<Json<
 pub(super) async fn check(
     State(console): State<Arc<Console>>,
     Json(terms): Json<CompensationTerms>,
-) -> Result<Json<CompensationPlan>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let has_approvals = !terms.approve.is_empty();
     let (terms, caps) = (terms.parse()?, caps(&console).await?);
     let is_agency = console.require_agency().is_ok();
+    let owed = if is_agency { console.owed_to_stalls().await? } else { 0 };
     let planned = console.handle.with(move |device| {
         // After a lost disk, the node may not hold an approved send yet.
         if is_agency && has_approvals {
             device.agency_record()?;
         }
         let lattice = device.lattice();
-        plan(lattice, &caps, &terms).map(|plan| Json(CompensationPlan::of(plan, sure_reserve(lattice))))
+        plan(lattice, &caps, &terms).map(|plan| CompensationPlan::of(plan, sure_reserve(lattice).saturating_sub(owed)))
     });
-    planned.await?
+    let plan = planned.await??;
+    Ok(([(super::shown::HEADER, plan.shown.clone())], Json(plan)))
 }
 
 /// Repay the debts of the accounts that have been closed to the agency, and pay out forfeits
@@ -150,13 +153,15 @@ pub(super) async fn pay(
 ) -> Result<Json<Compensated>, Problem> {
     console.require_agency()?;
     let (run, mut payments) = (Arc::new((terms.parse()?, caps(&console).await?)), 0);
+    let _paying = console.paying.lock().await;
+    let owed = console.owed_to_stalls().await?;
     loop {
         // Each turn plans afresh, since another call may have paid, or a peer may have brought back payments from a lost disk.
         let (run, headers, saved) = (run.clone(), headers.clone(), console.handle.saved());
         let turn = console.handle.with(move |device| {
             may_export(device)?;
             let lattice = device.agency_record()?.lattice;
-            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice));
+            let (mut plan, balance) = (plan(lattice, &run.1, &run.0)?, sure_reserve(lattice).saturating_sub(owed));
             if payments == 0 {
                 super::shown::check(&headers, &super::shown::digest(&plan.payments))?;
             }

@@ -30,6 +30,7 @@ enum Needs {
     /// The same for a dry run, which may be of a proposal's body.
     DryRun,
     Officer,
+    Approver,
     TwoPeople,
     /// It is refused while there is staff.
     NoStaff,
@@ -53,8 +54,9 @@ fn needs(method: &Method, path: &str) -> Needs {
         ("GET" | "HEAD", _) => Needs::Nothing,
         (_, "session" | "qr" | "request/scan" | "request/read" | "orders/find" | "peers/{address}") => Needs::Nothing,
         (_, "export/range") => Needs::Nothing,
+        (_, "wallet/pin") => Needs::Approver,
         (_, "periods" | "periods/{last}") => Needs::Officer,
-        (_, "grants/check" | "compensation/check" | "recalls/check") => Needs::DryRun,
+        (_, "grants/check" | "compensation/check" | "recalls/check" | "cash-outs/check") => Needs::DryRun,
         (_, "staff/password" | "wallet/unlock" | "proposals/{id}") => Needs::Viewer,
         (_, "enrolments" | "households" | "households/{address}/decision" | "kiosks/{address}" | "programmes")
         | (_, "cash-outs/{number}/file" | "cash-outs/{number}/paid" | "wallet/overrule") => Needs::Officer,
@@ -92,6 +94,9 @@ pub(super) async fn check(
     if matches!(needs, Needs::Officer | Needs::TwoPeople) && who.role < Role::Officer {
         return Err(forbid("a viewer can change nothing", "viewer"));
     }
+    if needs == Needs::Approver && who.role < Role::Approver {
+        return Err(forbid("only an approver may do that", "approver"));
+    }
     request.extensions_mut().insert(who.clone());
     let target = request.uri().path_and_query().map(ToString::to_string).unwrap_or_default();
     let call = Call { method: request.method().to_string(), target };
@@ -109,7 +114,7 @@ pub(super) async fn check(
         (Needs::DryRun, Some(id)) => {
             set_body(&mut request, console.office.books(move |books, _| books.proposed_body(id, false)).await?);
         }
-        (Needs::Officer | Needs::LoggedViewer, _) => {
+        (Needs::Officer | Needs::Approver | Needs::LoggedViewer, _) => {
             console.office.books(move |books, _| books.record_call(&person, &made, now())).await?;
         }
         _ => {}
@@ -125,7 +130,7 @@ pub(super) async fn check(
     if let (Some(review), Some(digest)) = (review, response.headers().get(super::shown::HEADER).cloned()) {
         console.reviews.lock().await.insert(review, digest);
     }
-    if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::TwoPeople) {
+    if !response.status().is_success() && matches!(needs, Needs::Officer | Needs::Approver | Needs::TwoPeople) {
         let proposal = proposal.filter(|_| needs == Needs::TwoPeople);
         console.office.books(move |books, _| books.record_failure(&who, proposal, &call, now())).await?;
     }
@@ -141,6 +146,9 @@ async fn propose(console: &Console, who: Member, call: Call, request: Request) -
         Some(address) => console.changes_only(address.parse()?, &body).await?.into(),
         None => body,
     };
+    if call.target == "/v1/mints" {
+        super::mint::check_name(console, &body).await?;
+    }
     let summary = if is_file { None } else { Some(summary(&body)?) };
     let id =
         console.office.books(move |books, _| books.propose(&who, &call, (&body, summary.as_deref()), now())).await?;

@@ -17,6 +17,7 @@ use kestrel_node::api::Problem;
 use kestrel_wallet::Refusal;
 use kestrel_wallet::names::NamedOrder;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan::Plan;
@@ -108,7 +109,7 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin` or `heir-listed` is held back, and can be
+    /// A row with `paid-before`, `paid-before-upgrade`, `paid-other-account`, `paid-twin`, `lost-records` or `heir-listed` is held back, and can be
     /// confirmed. The others are `columns`,
     /// `quote`, `address`, `amount`, `ambiguous-amount`, `currency`, `foreign-currency`, `total`, `above-header`, `own-address`, `duplicate`,
     /// `unknown-payee`, `void-voucher`, `doubtful-household`, `excluded-household`, `changed`, `rejected`, `unfunded` and `send-arrived`.
@@ -193,6 +194,7 @@ pub(super) async fn pay(
     headers: HeaderMap,
     file: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
+    let paying = console.paying.clone().lock_owned().await;
     let plan = Plan::of(&console, &terms, file.clone()).await?;
     shown::check(&headers, &plan.digest())?;
     if !plan.faults.is_empty() && !terms.skip_faults {
@@ -213,16 +215,20 @@ pub(super) async fn pay(
         is_new(&catalogue, &programme, &console.chain_totals().await?)?;
         console.add_name(catalogue, &programme).await?;
         drop(naming);
-        let recorded = console.office.books(move |books, _| {
-            books.record_round(&programme, (blake3::hash(&file).into(), &terms.confirm), plan.rows, super::now())
-        });
-        recorded.await?;
+        // Its rows would make the books seem to know the accounts that they have lost.
+        if !plan.has_lost_records {
+            let recorded = console.office.books(move |books, _| {
+                books.record_round(&programme, (blake3::hash(&file).into(), &terms.confirm), plan.rows, super::now())
+            });
+            recorded.await?;
+        }
     }
     let run = Run {
         handle: console.handle.clone(),
         grants: plan.due.into(),
         unnamed_payments: plan.unnamed_payments,
         signed: 0,
+        paying: Some(paying),
     };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
         let mut run = run?;
@@ -239,11 +245,14 @@ struct Run {
     /// See [`Plan::unnamed_payments`].
     unnamed_payments: usize,
     signed: usize,
+    /// Until all are signed.
+    paying: Option<OwnedMutexGuard<()>>,
 }
 
 impl Run {
     async fn step(&mut self) -> Option<Progress> {
         let outcome = if self.grants.is_empty() {
+            self.paying = None;
             tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
             Ok(())
         } else {

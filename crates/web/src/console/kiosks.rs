@@ -93,9 +93,11 @@ pub(super) async fn certify(
         books.name_kiosk(&key.address(), &new.name, Some((terms.quota, u64::from(terms.ends) * 60)))?;
         let (network, agency) = (&office.network, &office.identity.key);
         let node = NodeCertificate::sign(network, agency, &key.address(), terms.ends);
-        Ok(EnrolmentText::Kiosk(network.certify_within(agency, key, terms).into(), node))
+        let certificate = EnrolmentText::Kiosk(network.certify_within(agency, key, terms).into(), node).to_string();
+        books.keep_certificate(&key.address(), &certificate)?;
+        Ok(certificate)
     });
-    Ok(Json(KioskCertificate { certificate: certificate.await?.to_string() }))
+    Ok(Json(KioskCertificate { certificate: certificate.await? }))
 }
 
 /// Name a kiosk

@@ -99,3 +99,13 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     });
     Ok(Json(minted.await?))
 }
+
+/// Refuses the body of a mint whose name looks like an earlier one, so that whoever prepares it is asked, and not its approver.
+pub(super) async fn check_name(console: &Console, body: &[u8]) -> Result<(), Problem> {
+    if let Ok(Mint { name, even_if_doubtful: false, .. }) = serde_json::from_slice(body) {
+        // A node that is behind still takes proposals, and the approval checks again.
+        let chain = console.chain_totals().await.unwrap_or_default();
+        is_new(&console.catalogue().await?, &parse_name(Kind::Mint, &name)?, &chain)?;
+    }
+    Ok(())
+}

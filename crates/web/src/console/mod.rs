@@ -69,6 +69,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         sessions: staff::Sessions::default(),
         reviews: Mutex::default(),
         naming: Mutex::default(),
+        paying: Arc::default(),
         recorded_closings: Mutex::default(),
         spends: Mutex::default(),
     };
@@ -90,6 +91,7 @@ pub fn site(handle: Handle, phone: Option<Phone>, config: &Options, forged_block
         .routes(routes!(kiosks::name))
         .routes(routes!(kiosks::renew))
         .routes(routes!(cash_out::list, cash_out::retire))
+        .routes(routes!(cash_out::check))
         .routes(routes!(cash_out::file))
         .routes(routes!(cash_out::mark_paid))
         .routes(routes!(ending::balances))
@@ -146,6 +148,8 @@ struct Console {
     key_file: Option<PathBuf>,
     /// Held from the check that a name is new until it is in the books.
     naming: Mutex<()>,
+    /// Held from the planning of a round or of compensation until it is signed, so that the next plan knows of its payments.
+    paying: Arc<Mutex<()>>,
     /// The closings that the books are known to have, each with its heir.
     recorded_closings: Mutex<Option<BTreeMap<Address, Option<Address>>>>,
     /// By proposal and person, the digest of the last dry run. Like a session, it ends with the process.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use kestrel_agency::books::RoundRow;
+use kestrel_agency::books::{Books, RoundRow};
 use kestrel_agency::grants::{Concern, Fault, Grant, GrantFile, Kind, Layout, Name, Outcome, Round, Warnings};
 use kestrel_lattice::{Amount, Lattice};
 use kestrel_node::api::{Problem, minute};
@@ -34,6 +34,8 @@ pub(super) struct Plan {
     pub layout: Option<Layout>,
     /// How many payments earlier versions had made. If a peer brings back more, any of them may be one of these rows.
     pub unnamed_payments: usize,
+    /// See [`Books::have_lost_any`].
+    pub has_lost_records: bool,
 }
 
 impl Plan {
@@ -44,6 +46,7 @@ impl Plan {
 
         let (network, name) = (console.office.network.clone(), terms.programme.clone());
         let currency = console.office.books(|books, _| books.currency()).await?;
+        let is_from_register = Books::is_grants_file(&file);
         let file = super::aside(move || GrantFile::read(&network, &name, &currency, &file)).await?;
         let GrantFile { grants, faults, warnings, layout } = file.map_err(|why| refuse(&why, why.code()))?;
         let mut plan = Self {
@@ -56,12 +59,15 @@ impl Plan {
             warnings,
             layout,
             unnamed_payments,
+            has_lost_records: false,
         };
         if !grants.is_empty() {
             plan.is_new_programme = is_new(&console.catalogue().await?, &programme, &console.chain_totals().await?)?;
             plan.programme = Some(programme.clone());
         }
-        let judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
+        let mut judge = Judge::new(console, programme, (&terms.confirm, terms.even_if_doubtful), grants).await?;
+        plan.has_lost_records = judge.has_lost_records(console, is_from_register).await?;
+        Arc::make_mut(&mut judge.round).has_lost_records = plan.has_lost_records;
         plan.add(console, judge).await?;
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
@@ -130,8 +136,30 @@ impl Judge {
         });
         let (payees, grants) = by_account.await?;
         let closings = console.handle.with(|device| device.unconfirmed_closings().collect()).await?;
-        let round = Round { programme, confirmed, payees, held_back, twins, unnamed_from, closings, minute: minute() };
+        let round = Round {
+            programme,
+            confirmed,
+            payees,
+            held_back,
+            twins,
+            has_lost_records: false,
+            unnamed_from,
+            closings,
+            minute: minute(),
+        };
         Ok(Self { round: Arc::new(round), grants })
+    }
+
+    async fn has_lost_records(&self, console: &Console, is_from_register: bool) -> Result<bool, Problem> {
+        let (round, series) = (self.round.clone(), self.round.programme.series());
+        let paid =
+            console.handle.with(move |device| record(device).map(|record| Vec::from_iter(record.payees(&series))));
+        let mut paid = paid.await??;
+        let has_lost = console.office.books(move |books, _| {
+            paid.retain(|payee| is_from_register || !round.payees.contains_key(payee));
+            books.have_lost_any(&round.programme, paid, is_from_register)
+        });
+        has_lost.await
     }
 
     /// The next rows, each with what `read` makes of its outcome.

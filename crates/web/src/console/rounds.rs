@@ -37,7 +37,14 @@ pub(super) struct Period {
 ))]
 pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Vec<RoundSummary>>, Problem> {
     console.require_agency()?;
-    Ok(Json(console.office.books(|books, _| books.rounds()).await?))
+    let mut rounds = console.office.books(|books, _| books.rounds()).await?;
+    if let Ok(totals) = console.chain_totals().await {
+        for round in &mut rounds {
+            let total = totals.get(&Name::new(Kind::Programme, &round.programme).series());
+            round.programme_paid = Some(total.map_or(0, |total| total.cents));
+        }
+    }
+    Ok(Json(rounds))
 }
 
 /// One of those, with each row's payment, date and state
@@ -79,6 +86,7 @@ pub(super) async fn report(
 #[utoipa::path(get, path = "/v1/export/statement.csv", operation_id = "statement", params(Period), responses(
     (status = 200, description = "It is broken off if it cannot be whole", body = String, content_type = "text/csv"),
     (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "`until` is not after `from`"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn statement(
@@ -87,6 +95,9 @@ pub(super) async fn statement(
 ) -> Result<impl IntoResponse, Problem> {
     console.record_closings().await?;
     let period = from..until.unwrap_or(u64::MAX);
+    if period.is_empty() {
+        return Err(super::refuse("the period must end after it begins", "bad-period"));
+    }
     let start = console.handle.with(|device| {
         may_export(device)?;
         Ok::<_, Problem>(Statement::start(device.agency_record()?.lattice, period))

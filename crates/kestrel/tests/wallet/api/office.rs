@@ -63,6 +63,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
 
     PATIENCE.until(|| api.get("cash-outs", 200)["next"]["cents"] == 4);
     let next = api.get("cash-outs", 200)["next"].take();
+    assert_eq!(api.post("cash-outs/check", next.clone(), 200)["stalls"][0]["bank"], "1");
     let number = api.post("cash-outs", next.clone(), 200)["batches"][0]["number"].take();
     api.post("cash-outs", next, 422);
     PATIENCE.until(|| api.get("cash-outs", 200)["batches"][0]["state"] == "ready");
@@ -77,6 +78,7 @@ pub(super) fn examine_an_office() -> std::collections::BTreeSet<String> {
     assert_eq!(api.get("rounds", 200)[0]["rows"], 1);
     api.file("get /v1/rounds/1/report.csv", json!({}));
     api.file("get /v1/export/statement.csv", json!({}));
+    api.get("export/statement.csv?from=9&until=5", 422);
     api.file("get /v1/export/balances.csv", json!({}));
     let recall = api.post("recalls/check", json!({ "before": 0 }), 200)["next"].take();
     api.post("recalls", recall, 200);

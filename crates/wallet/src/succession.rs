@@ -25,7 +25,7 @@ impl FromIterator<(Address, Address)> for OrderedClosings {
 
 /// The accounts that closings join to a payee.
 #[derive(Default)]
-pub(super) struct Succession {
+pub struct Succession {
     /// Its heir, that one's heir, and so on.
     pub heirs: Vec<Address>,
     /// Every other account whose money ends where the payee's does.
@@ -33,6 +33,7 @@ pub(super) struct Succession {
 }
 
 impl Succession {
+    /// Ordered closings count as if they were carried out.
     pub fn of(lattice: &Lattice<impl BlockStore>, ordered: &OrderedClosings, payee: &Address) -> Self {
         let heir_of = |account: &Address| match lattice.account(account).and_then(|account| lattice.heir(account)) {
             Some(heir) => Some(lattice.address(heir)),
@@ -40,7 +41,7 @@ impl Succession {
         };
         let heirs = Vec::from_iter(std::iter::successors(heir_of(payee), heir_of).take(MOST_HEIRS));
         // Accounts that are closed to the agency have nothing to do with each other.
-        if heirs.last() == Some(&lattice.network().agency_address()) {
+        if *heirs.last().unwrap_or(payee) == lattice.network().agency_address() {
             return Self::default();
         }
         let (mut others, mut unread) = (BTreeSet::new(), vec![*heirs.last().unwrap_or(payee)]);
