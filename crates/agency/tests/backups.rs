@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use kestrel_agency::books::{Books, Details, Error, FILE};
+use kestrel_agency::books::{Books, Details, Error, FILE, KioskList, Registration};
 use kestrel_lattice::Address;
 use kestrel_lattice::fixture::Fixture;
 use tempfile::TempDir;
@@ -114,5 +114,45 @@ fn new_books_take_calls_that_come_together() {
                 scope.spawn(|| assert!(Books::open(path).unwrap().staff().unwrap().is_empty()));
             }
         });
+    }
+}
+
+#[test]
+fn an_old_disk_does_not_replace_a_backup_that_has_a_later_change() {
+    let changes: [fn(&Books); 3] = [
+        |books| books.set_currency("USD").unwrap(),
+        |books| books.name_kiosk(&Address([9; 32]), "Hill", None).unwrap(),
+        |books| books.decide(&Address([1; 32]), false, 1).unwrap(),
+    ];
+    for change in changes {
+        let node = Node::new();
+        node.add(1);
+        node.books().set_currency("KES").unwrap();
+        node.books().name_kiosk(&Address([9; 32]), "Market", None).unwrap();
+        let old_disk = node.back_up().unwrap();
+        change(&node.books());
+        node.may_replace(&old_disk).unwrap();
+        let latest = node.back_up().unwrap();
+        node.restore(&old_disk).unwrap();
+        assert_eq!(refusal(node.may_replace(&latest)), "backup-has-more");
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_name_or_a_bank_account_is_never_backed_up() {
+    let (node, [stall, kiosk]) = (Node::new(), [1, 9].map(|it| Address([it; 32])));
+    let details = Details { name: "Zubaida".into(), bank: "77001122".into(), ..Details::default() };
+    let registrations = vec![Registration { address: stall, time: 1, details }];
+    node.books().import(&KioskList { kiosk, time: 1, ends: None, registrations }, false).unwrap();
+    node.add(2);
+    node.restore(&node.back_up().unwrap()).unwrap();
+    let sound = fs::read(node.path()).unwrap();
+    for text in ["Zubaida", "77001122", "Household 2"] {
+        let places = Vec::from_iter((0..sound.len()).filter(|at| sound[*at..].starts_with(text.as_bytes())));
+        assert!(!places.is_empty());
+        for (at, bit) in places.into_iter().flat_map(|at| [(at, 1), (at, 0x80)]) {
+            fs::write(node.path(), [&sound[..at], &[sound[at] ^ bit], &sound[at + 1..]].concat()).unwrap();
+            assert!(matches!(node.back_up(), Err(Error::Damaged)), "{text} at {at}");
+        }
     }
 }

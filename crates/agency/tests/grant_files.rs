@@ -270,6 +270,14 @@ fn the_books_the_title_and_each_row_must_name_one_currency() {
     let in_books = |own, text| GrantFile::read(&NETWORK, "May", own, fill(text).as_bytes()).unwrap().faults;
     assert_eq!(in_books("KES", "address,Amount (USD)\n{A},20"), [(2, Fault::ForeignCurrency)]);
     assert_eq!(in_books("KVT", "address,Amount (KVT)\n{A},20 KVT"), []);
+    assert_eq!(faults("address,Amount ($),currency\n{A},50,USD\n{B},9500,LRD"), [(3, Fault::Currency(2))]);
+    for (label, own, other) in
+        [("Kshs", "KES", "USD"), ("Kenyan shillings", "KES", "UGX"), ("US Dollars", "USD", "LRD")]
+    {
+        let file = fill(&format!("address,amount,currency\n{{A}},20,{label}"));
+        let in_books = |own| GrantFile::read(&NETWORK, "May", own, file.as_bytes()).unwrap().faults;
+        assert_eq!([in_books(own), in_books(other)], [vec![], vec![(2, Fault::ForeignCurrency)]], "{label}");
+    }
 }
 
 #[test]

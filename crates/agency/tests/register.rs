@@ -1,13 +1,14 @@
 //! The register is a function of what was said and decided, whatever the order of arrival.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_agency::books::{Books, Details, FILE, GrantScale, KioskList, Registration, Status};
 use kestrel_lattice::Address;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
 
-use crate::books::{address, household};
+use crate::books::{address, household, refusal};
 
 fn list(kiosk: u8, records: impl IntoIterator<Item = (u8, Details)>) -> KioskList {
     let record = |(account, details)| Registration { address: address(account), time: u64::from(account), details };
@@ -15,7 +16,7 @@ fn list(kiosk: u8, records: impl IntoIterator<Item = (u8, Details)>) -> KioskLis
 }
 
 #[test]
-fn lists_corrections_and_closings_in_any_order_give_one_register() {
+fn lists_renewals_corrections_and_closings_in_any_order_give_one_register_and_the_same_payments() {
     for seed in 0..25 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut invent = |account| {
@@ -26,27 +27,43 @@ fn lists_corrections_and_closings_in_any_order_give_one_register() {
         let lists = [1..6, 5..10, 9..13].map(|accounts| list(100 + accounts.start, accounts.map(&mut invent)));
         let corrections = [2, 9, 13].map(invent);
         let closings = [1, 3, 6, 8].map(|it| (address(it), (it != 6).then(|| address(rng.random_range(it + 1..16)))));
+        let decisions = [(); 4].map(|()| (address(rng.random_range(1..14)), rng.random_bool(0.5)));
         let mut register = || {
             let folder = tempfile::tempdir().unwrap();
             let (mut books, mut closed) = (Books::open(&folder.path().join(FILE)).unwrap(), BTreeMap::new());
-            let mut events = Vec::from_iter((0..10).chain(0..10));
-            events.shuffle(rng);
-            for event in events {
-                match event {
-                    0..3 => _ = books.import(&lists[event], false).unwrap(),
-                    3..6 => {
-                        let (account, details) = corrections[event - 3].clone();
-                        books.correct(&address(account), details, (address(0), 99)).unwrap();
+            // People decide in view of all the records. Everything then comes again, in another order.
+            for decisions in [&decisions[..], &[]] {
+                let mut events = Vec::from_iter(0..16);
+                events.shuffle(rng);
+                for event in events {
+                    let whole = &lists[event % 3];
+                    let first = |count| KioskList { registrations: whole.registrations[..count].into(), ..*whole };
+                    match event {
+                        0..3 => _ = books.import(whole, false).unwrap(),
+                        3..6 => _ = books.import(&first(2), false).unwrap(),
+                        // A list from before its kiosk's certificate was renewed.
+                        6..9 => _ = books.import(&first(3), true).unwrap(),
+                        9..12 => {
+                            let (account, details) = corrections[event - 9].clone();
+                            books.correct(&address(account), details, (address(0), 99)).unwrap();
+                        }
+                        _ => {
+                            closed.extend([closings[event - 12]]);
+                            books.set_closings(&closed).unwrap();
+                        }
                     }
-                    _ => {
-                        closed.extend([closings[event - 6]]);
-                        books.set_closings(&closed).unwrap();
-                    }
+                    let contested = books.contested().unwrap().into_iter().map(|account| (account, address(105)));
+                    books.set_registrars(&Vec::from_iter(contested)).unwrap();
+                }
+                for (account, is_paid) in decisions {
+                    assert!(["", "no-household"].contains(&refusal(books.decide(account, *is_paid, 99))));
                 }
             }
+            books.check().unwrap();
             let all = books.stalls(&(1..16).map(|it| (address(it), Some(address(105)))).collect(), address(0)).unwrap();
             let grants = books.grants_file(&GrantScale { each: 100, per_member: 10, place: "hill".into() }).unwrap();
-            format!("{:?}", (all, books.doubtful().unwrap(), books.twins().unwrap(), books.tally().unwrap(), grants))
+            let payments = (String::from_utf8(grants), books.held_back().unwrap(), books.twins().unwrap());
+            format!("{:?}", (all, books.doubtful().unwrap(), books.tally().unwrap(), payments))
         };
         let first = register();
         (0..3).for_each(|_| assert_eq!(register(), first, "seed {seed}"));
@@ -63,6 +80,13 @@ fn names_places_and_numbers_are_compared_alike_in_any_script() {
         ("\u{643}ر\u{64a}م عبد الله|||", "\u{6a9}ـر\u{6cc}م عبدالله|||", true),
         ("Łucja N’Diaye|||North Camp", "Ndiaye, Lucja|||Camp, north", true),
         ("A|||Camp 1 block 2", "A|||Camp 2 block 1", false),
+        ("ΟΔΥΣΣΈΑΣ|||", "οδυσσεας|||", true),
+        ("Пётр Ильин|||", "ИЛЬИН\u{a0}ПЕТР|||", true),
+        ("Nguyễn Đức|||", "Nguye\u{302}\u{303}n\u{200b} Duc|||", true),
+        ("IŞIK İnan|||", "ışık inan|||", true),
+        ("A|ＡＢ－１２３４||", "B|'ab001234||", true),
+        ("A||০১৭১২-৩৪৫৬৭৮|", "B||\u{202a}+880 1712 345678\u{202c}|", true),
+        ("王 伟|||", "王伟|||", true),
         ("कमल|||", "कोमल|||", false),
         ("မောင်|||", "မင်း|||", false),
     ] {
@@ -101,4 +125,66 @@ fn books_of_version_4_keep_their_statuses_corrections_and_bank_accounts() {
     assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Excluded, Status::Doubtful, Status::Replaced, Status::Ok]);
     let [first, heir] = [1, 6].map(|account| &all[&address(account)].details);
     assert_eq!([&first.name, &first.bank, &heir.name], ["Mended", "777", "Heir"]);
+}
+
+/// The files are what commit a973a480 left in a throwaway agency's folder, and what its API had answered.
+#[test]
+fn books_that_the_previous_release_wrote_give_the_answers_that_it_gave() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join(FILE), include_bytes!("fixtures/office-a973a480.sqlite")).unwrap();
+    let old: Value = serde_json::from_str(include_str!("fixtures/office-a973a480.json")).unwrap();
+    let parse = |text: &Value| text.as_str().unwrap().parse::<Address>().unwrap();
+    let (mut books, agency) = (Books::open(&folder.path().join(FILE)).unwrap(), parse(&old["agency"]));
+    let closings = old["closings"].as_object().unwrap().iter();
+    let closings =
+        closings.map(|(account, heir)| (account.parse().unwrap(), Some(parse(heir)).filter(|it| *it != agency)));
+    books.set_closings(&closings.collect()).unwrap();
+    books.check().unwrap();
+
+    for was in old["households"].as_array().unwrap() {
+        let account = parse(&was["address"]);
+        let is = json!(books.stalls(&[(account, Some(parse(&was["kiosk"])))].into(), agency).unwrap()[&account]);
+        for field in ["kiosk", "time", "status", "details"] {
+            assert_eq!(is[field], was[field], "{was}");
+        }
+    }
+    let grants =
+        String::from_utf8(books.grants_file(&GrantScale { each: 100, per_member: 10, place: "".into() }).unwrap());
+    assert_eq!(json!(BTreeSet::from_iter(grants.unwrap().lines().skip(2))), old["grants"]);
+    assert_eq!(
+        json!([json!(books.tally().unwrap()), json!(books.proposals().unwrap())]),
+        json!([old["tally"], old["proposals"]])
+    );
+    assert_eq!(books.round(1).unwrap().1.len(), old["rounds"][0]["rows"]);
+    assert_eq!(books.currency().unwrap(), "KES");
+    assert!(books.sign_in("A", "a long password").unwrap().is_some());
+}
+
+/// Kiosk 100 has enrolled account 5. A thief then reports that account, and a new one with its ID number, as enrolled earlier.
+fn after_a_thiefs_list(stolen_kiosk: u8) -> (u32, [Status; 2]) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = Books::open(&folder.path().join(FILE)).unwrap();
+    books.import(&list(100, [(5, household("Amal|1234||"))]), false).unwrap();
+    books.import(&list(101, [(6, household("Badr|||"))]), false).unwrap();
+    let mut forged =
+        list(stolen_kiosk, [(1, household("Thief|1234||")), (5, Details { members: 99, ..household("Amal|1234||") })]);
+    forged.registrations[1].time = 2;
+    books.import(&forged, false).unwrap();
+    books.set_registrars(&Vec::from_iter(books.contested().unwrap().into_iter().map(|it| (it, address(100))))).unwrap();
+    let [victim, thief] = [5, 1].map(|account| books.household(&address(account)).unwrap().unwrap());
+    (victim.details.members, [victim.status, thief.status])
+}
+
+#[test]
+fn a_backdated_record_neither_changes_a_household_nor_takes_its_place() {
+    for stolen_kiosk in [100, 101] {
+        assert_eq!(after_a_thiefs_list(stolen_kiosk), (3, [Status::Ok, Status::Doubtful]));
+    }
+    assert_eq!(after_a_thiefs_list(102).0, 3);
+}
+
+#[test]
+#[should_panic(expected = "the victim waits")]
+fn a_kiosk_that_has_reported_nothing_since_cannot_make_a_household_doubtful() {
+    assert_eq!(after_a_thiefs_list(102).1[0], Status::Ok, "the victim waits");
 }

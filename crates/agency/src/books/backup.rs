@@ -25,6 +25,8 @@ const LASTING_ROWS: &[(&str, &str)] = &[
     ("name", "settings"),
     ("number, tag", "paid_batches"),
     ("tag, address", "transfers"),
+    ("address, reported_by, bank", "bank_accounts WHERE bank != ''"),
+    ("id", "changes"),
     ("name", "staff"),
     ("id, time, who", "log"),
 ];

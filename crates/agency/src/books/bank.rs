@@ -60,6 +60,7 @@ impl Books {
 
     /// Records the bank accounts of the batch with this tag, before it is signed.
     pub fn record_batch(&mut self, tag: u32, stalls: &[Household]) -> Result<()> {
+        ["bank_accounts", "corrections"].into_iter().try_for_each(|table| self.check_integrity(table))?;
         let db = self.db.transaction()?;
         for Household { address, details, .. } in stalls {
             let mut insert = db.prepare_cached("INSERT INTO transfers VALUES (?, ?, ?, ?, NULL)")?;
@@ -80,6 +81,7 @@ impl Books {
     ) -> Result<Vec<u8>> {
         let mut sheet = Spreadsheet::for_machine(&["reference", "name", "account", "amount", "currency", "address"]);
         let writing = self.db.unchecked_transaction()?;
+        self.check_integrity("transfers")?;
         for (stall, cents) in payouts {
             let (name, bank, currency) = self.fix_transfer(batch.tag, stall, households.get(stall))?;
             let (address, account) = (stall.to_string(), spelling::account_number(&bank));

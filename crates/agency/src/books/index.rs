@@ -7,15 +7,14 @@ use kestrel_lattice::debts::MOST_HEIRS;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::likeness::Likeness;
-use super::{Correction, Details, Result, spelling};
+use super::{Correction, Details, Error, Result, spelling};
 
-pub(super) const COLUMNS: &str =
-    "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone";
+pub(super) const COLUMNS: &str = "address, kiosk, time, position, is_doubted, is_inherited, name, id_number, phone, place, members, lost_phone, is_backdated";
 /// See `records.rank` in the schema.
 const COPY_FOR_HEIR: u8 = 2;
 
 /// One row of that table.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Entry {
     pub address: String,
     pub kiosk: String,
@@ -23,6 +22,7 @@ pub(super) struct Entry {
     pub position: u64,
     pub is_doubted: bool,
     pub is_inherited: bool,
+    pub is_backdated: bool,
     /// Without the bank account.
     pub details: Details,
 }
@@ -43,9 +43,10 @@ impl Entry {
             place,
             members,
             lost_phone,
+            is_backdated,
         ) = row.try_into()?;
         let details = Details { name, id_number, phone, place, members, bank: String::new(), lost_phone };
-        Ok(Self { address, kiosk, time, position, is_doubted, is_inherited, details })
+        Ok(Self { address, kiosk, time, position, is_doubted, is_inherited, is_backdated, details })
     }
 
     pub fn enrolled(&self) -> (u64, u64, &str) {
@@ -53,8 +54,8 @@ impl Entry {
     }
 
     /// Of two that are alike, the lower is taken for the original. A replacement is never that, whatever its kiosk's clock says.
-    pub fn seniority(&self) -> (bool, bool, (u64, u64, &str)) {
-        (self.details.lost_phone, self.is_doubted, self.enrolled())
+    pub fn seniority(&self) -> (bool, bool, bool, (u64, u64, &str)) {
+        (self.details.lost_phone, self.is_doubted, self.is_backdated, self.enrolled())
     }
 }
 
@@ -63,6 +64,17 @@ pub(super) fn rebuild(db: &Connection) -> Result<()> {
     let mut addresses = db.prepare("SELECT address FROM records UNION SELECT address FROM corrections")?;
     for address in addresses.query_map([], |row| row.get::<_, String>(0))? {
         refresh(db, &address?)?;
+    }
+    Ok(())
+}
+
+/// Fails if a row is not what would be derived.
+pub(super) fn check(db: &Connection) -> Result<()> {
+    for entry in db.prepare(&format!("SELECT {COLUMNS} FROM households"))?.query_map([], Entry::read)? {
+        let entry = entry?;
+        if derive(db, &entry.address)? != Some(entry) {
+            return Err(Error::Damaged);
+        }
     }
     Ok(())
 }
@@ -112,8 +124,9 @@ fn derive(db: &Connection, address: &str) -> Result<Option<Entry>> {
 /// With its rank.
 fn first_record(db: &Connection, address: &str) -> Result<Option<(Entry, u8)>> {
     let mut query = db.prepare_cached(&format!(
-        "SELECT {COLUMNS}, rank FROM records, (SELECT 0 AS is_inherited) WHERE address = ?
-         ORDER BY rank, is_doubted, time, kiosk, position, name, id_number, phone, place, members, lost_phone LIMIT 1"
+        "SELECT {COLUMNS}, rank FROM records, (SELECT 0 AS is_inherited) WHERE address = ?1
+         ORDER BY rank, is_doubted, kiosk IS NOT (SELECT registrars.kiosk FROM registrars WHERE registrars.address = ?1),
+             is_backdated, time, kiosk, position, name, id_number, phone, place, members, lost_phone LIMIT 1"
     ))?;
     Ok(query.query_row([address], |row| Ok((Entry::read(row)?, row.get("rank")?))).optional()?)
 }
@@ -127,7 +140,7 @@ fn predecessor(db: &Connection, heir: &str) -> Result<Option<Entry>> {
 }
 
 fn write(db: &Connection, entry: &Entry) -> Result<()> {
-    let Entry { address, kiosk, time, position, is_doubted, is_inherited, details } = entry;
+    let Entry { address, kiosk, time, position, is_doubted, is_inherited, is_backdated, details } = entry;
     let Details { name, id_number, phone, place, members, lost_phone, .. } = details;
     remove(db, address)?;
     let likeness = Likeness::of(details);
@@ -141,10 +154,11 @@ fn write(db: &Connection, entry: &Entry) -> Result<()> {
         may_be_doubtful |= db.prepare_cached(&mark)?.execute([key])? > 0;
     }
     let mut insert =
-        db.prepare_cached("INSERT INTO households VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+        db.prepare_cached("INSERT INTO households VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
     let origin = params![address, kiosk, time, position, is_doubted, is_inherited];
     let said = params![name, id_number, phone, place, members, lost_phone];
-    let id = insert.insert(&[origin, said, params![id_key, phone_key, name_key, may_be_doubtful]].concat()[..])?;
+    let id = insert
+        .insert(&[origin, said, params![id_key, phone_key, name_key, may_be_doubtful, is_backdated]].concat()[..])?;
     let words = [spelling::words(name), spelling::words(place)].concat().join(" ");
     db.prepare_cached("INSERT INTO household_words (rowid, words) VALUES (?, ?)")?.execute(params![id, words])?;
     Ok(())

@@ -40,7 +40,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
-use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+use rusqlite::types::Value;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior};
 
 pub use self::desk::{Desk, Enrolled, KioskList, Registration};
 pub use self::details::{Correction, Details};
@@ -63,6 +64,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("schema/4-bank-accounts.sql"),
     include_str!("schema/5-records.sql"),
     include_str!("schema/6-transfers.sql"),
+    include_str!("schema/7-checks.sql"),
 ];
 /// Books of an earlier version have their `index` rebuilt. Raise it, with a migration, whenever `spelling` or `likeness` changes.
 const INDEXED_SINCE: usize = 5;
@@ -153,13 +155,24 @@ impl Books {
 
     /// Reads every page, and fails with [`Error::Damaged`] if one is.
     pub fn check(&self) -> Result<()> {
-        let verdict: String = self.db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-        if verdict != "ok" {
-            return Err(Error::Damaged);
+        let _reading = self.one_moment()?;
+        self.check_integrity("1")?;
+        // SQLite does not notice a text that is no longer UTF-8.
+        let tables = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND strict";
+        for table in self.list(tables, [], |row| row.get::<_, String>(0))? {
+            let mut query = self.db.prepare(&format!("SELECT * FROM \"{table}\""))?;
+            let columns = query.column_count();
+            let read = |row: &Row| (0..columns).try_for_each(|at| row.get::<_, Value>(at).map(drop));
+            query.query_map([], read)?.collect::<rusqlite::Result<()>>()?;
         }
-        // SQLite does not notice a changed byte within a text.
-        self.staff()?;
+        index::check(&self.db)?;
         self.held_back().map(drop)
+    }
+
+    /// Of the table with this name, or with a number, of all.
+    fn check_integrity(&self, table: &str) -> Result<()> {
+        let verdict: String = self.db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
+        if verdict == "ok" { Ok(()) } else { Err(Error::Damaged) }
     }
 
     /// The code of the currency that reports name, such as `KES`. It is empty until it is set.

@@ -23,12 +23,21 @@ pub struct Imported {
     pub known: usize,
 }
 
+/// Where a record comes from. See `records` in the schema.
+struct Source<'a> {
+    kiosk: &'a str,
+    position: u64,
+    is_doubted: bool,
+    is_backdated: bool,
+}
+
 impl Books {
     /// Adds a kiosk's new records. If it is closed or its certificate has ended, a thief may have its key, so they are all doubtful.
     pub fn import(&mut self, list: &KioskList, is_kiosk_closed: bool) -> Result<Imported> {
         let before = self.statuses()?;
         let (db, kiosk, mut imported) = (self.db.transaction()?, list.kiosk.to_string(), Imported::default());
-        let mut time = 0;
+        let latest = "SELECT coalesce(max(time), 0) FROM records WHERE kiosk = ? AND NOT is_doubted";
+        let (latest, mut time) = (db.query_row(latest, [&kiosk], |row| row.get::<_, u64>(0))?, 0);
         for (position, registration) in (0..).zip(&list.registrations) {
             // A kiosk's clock may have gone back, but its list is in the order of enrolment.
             time = registration.time.clamp(time, LATEST_TIME);
@@ -37,7 +46,8 @@ impl Books {
             } else {
                 imported.added += 1;
             }
-            add_record(&db, &Registration { time, ..registration.clone() }, (&kiosk, position), is_kiosk_closed)?;
+            let source = Source { kiosk: &kiosk, position, is_doubted: is_kiosk_closed, is_backdated: time < latest };
+            add_record(&db, &Registration { time, ..registration.clone() }, source)?;
         }
         db.execute(
             "INSERT INTO kiosks (address, last_list) VALUES (?1, ?2)
@@ -62,8 +72,7 @@ impl Books {
         add_record(
             &db,
             &Registration { details: registration.details.checked()?, ..registration },
-            (&agency, position),
-            false,
+            Source { kiosk: &agency, position, is_doubted: false, is_backdated: false },
         )?;
         db.commit()?;
         Ok(true)
@@ -99,6 +108,23 @@ impl Books {
         Ok(())
     }
 
+    /// The accounts that several kiosks have recorded, and whose own kiosk the books do not know yet.
+    pub fn contested(&self) -> Result<Vec<Address>> {
+        let accounts =
+            self.list("SELECT address FROM registrars WHERE kiosk IS NULL", [], |row| row.get::<_, String>(0))?;
+        accounts.iter().map(|account| account.parse().map_err(|_| Error::Damaged)).collect()
+    }
+
+    /// Takes note of who has enrolled some of those. Its record outranks any other's, whatever their dates.
+    pub fn set_registrars(&mut self, registrars: &[(Address, Address)]) -> Result<()> {
+        let db = self.db.transaction()?;
+        for (account, kiosk) in registrars {
+            db.execute("INSERT OR REPLACE INTO registrars VALUES (?, ?)", [account.to_string(), kiosk.to_string()])?;
+            index::refresh(&db, &account.to_string())?;
+        }
+        Ok(db.commit()?)
+    }
+
     /// Takes note of all the closings on the chain, each with its heir unless that is the agency. Any others are forgotten.
     pub fn set_closings(&mut self, closings: &BTreeMap<Address, Option<Address>>) -> Result<()> {
         let text = |(account, heir): (&Address, &Option<Address>)| (account.to_string(), heir.map(|it| it.to_string()));
@@ -128,8 +154,7 @@ fn has_record(db: &Connection, address: &Address) -> Result<bool> {
 fn add_record(
     db: &Connection,
     registration: &Registration,
-    (kiosk, position): (&str, u64),
-    is_doubted: bool,
+    Source { kiosk, position, is_doubted, is_backdated }: Source,
 ) -> Result<()> {
     let Details { name, id_number, phone, place, members, bank, lost_phone } = &registration.details;
     let (address, time) = (registration.address.to_string(), registration.time);
@@ -138,13 +163,28 @@ fn add_record(
         db.prepare_cached(report)?.execute(params![address, kiosk, bank, is_doubted])?;
     }
     let mut upsert = db.prepare_cached(
-        "INSERT INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, 1, ?10, ?11) ON CONFLICT DO UPDATE
+        "INSERT INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, 1, ?10, ?11, ?12) ON CONFLICT DO UPDATE
          SET rank = min(rank, 1), position = min(position, ?10), is_doubted = min(is_doubted, ?11)
          WHERE rank > 1 OR position > ?10 OR is_doubted > ?11",
     )?;
-    let values =
-        params![address, kiosk, time, name, id_number, phone, place, members, lost_phone, position, is_doubted];
+    let values = params![
+        address,
+        kiosk,
+        time,
+        name,
+        id_number,
+        phone,
+        place,
+        members,
+        lost_phone,
+        position,
+        is_doubted,
+        is_backdated
+    ];
     if upsert.execute(values)? > 0 {
+        let contested =
+            "INSERT OR IGNORE INTO registrars SELECT address, NULL FROM records WHERE address = ? AND kiosk != ?";
+        db.prepare_cached(contested)?.execute([&address, kiosk])?;
         index::refresh(db, &address)?;
     }
     Ok(())

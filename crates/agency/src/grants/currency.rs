@@ -4,14 +4,35 @@ use iso_currency::Currency;
 
 pub(super) const SIGNS: &str = "$£¥€֏؋৳៛฿₡₦₨₩₪₫₭₮₱₴₵₸₹₺₽₾﷼";
 /// What offices write in place of a code of ISO 4217.
-const CUSTOMARY_CODES: &[(&str, &str)] =
-    &[("CFA", "XOF"), ("CFA", "XAF"), ("KSH", "KES"), ("TSH", "TZS"), ("USH", "UGX"), ("NIS", "ILS"), ("RMB", "CNY")];
+const CUSTOMARY_CODES: &[(&str, &str)] = &[
+    ("CFA", "XOF"),
+    ("CFA", "XAF"),
+    ("FCFA", "XOF"),
+    ("FCFA", "XAF"),
+    ("KSH", "KES"),
+    ("KSHS", "KES"),
+    ("TSHS", "TZS"),
+    ("USHS", "UGX"),
+    ("TSH", "TZS"),
+    ("USH", "UGX"),
+    ("NIS", "ILS"),
+    ("RMB", "CNY"),
+];
 
 /// The currencies that a code may stand for, in any capitals. Other short words, such as `cts` or `mil`, stand for none.
 fn meanings(code: &str) -> Vec<Currency> {
     let code = code.to_ascii_uppercase();
     let official = CUSTOMARY_CODES.iter().filter(|(customary, _)| *customary == code).map(|(_, official)| *official);
     official.chain([code.as_str()]).filter_map(Currency::from_code).collect()
+}
+
+/// Whether all the words of a label are in the English name of a code's currency, as in "Kenyan shillings" or "US dollar".
+fn is_name_of(label: &str, code: &str) -> bool {
+    meanings(code).iter().any(|currency| {
+        let name = format!("{} {}", currency.name(), &currency.code()[..2]).to_lowercase();
+        let is_in_name = |word: &str| name.split(' ').any(|it| it == word || Some(it) == word.strip_suffix('s'));
+        label.to_lowercase().split_whitespace().all(is_in_name)
+    })
 }
 
 /// `US$` as `("US", '$')`.
@@ -37,6 +58,10 @@ pub(super) fn agree(one: &str, other: &str) -> bool {
         (Some(one), Some(other)) => one.1 == other.1 && (one.0.is_empty() || other.0.is_empty()),
         (Some(sign), None) => has_sign(other, sign),
         (None, Some(sign)) => has_sign(one, sign),
-        (None, None) => meanings(one).iter().any(|it| meanings(other).contains(it)),
+        (None, None) => {
+            meanings(one).iter().any(|it| meanings(other).contains(it))
+                || is_name_of(one, other)
+                || is_name_of(other, one)
+        }
     }
 }

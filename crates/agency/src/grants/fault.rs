@@ -29,7 +29,7 @@ pub enum Fault {
     #[error("its currency is not that of line {0}")]
     Currency(u64),
     /// The books have another currency.
-    #[error("its currency is not the one in the books, and nothing is converted")]
+    #[error("its currency is not known to be the one in the books, and nothing is converted: if it is, write its code")]
     ForeignCurrency,
     /// It is a total row, and does not add up.
     #[error("this total is not the sum of the rows above it, so a row may be missing or wrong")]

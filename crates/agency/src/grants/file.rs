@@ -99,8 +99,8 @@ struct OfficeReader<'a> {
     notation: Notation,
     programme: Name,
     agency: Address,
-    /// The first currency that the file names, with its line.
-    currency: Option<(String, u64)>,
+    /// Each way in which the file has named its currency, with the first line that does so.
+    currencies: Vec<(String, u64)>,
     total: Sum,
     /// Of the rows since the last total row.
     subtotal: Sum,
@@ -125,7 +125,7 @@ impl<'a> OfficeReader<'a> {
             notation,
             programme: Name::new(Kind::Programme, programme),
             agency: network.agency().address(),
-            currency: None,
+            currencies: Vec::new(),
             total: Sum::default(),
             subtotal: Sum::default(),
         })
@@ -239,11 +239,14 @@ impl<'a> OfficeReader<'a> {
             if label.is_empty() {
                 continue;
             }
-            let (first, first_line) = self.currency.get_or_insert_with(|| (label.to_owned(), line));
-            if !currency::agree(first, label) {
+            // `$` agrees with both USD and LRD, so it is not enough to compare with the first.
+            if let Some((_, first_line)) = self.currencies.iter().find(|(known, _)| !currency::agree(known, label)) {
                 return Err(Fault::Currency(*first_line));
             }
-            if !own.is_empty() && currency::is_known(label, own) && !currency::agree(own, label) {
+            if !self.currencies.iter().any(|(known, _)| known.eq_ignore_ascii_case(label)) {
+                self.currencies.push((label.to_owned(), line));
+            }
+            if !own.is_empty() && !currency::agree(own, label) {
                 return Err(Fault::ForeignCurrency);
             }
         }

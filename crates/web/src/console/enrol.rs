@@ -1,5 +1,6 @@
 //! A kiosk enrols a phone, and records whose it is. It needs no link, and never sees the phone's secret.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use kestrel_agency::books::{Desk, Details, Member, Registration};
 use kestrel_agency::{Allowance, Exhausted};
-use kestrel_lattice::{Enrolment, PublicKey};
+use kestrel_lattice::{Address, Enrolment, PublicKey};
 use kestrel_node::Device;
 use kestrel_node::api::Problem;
 use kestrel_phone::enrolment::EnrolmentText;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::books::BYTES;
+use super::vouched::Vouched;
 use super::{Console, Role, now, refuse};
 
 #[derive(Deserialize, ToSchema)]
@@ -72,7 +74,8 @@ pub(super) async fn enrol(
             "bank-takes-two",
         ));
     }
-    let (voucher, new) = console.handle.with(move |device| vouch(device, key)).await??;
+    let vouched = Vouched::beside(console.key_file.as_deref());
+    let (voucher, new) = console.handle.with(move |device| vouch(device, key, &vouched)).await??;
     // The phone gets no voucher until its record is durable.
     let recorded = console.office.books(move |books, office| match details {
         Some(details) if is_agency => {
@@ -99,7 +102,9 @@ pub(super) async fn list(State(console): State<Arc<Console>>) -> Result<Json<Enr
     require_registrar(&console)?;
     let desk = console.office.books(|books, _| books.desk()).await?;
     let key = EnrolmentText::Key(console.office.identity.key.public()).to_string();
-    Ok(Json(Enrolments { desk, allowance: console.handle.with(|device| allowance(device)).await?, key }))
+    let vouched = Vouched::beside(console.key_file.as_deref());
+    let vouched = super::aside(move || vouched.read()).await?;
+    Ok(Json(Enrolments { desk, allowance: console.handle.with(move |device| allowance(device, &vouched)).await?, key }))
 }
 
 /// This kiosk's list of households, which only the agency can read
@@ -125,13 +130,20 @@ pub(super) fn parse_key(text: &str) -> Result<PublicKey, Problem> {
 }
 
 /// A key that is known already uses no quota. Returns its voucher, and whether it is new.
-fn vouch(device: &mut Device<Folder>, key: PublicKey) -> Result<(Enrolment, bool), Problem> {
-    let is_new = device.lattice().enrolled(&key.address()).is_none();
-    if is_new && let Some(Err(why)) = allowance(device).map(|allowance| allowance.check(now())) {
+fn vouch(device: &mut Device<Folder>, key: PublicKey, vouched: &Vouched) -> Result<(Enrolment, bool), Problem> {
+    let earlier = vouched.read();
+    let is_new = device.lattice().enrolled(&key.address()).is_none() && !earlier.contains(&key.address());
+    let allowance = allowance(device, &earlier);
+    if is_new && let Some(Err(why)) = allowance.as_ref().map(|allowance| allowance.check(now())) {
         let code = if why == Exhausted::Quota { "quota-used" } else { "certificate-ended" };
         return Err(Problem::new(StatusCode::FORBIDDEN, why).code(code));
     }
-    Ok((device.enrol(key).ok_or_else(not_a_kiosk)?, is_new))
+    let voucher = device.enrol(key).ok_or_else(not_a_kiosk)?;
+    if is_new && allowance.is_some() {
+        // A read-only folder must not stop enrolment.
+        _ = vouched.add(&key.address());
+    }
+    Ok((voucher, is_new))
 }
 
 /// No other node has books.
@@ -144,6 +156,8 @@ fn not_a_kiosk() -> Problem {
     Problem::new(StatusCode::FORBIDDEN, advice).code("not-a-kiosk")
 }
 
-fn allowance(device: &Device<Folder>) -> Option<Allowance> {
-    Allowance::of(device.lattice(), device.identity().enrolment.as_ref()?.registrar.as_ref()?)
+fn allowance(device: &Device<Folder>, vouched: &BTreeSet<Address>) -> Option<Allowance> {
+    let mut allowance = Allowance::of(device.lattice(), device.identity().enrolment.as_ref()?.registrar.as_ref()?)?;
+    allowance.used += vouched.iter().filter(|account| device.lattice().enrolled(account).is_none()).count() as u32;
+    Some(allowance)
 }

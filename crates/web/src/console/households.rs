@@ -215,9 +215,10 @@ pub(super) async fn grants_file(
 }
 
 impl Console {
-    /// Brings the register up to date with the closings on the chain.
+    /// Brings the register up to date with the closings on the chain, and with who enrolled whom.
     pub(super) async fn record_closings(&self) -> Result<(), Problem> {
         self.require_agency()?;
+        self.record_registrars().await?;
         let mut recorded = self.recorded_closings.lock().await;
         let agency = self.agency;
         let closings = self.handle.with(move |device| {
@@ -233,6 +234,22 @@ impl Console {
                 Some(self.office.books(move |books, _| books.set_closings(&closings).map(|()| closings)).await?);
         }
         Ok(())
+    }
+
+    async fn record_registrars(&self) -> Result<(), Problem> {
+        let (mut contested, agency) = (self.office.books(|books, _| books.contested()).await?, self.agency);
+        let registrars = self.handle.with(move |device| {
+            let lattice = device.lattice();
+            contested.retain(|account| lattice.enrolled(account).is_some());
+            Vec::from_iter(
+                contested.into_iter().map(|it| (it, super::cash_out::kiosk_of(lattice, &it).unwrap_or(agency))),
+            )
+        });
+        let registrars = registrars.await?;
+        if registrars.is_empty() {
+            return Ok(());
+        }
+        self.office.books(move |books, _| books.set_registrars(&registrars)).await
     }
 
     /// The body of a correction, with `null` for the details that it leaves as they are now. So, while it waits for approval, it

@@ -21,6 +21,7 @@ mod rounds;
 mod shown;
 mod spends;
 mod staff;
+mod vouched;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
