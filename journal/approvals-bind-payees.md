@@ -8,5 +8,11 @@ A batch's digest includes the bank accounts. A waiting correction has `null` for
 
 **Tests.** `browser/books.test.js`, `approved_batch_pays_a_stall_that_nobody_saw` and `second_correction_brings_the_wrong_bank_account_back`. Compensation's check has no directed test yet.
 
-**What remains.** Compensation is checked only before its first thousand payments. A batch for one held-back stall carries no digest. An approver still sees no list of a batch's stalls,
-and a bank file reads today's register: the books should store each batch's accounts when it is signed.
+**The bank's file** read today's register, so a copy could name another account, and one excluded household blocked all. The books now store a batch's accounts before it is signed, and fix each row when it is first in a file.
+`copy_of_a_paid_bank_file_names_another_account` and `one_excluded_household_blocks_the_whole_bank_file` show that.
+
+**The pages.** An approver now sees a batch's stalls in a dry run, a mint's real outcome and what a correction erases. Whoever prepares a mint is asked about a similar name. Reports shows what a programme paid, and refuses reversed dates.
+A new key clears the enrolment form, and the books keep a kiosk's certificate. Each has a test in `browser/books.test.js` or `corrections.test.js`, except the erasure.
+A removed person's proposals are declined (`agency/tests/books.rs`), and an approver can replace the PIN (`agency_with_staff_cannot_replace_its_pin`).
+
+**What remains.** Compensation is checked only before its first thousand payments. A proposal is used up before its call runs, so that it never runs twice: after a crash in between, the log rightly says approved, and it must be prepared again.

@@ -7,6 +7,10 @@
 backups' hashes would not know those from before the upgrade. Damage is `PRAGMA integrity_check`, or a file with no page. New books are renamed into place whole, and a restore empties the log before it moves it.
 The first try used a POST that needed only the token, which `one_person_mints_and_pays` rightly refused. The earlier backup is now the body of the GET.
 
-**Tests.** `agency/tests/backups.rs`, and the three reported cases. No test kills a real restore: one checks the file that such a kill would leave.
+**A second independent test** flipped a bit in a name, which the backup copied, and put back a disk that lacked only changes in place. The check now reads every text, and derives every household again.
+Bank accounts, corrections and decisions have a second copy in an index, which `integrity_check` compares, since the bundled SQLite has no page checksums. A trigger gives each change in place a random id that a backup must find.
+A flip that leaves valid text in the log, a round's rows or a waiting proposal is still not noticed.
 
-**Cost.** Each backup also uploads and decrypts the last one, and reads every page. That was not measured.
+**Tests.** `agency/tests/backups.rs`, the reported cases, and `regressions/books_disks.py`, which kills the node or the command at each sync of a backup and of a restore.
+
+**Cost.** Each backup also uploads and decrypts the last one, and reads every row. The records take twice their room. Neither was measured.

@@ -8,7 +8,14 @@ Records and bank accounts were dropped. Duplicates were missed across keyboards,
 over only the rows that share a key or have a closing or decision. Deriving all 400,000 for each call was rejected by estimate, not by measurement. A decision names the twins that it saw, so a later list can reopen it.
 A kiosk still keeps its first record, and now tells the clerk. The reserve keeps all that is owed since the upgrade.
 
-**Tests.** `agency/tests/register.rs` and the twelve reported cases. The shuffle has no decisions or renewals. The migration test builds version 4 from its schema, not from the old program's files.
+**Backdating.** Seniority by the kiosk's clock let a thief of its key outrank any record. Now the enrolling kiosk's record comes first, by the chain, and a record that is dated before one already read from its kiosk comes last.
+Honest lists only grow, so their order still does not matter, unless the kiosk lost its disk between two: that looks exactly like the thief. Holding every account with two records for a decision would have let him stop all of a kiosk's grants.
+He can still date a new account back to his kiosk's last list, and so make a later household doubtful.
 
-**Cost.** The migration rebuilds the index, and each call derives statuses. Neither was measured at full size. Seniority now trusts kiosks' clocks, so a thief of a kiosk's key can backdate a record and make another doubtful, or outrank its details.
-Two bank accounts from one kiosk therefore count as none. A bank account that version 4 erased stays blank until it is corrected.
+**Tests.** `agency/tests/register.rs` and the twelve reported cases. The shuffle has partial lists, lists from before a renewal, corrections and closings. Decisions come at a fixed point, since each is about the twins known then.
+The migration is tested on books that a973a480 wrote, against the answers that it gave.
+
+**Cost.** The migration rebuilds the index, and each call derives statuses. Neither was measured at full size.
+Two bank accounts from one kiosk count as none. A bank account that version 4 erased stays blank until it is corrected.
+
+**A lead that stands by design.** A round pays a phone that is reported lost until somebody stops it, or else anybody could stop a neighbour's grant. The replacement's row is a fault, so the round first needs a person's word.

@@ -9,3 +9,6 @@ ISO 4217 alone was not enough, since `ALL` and `TOP` are codes.
 **Tests.** The last three of `agency/tests/grant_files.rs`, and the reported cases.
 
 **Cost.** A file in another currency than the books' is now faulty. `Montant (€)` in an encoding older than UTF-8 is refused, since its sign cannot be told from `¢`.
+
+**A second independent test** found that a word such as `Kshs` was never compared with the books, and that `$` in a title let USD and LRD both pass. Each label must now agree with all earlier ones, and with the books by its code, sign or English name.
+A name in another language is a fault once the books have a currency.
