@@ -281,6 +281,9 @@ the fix cost. [The known-issues page](../docs/known-issues.md) lists what is sti
 | | [Work for each flush that grew with a cheat's chain](work-for-each-flush.md) |
 | | [Holes in the write-off at the upgrade](upgrade-write-off.md) |
 | | [An approval paid what nobody had seen](approvals-bind-payees.md) |
+| | [Audits and reports misled](audits-and-reports.md) |
+| | [A household was paid twice after a fork or lost books](household-paid-twice.md) |
+| | [A kiosk on an empty disk enrolled past its quota](kiosk-forgot-its-count.md) |
 | | [A backup replaced the only copy of the books](books-backups.md) |
 | | [Bounds on memory changed the till's answers](bounds-of-the-till.md) |
 | | [A QR code has no second round](codes-with-no-second-round.md) |

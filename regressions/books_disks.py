@@ -202,8 +202,8 @@ def lost_books_pay_a_households_second_account(binary: Path, trigger: bool) -> t
 
 @case
 def killed_backup_or_restore_loses_the_books(binary: Path, trigger: bool) -> tuple[bool, str]:
-    """The node, or the command, dies at each sync of a backup and of a restore in turn. The backup must then still restore,
-    and the books must be the earlier or the later ones. In the control nothing dies."""
+    """The node, or the command, dies at each sync of a backup and of a restore in turn. The backup must then
+    still restore, and the books must be the earlier or the later ones. In the control nothing dies."""
     with Programme(binary) as office:
         shim, fuse, kills = office.dir / "die.so", office.dir / "fuse", 0
         subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).parent / "rigs/die_at_sync.c"], check=True)

@@ -33,6 +33,7 @@ export function kiosks(_parts, watch) {
  */
 function row(listed, outcome) {
   const { kiosk, enrolled, account } = listed;
+  const { certificate } = kiosk;
   const rename = async () => {
     const name = prompt(t("kiosk-name"), kiosk.name);
     if (name) await call(`kiosks/${kiosk.address}`, { method: "PUT", body: { name } });
@@ -45,7 +46,7 @@ function row(listed, outcome) {
     kiosk.quota ? `${count(enrolled)} / ${count(kiosk.quota)}` : "–",
     count(kiosk.households),
     kiosk.last_list ? when(kiosk.last_list) : "–",
-    h("div.row", {}, action("rename", rename), account !== "closed" && kiosk.certificate && action("certificate-show", async () => certificateCard(kiosk)), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency))),
+    h("div.row", {}, action("rename", rename), account !== "closed" && certificate && action("certificate-show", async () => certificateCard({ certificate })), account === "open" && action("kiosk-stop", () => close(kiosk.address, state.node.agency))),
   ];
 }
 

@@ -59,7 +59,7 @@ export function mintedNote(minted, cents) {
 
 /**
  * Asks whether a mint that may be an earlier one is new money. It throws any other error again.
- * @param {{code?: string}} error
+ * @param {{code: string}} error
  * @param {(event: Event) => unknown} onclick
  */
 export function offerAnyway(error, onclick) {

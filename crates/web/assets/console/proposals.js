@@ -95,7 +95,7 @@ function section(proposal, outcome) {
  * @param {Element} outcome
  */
 async function approveMint({ id, summary }, approve, outcome) {
-  const order = JSON.parse(summary);
+  const order = JSON.parse(summary ?? "{}");
   try {
     const minted = await approve();
     return minted.new && minted.saved ? note("good", "yes", t("approved")) : mintedNote(minted, order.amount);
